@@ -7,13 +7,19 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /** The catalog versions that the partitions have announced to one thread. Any thread may read them. */
 public final class CatalogAnnouncements {
-    private record Announcement(Address address, long version) {}
+    private record Announcement(Address address, long version, long firstVersion) {}
 
     private final Map<Integer, Announcement> announcementsByPartitionId = new ConcurrentSkipListMap<>();
     private volatile int maxPairCount;
+    private volatile long maxFirstVersion;
 
     void recordAnnouncement(int partitionId, Address address, long version, int pairCount) {
-        announcementsByPartitionId.put(partitionId, new Announcement(address, version));
+        Announcement previous = announcementsByPartitionId.get(partitionId);
+        long firstVersion = previous == null ? version : previous.firstVersion();
+        announcementsByPartitionId.put(partitionId, new Announcement(address, version, firstVersion));
+        if (firstVersion > maxFirstVersion) {
+            maxFirstVersion = firstVersion;
+        }
         if (pairCount > maxPairCount) {
             maxPairCount = pairCount;
         }
@@ -22,11 +28,23 @@ public final class CatalogAnnouncements {
     /** The partition's pairs still exist, but it cannot provide its catalog now. */
     void removePartition(int partitionId) {
         announcementsByPartitionId.remove(partitionId);
+        maxFirstVersion = announcementsByPartitionId.values().stream()
+                .mapToLong(Announcement::firstVersion)
+                .max()
+                .orElse(0);
     }
 
-    /** Returns false if a partition knows a pair that catalog lacks. No version removes a pair. */
+    /**
+     * Returns whether a partition had a higher version than catalog when its connection opened. A restore may lie between the two,
+     * after which a pairId of catalog can belong to another pair.
+     */
+    public boolean predatesConnection(Catalog catalog) {
+        return catalog.version() < maxFirstVersion;
+    }
+
+    /** Returns false if a partition may know a pair that catalog lacks. No version removes a pair. */
     public boolean hasEveryPair(Catalog catalog) {
-        return catalog.pairs().size() >= maxPairCount;
+        return catalog.pairs().size() >= maxPairCount && !predatesConnection(catalog);
     }
 
     /** Returns the connected partitions that have a catalog with a higher version. */

@@ -6,6 +6,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogAnnouncements;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Metric;
@@ -163,6 +164,11 @@ public final class GatewayShard {
     private final class GatewayRequests implements ShardPipe.Shard {
         @Override
         public void updateCatalog(Catalog catalog) {
+            if (catalog.hasPairIdConflict(newestCatalog)) {
+                for (Session session : resources.sessionTable().copySessions()) {
+                    session.disconnect(DisconnectReason.UNAVAILABLE, "a restore has changed the pair identifiers");
+                }
+            }
             newestCatalog = catalog;
             resources.feedLinks().updateCatalog(catalog);
             router.updateCatalog(catalog);

@@ -63,6 +63,11 @@ final class Router {
         return partitionLinks.getAnnouncements().hasEveryPair(appliedCatalog);
     }
 
+    /** Returns whether the catalog may be from before a restore. {@link #hasEveryPair} is then false. */
+    boolean isCatalogOutdated() {
+        return partitionLinks.getAnnouncements().predatesConnection(appliedCatalog);
+    }
+
     void confirmPairs(Consumer<Boolean> listener) {
         partitionLinks.confirmPairs(appliedCatalog, listener);
     }
@@ -105,6 +110,9 @@ final class Router {
     String getNotReadyReason() {
         if (!registryChannel.hasOwner()) {
             return "no route to the session registry";
+        }
+        if (isCatalogOutdated()) {
+            return "waiting for a newer catalog than version=" + appliedCatalog.version();
         }
         for (PairChannel channel : tradingChannels) {
             if (!channel.hasOwner()) {

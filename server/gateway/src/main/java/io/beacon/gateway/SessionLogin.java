@@ -102,7 +102,7 @@ final class SessionLogin {
     void sendFences() {
         Router router = manager.getRouter();
         boolean everyPair = searchingCommand || request.previousGeneration() != session.getGeneration() - 1;
-        if (everyPair && !session.hasEveryPair()) {
+        if (router.isCatalogOutdated() || (everyPair && !session.hasEveryPair())) {
             session.runWithEveryPair(() -> manager.getLoginScheduler().scheduleFences(this));
             return;
         }

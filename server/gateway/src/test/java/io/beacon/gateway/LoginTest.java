@@ -32,6 +32,36 @@ class LoginTest {
     }
 
     @Test
+    void shouldDelayLoginUntilTheCatalogIsAsNewAsThatOfAPartition() {
+        cluster.partitions.get(0).catalogVersion = 1;
+        cluster.gatewayProcesses[0].kill();
+        cluster.startGateway(0);
+        cluster.runForMillis(20);
+
+        client.connect(0);
+        client.sendLogin();
+        cluster.runForMillis(50);
+
+        assertThat(client.takeEvents()).isEmpty();
+        assertThat(cluster.gateways[0].getNotReadyReason()).contains("newer catalog");
+
+        cluster.publishCatalog();
+        client.waitForLogin();
+
+        assertThat(client.takeEvents()).containsExactly("LOGIN 1");
+    }
+
+    @Test
+    void shouldEndSessionsWhenAPairIdGetsAnotherSymbol() {
+        client.logIn(0);
+
+        cluster.setSymbol(2, "OTHER");
+        cluster.publishCatalog();
+
+        assertThat(client.takeEvents()).containsExactly("LOGIN 1", "DISCONNECT UNAVAILABLE retryable");
+    }
+
+    @Test
     void shouldRejectKeyOfAnotherCluster() {
         client.apiKey = new ApiKeys(new byte[] {1}).createKey(new ApiKeys.Identity(1, 1, false));
 

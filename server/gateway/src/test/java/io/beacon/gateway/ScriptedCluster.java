@@ -110,6 +110,10 @@ final class ScriptedCluster {
         definitions.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, ownerPartitionId));
     }
 
+    void setSymbol(int pairId, String symbol) {
+        definitions.set(pairId, PairDefinition.createDefault(pairId, symbol, 0, getPair(pairId).ownerPartitionId));
+    }
+
     void addPartition() {
         partitions.add(new ScriptedPartition(world, addMember(Role.PARTITION, partitions.size()), pairs));
     }

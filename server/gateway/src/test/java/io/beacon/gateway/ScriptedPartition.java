@@ -8,6 +8,7 @@ import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.CatalogVersionEncoder;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.ConfirmOwnerDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
@@ -47,6 +48,8 @@ final class ScriptedPartition {
     int subscribeCount;
     int commandBatchCount;
     boolean announcingRoutes = true;
+    /** Is announced on each new connection, unless it is 0. */
+    long catalogVersion;
 
     private final int partitionId;
     private final Map<Integer, ScriptedPair> pairs;
@@ -173,6 +176,12 @@ final class ScriptedPartition {
 
         private void onHello(Connection connection) {
             connections.add(connection);
+            if (catalogVersion > 0) {
+                message.beginMessage(new CatalogVersionEncoder())
+                        .version(catalogVersion)
+                        .pairCount(pairs.size());
+                connection.send(message.getBuffer(), message.getLength());
+            }
             pairs.values().stream()
                     .filter(ScriptedPartition.this::isOwner)
                     .forEach(pair -> sendRoute(connection, pair.pairId, partitionId, pair.epoch));
