@@ -185,7 +185,7 @@ public final class Session {
         if (sessionPair == null) {
             refuseUnknownPair(command);
         } else if (accountDisabled && fields.isOrder()) {
-            refuseCommand(command, RefusalReason.ACCOUNT_DISABLED);
+            refuseDisabledAccount(command);
         } else if (refusable && !rateLimiter.tryAcquirePermit(resources.clock().getNanos())) {
             refuseCommand(command, RefusalReason.RATE_LIMIT);
         } else if (!fields.isOrder() && sessionPair.channel.isBookFull()) {
@@ -447,6 +447,23 @@ public final class Session {
                 reorderBuffer.releaseResult(command);
             });
         }
+    }
+
+    /** The refusal is final only if the account is still disabled after a confirmation, which follows the owner's access lists. */
+    private void refuseDisabledAccount(Slot command) {
+        command.resultHeld = true;
+        OwnerConfirmations owner = manager.getRouter().getPartitionLinks().getConfirmations(command.pairId);
+        refuseCommand(command, RefusalReason.ACCOUNT_DISABLED);
+        long requestId = owner.requestConfirmation();
+        owner.awaitResponse(() -> {
+            if (isClosed()) {
+                return;
+            }
+            if (!accountDisabled || !owner.isConfirmed(requestId)) {
+                command.refusalReason = RefusalReason.PAIR_UNAVAILABLE;
+            }
+            reorderBuffer.releaseResult(command);
+        });
     }
 
     private boolean checkCommand(long requestSequence) {

@@ -62,6 +62,21 @@ class LoginTest {
     }
 
     @Test
+    void shouldNotGiveAFinalAccountRefusalWithoutTheOwnersConfirmation() {
+        cluster.disabledAccountIds.add(1);
+        cluster.publishCatalog();
+        TestClient trader = TestClient.createLoggedIn(cluster, 1, 0);
+        cluster.getPair(1).committing = false;
+
+        trader.sendOrders(1, 1);
+        trader.sendOrders(2, 1);
+
+        assertThat(trader.waitForResults())
+                .map(result -> result.substring(0, result.indexOf(' ')))
+                .containsExactly("PAIR_UNAVAILABLE", "ACCOUNT_DISABLED");
+    }
+
+    @Test
     void shouldRejectKeyOfAnotherCluster() {
         client.apiKey = new ApiKeys(new byte[] {1}).createKey(new ApiKeys.Identity(1, 1, false));
 
