@@ -100,7 +100,12 @@ public record Catalog(
 
     /** Returns whether other belongs to the same cluster, and replacing it by this catalog would lose a change. */
     public boolean lacksChangesOf(Catalog other) {
-        return hasClusterId() && clusterId.equals(other.clusterId) && !descendsFrom(other);
+        if (!other.hasClusterId()) {
+            // A catalog of release 0.2.0 identifies its cluster only by the secret.
+            return keys.secretFingerprint().equals(other.keys.secretFingerprint())
+                    && skippedVersions.containsVersion(other.version);
+        }
+        return clusterId.equals(other.clusterId) && !descendsFrom(other);
     }
 
     public Catalog withSkippedVersions(SkippedVersions newSkippedVersions) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
@@ -14,6 +15,7 @@ import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ClusterIdentity;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
 import java.util.List;
@@ -99,6 +101,20 @@ class LateCatalogCopyTest {
         AccessLists lists = AccessLists.copyFromCatalog(getCatalog());
         assertThat(lists.isRevoked(sessionId)).isEqualTo(!command.equals("none"));
         assertThat(lists.isRevoked(sessionId - 1)).isEqualTo(command.equals("revoke-unregistered"));
+    }
+
+    @Test
+    void shouldMergeACopyWithoutAClusterIdOnlyIfItNamesTheSecret() {
+        Catalog lost = createLostVersion();
+        Catalog released = lost.withClusterId(ClusterIdentity.NONE).withRevokedSessions(List.of(5));
+        addPair("NEW");
+        assertThat(getCatalog().lacksChangesOf(released.withKeys(KeyState.EMPTY)))
+                .isFalse();
+
+        offerCopy(released);
+
+        assertThat(getCatalog().revokedSessionIds()).containsExactly(5);
+        assertThat(getCatalog().clusterId()).isEqualTo(lost.clusterId());
     }
 
     @Test

@@ -49,7 +49,7 @@ public record DivergedCatalogs(Catalog ancestor, Catalog stored, Catalog copy) {
                                         .filter(removed -> members.stream().noneMatch(removed::hasSameRoleAndAddress))
                                         .toList()),
                         mergedPairs.tradingStatusesByPairId(),
-                        copy.clusterId(),
+                        copy.hasClusterId() ? copy.clusterId() : stored.clusterId(),
                         SkippedVersions.computeIntersection(stored, copy),
                         mergedPairs.statusRevisionsByPairId(),
                         CommandVersions.mergeVersions(stored.commandVersionsByTarget(), copy.commandVersionsByTarget()))

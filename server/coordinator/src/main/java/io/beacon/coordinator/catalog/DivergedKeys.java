@@ -23,7 +23,8 @@ record DivergedKeys(KeyState ancestor, KeyState stored, KeyState copy) {
                 Math.max(registered.sessionIdLimit(), copy.sessionIdLimit()),
                 Stream.concat(stored.unregisteredRanges().stream(), unregisteredRanges)
                         .toList(),
-                Stream.concat(stored.revokedRanges().stream(), copy.revokedRanges().stream())
+                Stream.of(stored.revokedRanges(), copy.revokedRanges(), listReissuedRanges(registry))
+                        .flatMap(List::stream)
                         .distinct()
                         .toList(),
                 stored.secretFingerprint(),
@@ -33,7 +34,8 @@ record DivergedKeys(KeyState ancestor, KeyState stored, KeyState copy) {
                 Math.max(stored.accessRevision(), copy.accessRevision()),
                 Stream.concat(
                                 listRemainingLostRanges(registered, copy).stream(),
-                                listRemainingLostRanges(copy, registered).stream())
+                                listRemainingLostRanges(copy, registered).stream()
+                                        .map(lost -> exemptRegisteredKeys(lost, registry)))
                         .distinct()
                         .toList());
     }
@@ -58,6 +60,22 @@ record DivergedKeys(KeyState ancestor, KeyState stored, KeyState copy) {
             }
         }
         return remaining;
+    }
+
+    /** Two restores of one backup continue at similar identifiers. The copy's later generation starts above the registered keys. */
+    private LostRange exemptRegisteredKeys(LostRange copyRange, KeyRegistry registry) {
+        int limit = registry.getSessionIdLimit();
+        return copyRange.sessionIds().limit() < limit && copyRange.keyGeneration() > stored.getKeyGeneration(limit - 1)
+                ? new LostRange(new SessionIdRange(limit, limit), copyRange.keyGeneration())
+                : copyRange;
+    }
+
+    /** Returns the registered session identifiers that the copy has issued again. Two keys must not share a session. */
+    private List<SessionIdRange> listReissuedRanges(KeyRegistry registry) {
+        return listIssuedRanges(copy).stream()
+                .filter(range -> copy.getKeyGeneration(range.first()) > stored.getKeyGeneration(range.first()))
+                .flatMap(range -> subtractRanges(range, subtractRegisteredKeys(range, registry)).stream())
+                .toList();
     }
 
     private static List<SessionIdRange> subtractRegisteredKeys(SessionIdRange range, KeyRegistry registry) {

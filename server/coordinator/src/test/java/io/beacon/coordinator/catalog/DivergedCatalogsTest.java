@@ -84,6 +84,25 @@ class DivergedCatalogsTest {
         assertThat(merged.keys().getKeyGeneration(FIRST_ID + 10)).isEqualTo(7);
     }
 
+    @Test
+    void shouldRevokeOnlyTheRegisteredKeysThatASecondRestoreHasIssuedAgain() {
+        for (int sessionId = FIRST_ID + 10; sessionId < FIRST_ID + 20; sessionId++) {
+            registry.addKey(IssuedKey.describeKey(new ApiKeys.Identity(sessionId, 1, false), "key"));
+        }
+        KeyState first = KeyState.EMPTY.withLostRange(new LostRange(new SessionIdRange(FIRST_ID, FIRST_ID + 10), 7));
+        KeyState second = KeyState.EMPTY.withLostRange(new LostRange(new SessionIdRange(FIRST_ID, FIRST_ID + 12), 8));
+
+        Catalog merged = mergeCatalogs(
+                ORIGINAL.withKeys(first.withSessionIdLimit(FIRST_ID + 20)),
+                RESTORED.withKeys(second.withSessionIdLimit(FIRST_ID + 13)),
+                true);
+
+        assertThat(IntStream.range(FIRST_ID + 10, FIRST_ID + 20).filter(AccessLists.copyFromCatalog(merged)::isRevoked))
+                .containsExactly(FIRST_ID + 12);
+        assertThat(merged.keys().getKeyGeneration(FIRST_ID + 19)).isEqualTo(7);
+        assertThat(merged.keys().getKeyGeneration(FIRST_ID + 20)).isEqualTo(8);
+    }
+
     private Catalog mergeCatalogs(Catalog original, Catalog restored, boolean originalIsStored) {
         return new DivergedCatalogs(
                         ANCESTOR, originalIsStored ? original : restored, originalIsStored ? restored : original)
