@@ -17,5 +17,3 @@ feeds wait for at most two rounds of 0.5 s, and are retryable without a confirma
 
 **Cost and limits:** These answers take a round trip to the journal longer. No pair list is available while the registry has no owner. A silent
 owner delays a FIX mass cancel on all pairs by 0.5 s, and later ones not at all. Market data has its own connection to each partition.
-`pair add` returns when the catalog is stored, so `UNKNOWN_PAIR` can follow it until the registry's owner has that catalog. The pair is not open
-until then.

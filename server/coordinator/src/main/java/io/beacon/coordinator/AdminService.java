@@ -238,9 +238,10 @@ public final class AdminService {
         Catalog changed = leader.catalogs.recordCommand(
                 CatalogAdditions.addPair(leader.catalogs.getLatest(), pair),
                 Stream.of(CommandVersions.formatPairTarget(pair)));
-        CompletableFuture<PairDefinition> result = leader.requests.addRequest(STORE);
+        CompletableFuture<PairDefinition> result =
+                leader.requests.addRequest(STORE + ", and the owner of the session registry");
         LOG.info("adding a pair: {}", pair);
-        leader.catalogs.storeCatalog(changed, () -> result.complete(pair));
+        leader.catalogs.storeCatalog(changed, () -> leader.pairAdditions.onCommitted(pair, result));
         return result;
     }
 

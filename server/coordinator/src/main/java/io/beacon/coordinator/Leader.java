@@ -18,6 +18,7 @@ final class Leader {
     final MigrationDriver migrations;
     final TradingStatusChanges tradingStatuses;
     final PairSettingsChanges pairSettings;
+    final PairAdditions pairAdditions;
     final AccessChanges accessChanges;
     final PendingRequests requests;
 
@@ -54,6 +55,7 @@ final class Leader {
         requests = new PendingRequests(clock);
         tradingStatuses = new TradingStatusChanges(context, catalogs, requests);
         pairSettings = new PairSettingsChanges(context);
+        pairAdditions = new PairAdditions(context);
         accessChanges = new AccessChanges(context, catalogs, requests);
         lossAcceptances = new LossAcceptances(context, log);
         newestEntries = new NewestEntries(context, log, store, records);
@@ -73,6 +75,7 @@ final class Leader {
         migrations.reconcileMigrations();
         tradingStatuses.advanceChanges();
         pairSettings.advanceChanges();
+        pairAdditions.completeAdditions();
         accessChanges.advanceChanges();
         if (clock.hasElapsed(slowRoundNanos, SLOW_INTERVAL_MILLIS)) {
             slowRoundNanos = clock.getNanos();
