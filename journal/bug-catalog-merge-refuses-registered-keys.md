@@ -5,3 +5,5 @@
 - **Cause:** Both restores continued at similar session identifiers, and the second one's key generation applied to every identifier above its start.
 - **Fix:** The copy's generation starts above the registered keys. An identifier that both have issued is revoked, which `key list` shows.
 - **Test:** `DivergedCatalogsTest.shouldRevokeOnlyTheRegisteredKeysThatASecondRestoreHasIssuedAgain`.
+- **Still open:** The registered key of such an identifier should stay valid. A generation is only a lower bound, so it cannot exclude the second restore's
+  key alone, and two accounts must not share a session. `shouldKeepARegisteredKeyWhoseSessionASecondRestoreHasIssuedAgain` is expected to fail.

@@ -11,11 +11,13 @@ import io.beacon.cluster.KeyState.SessionIdRange;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.SkippedVersions;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DivergedCatalogsTest {
     private static final int FIRST_ID = KeyRegistry.FIRST_SESSION_ID;
@@ -86,21 +88,34 @@ class DivergedCatalogsTest {
 
     @Test
     void shouldRevokeOnlyTheRegisteredKeysThatASecondRestoreHasIssuedAgain() {
+        Catalog merged = mergeTwoRestores();
+
+        assertThat(IntStream.range(FIRST_ID + 10, FIRST_ID + 20).filter(AccessLists.copyFromCatalog(merged)::isRevoked))
+                .containsExactly(FIRST_ID + 12);
+        assertThat(merged.keys().getKeyGeneration(FIRST_ID + 19)).isEqualTo(7);
+        assertThat(merged.keys().getKeyGeneration(FIRST_ID + 20)).isEqualTo(8);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldKeepARegisteredKeyWhoseSessionASecondRestoreHasIssuedAgain() {
+        BrokenPromiseException.checkPromise(
+                !AccessLists.copyFromCatalog(mergeTwoRestores()).isRevoked(FIRST_ID + 12),
+                "the merge has revoked a registered key");
+    }
+
+    /** The log has registered FIRST_ID + 10 to FIRST_ID + 19, and the copy has issued FIRST_ID + 12. */
+    private Catalog mergeTwoRestores() {
         for (int sessionId = FIRST_ID + 10; sessionId < FIRST_ID + 20; sessionId++) {
             registry.addKey(IssuedKey.describeKey(new ApiKeys.Identity(sessionId, 1, false), "key"));
         }
         KeyState first = KeyState.EMPTY.withLostRange(new LostRange(new SessionIdRange(FIRST_ID, FIRST_ID + 10), 7));
         KeyState second = KeyState.EMPTY.withLostRange(new LostRange(new SessionIdRange(FIRST_ID, FIRST_ID + 12), 8));
 
-        Catalog merged = mergeCatalogs(
+        return mergeCatalogs(
                 ORIGINAL.withKeys(first.withSessionIdLimit(FIRST_ID + 20)),
                 RESTORED.withKeys(second.withSessionIdLimit(FIRST_ID + 13)),
                 true);
-
-        assertThat(IntStream.range(FIRST_ID + 10, FIRST_ID + 20).filter(AccessLists.copyFromCatalog(merged)::isRevoked))
-                .containsExactly(FIRST_ID + 12);
-        assertThat(merged.keys().getKeyGeneration(FIRST_ID + 19)).isEqualTo(7);
-        assertThat(merged.keys().getKeyGeneration(FIRST_ID + 20)).isEqualTo(8);
     }
 
     private Catalog mergeCatalogs(Catalog original, Catalog restored, boolean originalIsStored) {
