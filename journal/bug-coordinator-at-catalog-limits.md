@@ -11,3 +11,5 @@
   fails without the fix.
 - **Cost:** each follower holds the key registry, 20 bytes per key, and has one reader on journal group 0.
 - **Limit:** a coordinator that has just started, or has just ended a term, reads the whole log before it can lead.
+- **Test of the limit:** `RecoveryCostTest.shouldLeadAfterARestartWithoutReplayingEveryCatalogChange` is expected to fail: three
+  restarted coordinators send 59 journal reads until one leads after 100 changes, and 893 after 2,000.

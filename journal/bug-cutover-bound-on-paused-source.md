@@ -18,3 +18,8 @@
   commands of the remaining pairs still took up to 71 and 112 ms, and the cutovers' p99 was 46 and 99 ms. The other runs, and all runs without
   the change, had 11 to 35% steal time, so they allow no comparison.
 - **Also seen:** [A full write batch](bug-full-batch-stalls-commits.md) caused misses without pauses.
+- **On a slow network (open):** `CutoverLatencyTest.shouldMeetBoundOnASlowNetwork` is expected to fail. With a one-way latency of 8 ms,
+  the cutover's p99 is 72 to 73 ms in four seeds, against 49 to 50 ms before the migration.
+- **A large pair without a standby (open, no test):** The simulator does not reproduce it. With 50,000 and 200,000 orders on a saturated
+  source, the cutover's p99 is 7 to 17 ms. With pauses it is 24 to 28 ms, with or without a standby, and another pair of the source is
+  delayed no more than before the migration. The likely reason is that simulated work on a snapshot takes no CPU time.

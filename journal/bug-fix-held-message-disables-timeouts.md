@@ -8,3 +8,5 @@
 - **Fix:** Silence is excused only while reading is paused. The timeout starts when a Logout is in the held input.
 - **Test:** `LostLoginTest.shouldCancelOnDisconnectWhileARequestIsHeld`.
 - **Cost:** A client that dies with over 16 KiB of held input is still noticed only when the hold ends or its output stalls.
+- **Open case:** `LostLoginTest.shouldCancelOnDisconnectWhileHeldInputPausesReading` is expected to fail: with 400 held orders, the
+  client's bid still trades after 300 s of silence. With 40 it is cancelled.

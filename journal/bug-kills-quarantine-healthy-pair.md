@@ -18,3 +18,5 @@
 - **Cost:** a pair that really crashes each process that loads it stops a fourth partition, which then has no other pair.
 - **Limit:** a healthy pair whose retry is killed too waits for a restart or an empty partition. A kill during a load and a crash give the
   coordinator the same input, so any rule that keeps a bad pair from stopping every partition has such a number of kills.
+- **Test of the limit:** `QuarantineTest.shouldRetryAHealthyPairWhoseFirstRetryIsKilled` is expected to fail: after four kills the pair
+  has no owner for 300 s, beside three running partitions.

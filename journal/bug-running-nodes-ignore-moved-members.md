@@ -9,3 +9,5 @@
 - **Test:** `MovedMemberTest`.
 - **Limit:** The file still decides the coordinators in a node's own catalog, because a node must find them after any move. A node that restarts with an
   old file reaches a moved coordinator only after the next catalog change. Until it restarts with the new file, it reports lost entries only to the others.
+- **Tests of the limit:** `MovedMemberTest.shouldSendHeartbeatsToAMovedCoordinatorAfterARestartWithTheOldFile` and
+  `shouldReportALossToAMovedCoordinator` are expected to fail: the moved coordinator receives no such message in 60 s.

@@ -1,8 +1,15 @@
 package io.beacon.cluster;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.LossEvidenceDecoder;
+import io.beacon.protocol.codec.NodeHeartbeatDecoder;
 import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,10 +18,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The leader's cluster file has moved a member, and a running gateway still has the old file. */
+/** The leader's cluster file has moved a member, and another node still has the old file. */
 class MovedMemberTest {
+    private static final Member MOVED_COORDINATOR = new Member(Role.COORDINATOR, 1, "new-host", 1000, false);
+
     private final SimulatedWorld world = new SimulatedWorld(1);
+    private final Catalog file = createFileCatalog();
 
     @ParameterizedTest
     @EnumSource(names = {"FEED", "PARTITION", "GATEWAY"})
@@ -26,44 +37,99 @@ class MovedMemberTest {
 
     @Test
     void shouldSendHeartbeatsToAMovedCoordinator() {
-        Member moved = new Member(Role.COORDINATOR, 1, "new-host", 1000, false);
-        AtomicInteger frameCount = new AtomicInteger();
-        world.startProcess(
-                moved.host(),
-                environment -> environment.listen(
-                        moved.getInternalAddress(),
-                        ConnectionKind.INTERNAL,
-                        () -> (connection, buffer, offset, length) -> frameCount.incrementAndGet()));
+        AtomicInteger heartbeatCount = countFramesAtMovedCoordinator(NodeHeartbeatDecoder.TEMPLATE_ID);
 
-        runGateway(moved);
+        runGateway(MOVED_COORDINATOR);
 
-        assertThat(frameCount).hasPositiveValue();
+        assertThat(heartbeatCount).hasPositiveValue();
     }
 
-    private CoordinatorClient runGateway(Member moved) {
+    @Test
+    @ExpectedToFail(
+            value = "the file overrides the stored coordinator addresses",
+            withExceptions = BrokenPromiseException.class)
+    void shouldSendHeartbeatsToAMovedCoordinatorAfterARestartWithTheOldFile() {
+        AtomicInteger heartbeatCount = countFramesAtMovedCoordinator(NodeHeartbeatDecoder.TEMPLATE_ID);
+        Catalog stored = startLeader(MOVED_COORDINATOR);
+        Member gateway = file.getMembers(Role.GATEWAY).get(0);
+
+        runClient(startProcess(gateway), MemberNumbering.createNodeCatalog(file, stored, gateway), gateway);
+        world.runFor(TimeUnit.SECONDS.toNanos(60));
+
+        checkPromise(heartbeatCount.get() > 0, "heartbeatCount=" + heartbeatCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "loss reports use only the file's coordinator addresses",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReportALossToAMovedCoordinator() {
+        AtomicInteger reportCount = countFramesAtMovedCoordinator(LossEvidenceDecoder.TEMPLATE_ID);
+        startLeader(MOVED_COORDINATOR);
+        Member feed = file.getMembers(Role.FEED).get(0);
+        Environment environment = startProcess(feed);
+        Catalog catalog = runClient(environment, file, feed).getCatalog();
+
+        new LossReporter(environment, catalog, feed).reportLoss(1, new EntryMark(1, 1), "stored outcomes", () -> {});
+        world.runFor(TimeUnit.SECONDS.toNanos(60));
+
+        checkPromise(reportCount.get() > 0, "reportCount=" + reportCount);
+    }
+
+    private static Catalog createFileCatalog() {
         List<Member> members = new ArrayList<>();
         for (Role role : List.of(Role.COORDINATOR, Role.FEED, Role.PARTITION, Role.GATEWAY)) {
             for (int index = 0; index < 2; index++) {
                 members.add(new Member(role, index, role.getLabel() + "-" + index, 1000, false));
             }
         }
-        Catalog file = new Catalog(0, List.copyOf(members), List.of(), 1, List.of(), List.of());
+        return new Catalog(0, members, List.of(), 1, List.of(), List.of());
+    }
+
+    private AtomicInteger countFramesAtMovedCoordinator(int templateId) {
+        AtomicInteger frameCount = new AtomicInteger();
+        world.startProcess(
+                MOVED_COORDINATOR.host(),
+                environment -> environment.listen(
+                        MOVED_COORDINATOR.getInternalAddress(),
+                        ConnectionKind.INTERNAL,
+                        () -> (connection, buffer, offset, length) -> {
+                            if (Messages.getTemplateId(buffer, offset) == templateId) {
+                                frameCount.incrementAndGet();
+                            }
+                        }));
+        return frameCount;
+    }
+
+    /** Returns the committed catalog, which the leader sends in response to each frame. */
+    private Catalog startLeader(Member moved) {
+        List<Member> members = new ArrayList<>(file.members());
         members.replaceAll(member -> member.getId().equals(moved.getId()) ? moved : member);
-        CatalogFrames committed = new CatalogFrames(new Catalog(2, members, List.of(), 1, List.of(), List.of()));
+        Catalog committed = new Catalog(2, members, List.of(), 1, List.of(), List.of());
+        CatalogFrames frames = new CatalogFrames(committed);
         Member leader = file.getMembers(Role.COORDINATOR).get(0);
         world.startProcess(
                 leader.host(),
                 environment -> environment.listen(
                         leader.getInternalAddress(),
                         ConnectionKind.INTERNAL,
-                        () -> (connection, buffer, offset, length) -> committed.sendTo(connection)));
+                        () -> (connection, buffer, offset, length) -> frames.sendTo(connection)));
+        return committed;
+    }
+
+    private Environment startProcess(Member member) {
+        return world.startProcess(member.host(), environment -> {}).getEnvironment();
+    }
+
+    private CoordinatorClient runGateway(Member moved) {
+        startLeader(moved);
         Member gateway = file.getMembers(Role.GATEWAY).get(0);
-        CoordinatorClient client = new CoordinatorClient(
-                world.startProcess(gateway.host(), environment -> {}).getEnvironment(),
-                file,
-                gateway,
-                1,
-                new CoordinatorClient.Listener() {});
+        return runClient(startProcess(gateway), file, gateway);
+    }
+
+    private CoordinatorClient runClient(Environment environment, Catalog initialCatalog, Member self) {
+        CoordinatorClient client =
+                new CoordinatorClient(environment, initialCatalog, self, 1, new CoordinatorClient.Listener() {});
         world.runFor(TimeUnit.MILLISECONDS.toNanos(500));
         assertThat(client.getCatalog().version()).isEqualTo(2);
         return client;

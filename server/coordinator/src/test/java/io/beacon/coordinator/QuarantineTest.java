@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair that crashes its partitions, and healthy pairs whose partitions are killed. All durations are simulated time. */
 class QuarantineTest {
@@ -248,16 +250,30 @@ class QuarantineTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "no partition is drained after a failed retry",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRetryAHealthyPairWhoseFirstRetryIsKilled() {
+        occupySevenPartitions();
+        cluster.getLog(1).onApply = partition -> {
+            if (emptyByStoppedPartition.size() < 4) {
+                recordStop(partition);
+                partition.crashProcess();
+            }
+        };
+
+        cluster.runMillis(300_000);
+
+        assertThat(emptyByStoppedPartition.values()).containsExactly(false, false, false, true);
+        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1);
+        checkPromise(
+                cluster.getOwnerId(1) >= 0,
+                "unavailableReason=" + cluster.getStatus().findPair(1).unavailableReason());
+    }
+
+    @Test
     void shouldDrainOnlyOnePartitionForAPairThatCrashesEachOne() {
-        occupySpares();
-        for (int partitionId : new int[] {5, 6}) {
-            cluster.startMember(cluster.completeRequest(
-                    admin -> admin.addPartition(new AddPartitionRequest("partition-" + partitionId, 9_000, true))));
-            cluster.runMillis(3_000);
-            int pairId = partitionId == 5 ? 5 : 8;
-            cluster.waitUntilFinished(cluster.callAdmin(admin -> admin.migratePair(pairId, partitionId)));
-        }
-        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).contains(0, 1, 2, 3, 4, 5, 6);
+        occupySevenPartitions();
         cluster.getLog(1).onApply = partition -> {
             recordStop(partition);
             partition.crashProcess();
@@ -276,6 +292,18 @@ class QuarantineTest {
         cluster.callAdmin(admin -> admin.migratePair(7, 4));
         cluster.runMillis(3_000);
         assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).contains(0, 1, 2, 3, 4);
+    }
+
+    private void occupySevenPartitions() {
+        occupySpares();
+        for (int partitionId : new int[] {5, 6}) {
+            cluster.startMember(cluster.completeRequest(
+                    admin -> admin.addPartition(new AddPartitionRequest("partition-" + partitionId, 9_000, true))));
+            cluster.runMillis(3_000);
+            int pairId = partitionId == 5 ? 5 : 8;
+            cluster.waitUntilFinished(cluster.callAdmin(admin -> admin.migratePair(pairId, partitionId)));
+        }
+        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).contains(0, 1, 2, 3, 4, 5, 6);
     }
 
     private void recordStop(ScriptedPartition partition) {

@@ -1,11 +1,14 @@
 package io.beacon.fix;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostLoginTest extends VenueTest {
     @Test
@@ -85,6 +88,37 @@ class LostLoginTest extends VenueTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void shouldCancelOnDisconnectWhileARequestIsHeld(boolean sendsLogout) {
+        RawClient client = logOnWithHeldRequest();
+        if (sendsLogout) {
+            client.sendMessage("5", "");
+        }
+        venue.runForMillis(sendsLogout ? 2000 : 74_000);
+
+        RawClient seller = logOn(2);
+        placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
+        seller.expectMessage("150=4|58=UNFILLED");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "paused reading suspends the heartbeat timeout",
+            withExceptions = BrokenPromiseException.class)
+    void shouldCancelOnDisconnectWhileHeldInputPausesReading() {
+        RawClient client = logOnWithHeldRequest();
+        for (int index = 0; index < 400; index++) {
+            client.sendMessage("D", "11=held-" + index + "|40=2|44=1|38=1|" + BUY);
+        }
+        venue.runForMillis(300_000); // The heartbeat timeout is 72 s.
+
+        RawClient seller = logOn(2);
+        placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
+        String report = seller.expectMessage("35=8|11=ask");
+        checkPromise(!report.contains("|150=F|"), "the silent client's order traded: report=" + report);
+        assertThat(report).contains("|58=UNFILLED|");
+    }
+
+    /** The session has cancel-on-disconnect, a resting bid, and a request that waits for an unavailable pair. */
+    private RawClient logOnWithHeldRequest() {
         String otherPair = "55=ETH-USD|54=1|60=<TIME>";
         RawClient client = sendLogon(0, venue.createKey(1, 1), 1, "|8013=Y");
         client.expectMessage("35=A");
@@ -98,14 +132,7 @@ class LostLoginTest extends VenueTest {
         client.sendMessage("F", "11=cancel|41=other|" + otherPair);
         client.sendMessage("AF", "584=all|585=7");
         client.sendMessage("D", "11=held|40=2|44=1|38=1|" + BUY);
-        if (sendsLogout) {
-            client.sendMessage("5", "");
-        }
-        venue.runForMillis(sendsLogout ? 2000 : 74_000);
-
-        RawClient seller = logOn(2);
-        placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
-        seller.expectMessage("150=4|58=UNFILLED");
+        return client;
     }
 
     @Test

@@ -57,6 +57,16 @@ class CutoverLatencyTest {
         verifyCutoverBound(CutoverLatencyTest::slowJournalSyncs, CommandFlow.UNFILLED_ORDER, 200);
     }
 
+    /** With a one-way latency of 8 ms, the p99 before the migration is 49 to 50 ms. */
+    @Test
+    @ExpectedToFail(value = "a cutover adds network hops to a command", withExceptions = BrokenPromiseException.class)
+    void shouldMeetBoundOnASlowNetwork() {
+        verifyCutoverBound(
+                run -> run.world.getNetwork().setLatencyNanos(8 * MILLISECOND, 8 * MILLISECOND),
+                CommandFlow.UNFILLED_ORDER,
+                1);
+    }
+
     /** The source then applies about 40 work units per millisecond. */
     private static void limitSourceRate(ScriptedRun run) {
         run.cluster.getProcess(run.source).setRoundDelayNanos(400 * MICROSECOND);

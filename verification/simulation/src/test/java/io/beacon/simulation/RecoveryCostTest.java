@@ -13,10 +13,12 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The work that a new owner, a feed or a new leader must replay. */
 class RecoveryCostTest {
@@ -48,6 +50,16 @@ class RecoveryCostTest {
     void shouldElectLeaderWithoutReplayingEveryCatalogChange() {
         long firstReadCount = countElectionReadsAfterChanges(50);
         long secondReadCount = countElectionReadsAfterChanges(450);
+        checkPromise(
+                secondReadCount < 3 * firstReadCount,
+                "firstReadCount=" + firstReadCount + ", secondReadCount=" + secondReadCount);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the catalog log has no checkpoint", withExceptions = BrokenPromiseException.class)
+    void shouldLeadAfterARestartWithoutReplayingEveryCatalogChange() {
+        long firstReadCount = countStartupReadsAfterChanges(50);
+        long secondReadCount = countStartupReadsAfterChanges(950);
         checkPromise(
                 secondReadCount < 3 * firstReadCount,
                 "firstReadCount=" + firstReadCount + ", secondReadCount=" + secondReadCount);
@@ -98,13 +110,16 @@ class RecoveryCostTest {
     }
 
     /** Disables and enables one account cycleCount times, which leaves the size of the catalog unchanged. */
-    private long countElectionReadsAfterChanges(int cycleCount) {
+    private void changeCatalog(int cycleCount) {
         for (int index = 0; index < 2 * cycleCount; index++) {
             boolean disabled = index % 2 == 0;
             var response = run.cluster.callAdmin(admin -> admin.setAccountDisabled(77, disabled));
             assertThat(run.world.runUntil(response::isDone, 5 * SECOND)).isTrue();
             assertThat(response).isCompleted();
         }
+    }
+
+    private AtomicLong observeCoordinatorReadCount() {
         AtomicLong readCount = new AtomicLong();
         run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             if (sender.getHost().getName().startsWith(Role.COORDINATOR.getLabel())
@@ -115,6 +130,26 @@ class RecoveryCostTest {
                 readCount.incrementAndGet();
             }
         });
+        return readCount;
+    }
+
+    /** Restarts all coordinators, and counts their journal reads until one leads. */
+    private long countStartupReadsAfterChanges(int cycleCount) {
+        changeCatalog(cycleCount);
+        List<Member> coordinators = run.cluster.catalog.getMembers(Role.COORDINATOR);
+        coordinators.forEach(coordinator -> run.cluster.getProcess(coordinator).kill());
+        AtomicLong readCount = observeCoordinatorReadCount();
+        coordinators.forEach(run.cluster::startMember);
+        run.simulation.waitUntil("a leader", () -> run.cluster.findLeader() == null ? "there is none" : null);
+        long startupReadCount = readCount.get();
+        run.simulation.waitUntilReady();
+        assertThat(startupReadCount).isPositive();
+        return startupReadCount;
+    }
+
+    private long countElectionReadsAfterChanges(int cycleCount) {
+        changeCatalog(cycleCount);
+        AtomicLong readCount = observeCoordinatorReadCount();
         Member formerLeader = run.cluster.findLeader();
         run.injectFault(formerLeader, NodeFault.KILL, 2 * SECOND);
         run.simulation.waitUntil(
