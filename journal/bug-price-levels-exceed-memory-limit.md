@@ -14,3 +14,5 @@
   not at its next page. Orders that were already forwarded still exceed the limit.
 - **Changed test:** `shouldTakeAFullPairOverOnAPartitionWithTheSameLimit` reached a ready cluster only because the new owner forgot the
   limit. It now expects a refusal, and empties the book before its recovery check.
+  A review found that it no longer listed the full book's orders, which it now does. `MarketDataMemoryTest` shrinks a feed below its book, and
+  now also expects the full book in `status`.

@@ -8,6 +8,10 @@ import io.beacon.cluster.Role;
 import org.junit.jupiter.api.Test;
 
 class MarketDataMemoryTest {
+    /** The owner limits a book to what its feed can replay. */
+    private static final String FULL_BOOK_PROBLEM =
+            "BTC-USD refuses new orders: its book has reached its share of direct_memory_mebibytes";
+
     /** A quarter of the direct memory is for these books, and this one takes over ten pages of 16 KiB. */
     @Test
     void shouldRefuseBookThatExceedsMemoryAndKeepRunning() {
@@ -27,10 +31,10 @@ class MarketDataMemoryTest {
         assertThat(venue.getProcess(Role.FEED, 1).isAlive()).isTrue();
         venue.runForMillis(1000);
         assertThat(venue.callAdmin(admin -> admin.getStatus()).problems())
-                .singleElement()
-                .asString()
-                .contains("feed-1", "cannot replay a pair");
+                .hasSize(2)
+                .contains(FULL_BOOK_PROBLEM)
+                .anySatisfy(problem -> assertThat(problem).contains("feed-1", "cannot replay a pair"));
         venue.runForMillis(60_000);
-        assertThat(venue.callAdmin(admin -> admin.getStatus()).problems()).isEmpty();
+        assertThat(venue.callAdmin(admin -> admin.getStatus()).problems()).containsExactly(FULL_BOOK_PROBLEM);
     }
 }
