@@ -11,3 +11,5 @@
 - **Test:** `LateCatalogCopyTest`.
 - **Limits:** Of two partitions, gateways or feeds that were added with one name, only that of the later catalog stays. A pair's settings are
   merged as a whole, not one by one.
+- **Still open, expected to fail:** `LateCatalogCopyTest.shouldKeepChangesOfDifferentSettingsOfOnePair` and
+  `shouldKeepTwoMembersThatWereAddedWithOneName`.

@@ -10,3 +10,5 @@
 - **Test:** `LateCatalogCopyTest` and `CommandVersionsTest`.
 - **Cost and limits:** The catalog keeps 1,024 command versions, about 40 kB; older commands are merged by their states. A revoked skipped range
   also covers a key that the newer disks issue between their return and the merge.
+- **Still open, expected to fail:** `LateCatalogCopyTest.shouldKeepAnAccountDisabledAfterItsCommandVersionIsEvicted`, which passes with one target fewer, and
+  `shouldNotRevokeAKeyIssuedAfterTheRevocationOfALostRange`, which passes without the revocation.

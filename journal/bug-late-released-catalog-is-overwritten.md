@@ -6,3 +6,5 @@
 - **Fix:** A copy without an identifier is merged if it names the cluster's secret and the log has skipped its version.
 - **Test:** `LateCatalogCopyTest.shouldMergeACopyWithoutAClusterIdOnlyIfItNamesTheSecret`.
 - **Limits:** Such a copy is still overwritten after a change of the secret. One of another cluster with the same secret cannot be told apart, as in 0.2.0.
+- **Still open, expected to fail:** `LateCatalogCopyTest.shouldMergeACopyWithoutAClusterIdAfterASecretChange`, which passes with an unchanged secret, and
+  `shouldNotMergeAForeignCopyWithoutAClusterId`, which passes if the copy has another cluster's identifier.

@@ -1,11 +1,16 @@
 package io.beacon.coordinator;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.KeyState;
+import io.beacon.cluster.KeyState.LostRange;
+import io.beacon.cluster.KeyState.SessionIdRange;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
@@ -16,6 +21,7 @@ import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClusterIdentity;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
 import java.util.List;
@@ -23,6 +29,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's commands are confirmed. Then a member returns with a copy of the catalog that has earlier, lost changes. */
 class LateCatalogCopyTest {
@@ -170,6 +177,112 @@ class LateCatalogCopyTest {
         assertThat(getCatalog().getJournalGroup(1)).isEqualTo(replicas);
     }
 
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldMergeACopyWithoutAClusterIdAfterASecretChange() {
+        Catalog lost = createLostVersion();
+        cluster.secret = "the replacement secret".getBytes(UTF_8);
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.waitUntilReady();
+        addPair("NEW");
+
+        runCopyHolder(lost.withClusterId(ClusterIdentity.NONE).withRevokedSessions(List.of(5)));
+
+        checkPromise(getCatalog().revokedSessionIds().contains(5), "the copy's revocation is lost: sessionId=5");
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldKeepAnAccountDisabledAfterItsCommandVersionIsEvicted() {
+        cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, true));
+        Catalog lost = createLostVersion();
+        cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, true));
+        for (int offset = 1; offset <= CommandVersions.MAX_TARGET_COUNT; offset++) {
+            int otherAccountId = ACCOUNT_ID + offset;
+            cluster.completeRequest(admin -> admin.setAccountDisabled(otherAccountId, true));
+        }
+
+        offerCopy(CatalogAdditions.setAccountDisabled(lost, ACCOUNT_ID, false)
+                .withCommandVersions(Map.of(CommandVersions.formatAccountTarget(ACCOUNT_ID), lost.version())));
+
+        checkPromise(
+                getCatalog().disabledAccountIds().contains(ACCOUNT_ID),
+                "an earlier command has enabled accountId=" + ACCOUNT_ID);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldNotMergeAForeignCopyWithoutAClusterId() {
+        Catalog lost = createLostVersion();
+        List<Member> foreignMembers = lost.members().stream()
+                .map(member -> new Member(
+                        member.role(), member.index(), "foreign-" + member.host(), member.port(), member.spare()))
+                .toList();
+        addPair("NEW");
+
+        runCopyHolder(lost.withClusterId(ClusterIdentity.NONE)
+                .withMembers(foreignMembers)
+                .withDisabledAccounts(List.of(ACCOUNT_ID)));
+
+        checkPromise(
+                getCatalog().disabledAccountIds().isEmpty(), "the foreign copy has disabled accountId=" + ACCOUNT_ID);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldKeepChangesOfDifferentSettingsOfOnePair() {
+        Catalog lost = createLostVersion();
+        PairSettings quantityLimit = new PairSettings(null, null, 70L, null, null, null, null, null);
+        var unused = cluster.callAdmin(admin -> admin.changePairSettings(1, createPriceLimit(500)));
+        cluster.runMillis(500);
+
+        offerCopy(lost.withPairs(lost.pairs().stream()
+                .map(pair -> pair.isTradingPair() ? quantityLimit.applyTo(pair, 1) : pair)
+                .toList()));
+
+        assertThat(getCatalog().findPair(1).maxPrice()).isEqualTo(500);
+        assertThat(getCatalog().findPair(2).maxQuantity()).isEqualTo(70);
+        long maxQuantity = getCatalog().findPair(1).maxQuantity();
+        checkPromise(maxQuantity == 70, "the copy's limit of 70 is lost: maxQuantity=" + maxQuantity);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldNotRevokeAKeyIssuedAfterTheRevocationOfALostRange() {
+        Catalog lost = createLostVersion();
+        SessionIdRange range = new SessionIdRange(KeyRegistry.FIRST_SESSION_ID, KeyRegistry.FIRST_SESSION_ID + 100_000);
+        KeyState revokedKeys =
+                lost.keys().withLostRange(new LostRange(range, 1)).revokeUnregisteredKeysAfter(0);
+        int sessionId = cluster.completeRequest(admin -> admin.createKey(ACCOUNT_ID, false))
+                .sessionId();
+        assertThat(AccessLists.copyFromCatalog(getCatalog()).isRevoked(sessionId))
+                .isFalse();
+
+        offerCopy(lost.withKeys(revokedKeys));
+
+        checkPromise(
+                !AccessLists.copyFromCatalog(getCatalog()).isRevoked(sessionId),
+                "an earlier revocation covers the registered sessionId=" + sessionId);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldKeepTwoMembersThatWereAddedWithOneName() {
+        Catalog lost = createLostVersion();
+        cluster.completeRequest(admin -> admin.addMembers(createGatewayRequest("stored")));
+
+        offerCopy(Membership.addMembers(lost, createGatewayRequest("copy")));
+
+        List<String> hosts =
+                getCatalog().getMembers(Role.GATEWAY).stream().map(Member::host).toList();
+        assertThat(hosts).contains("stored");
+        checkPromise(hosts.contains("copy"), "the copy's gateway is lost: hosts=" + hosts);
+    }
+
+    private static AddMembersRequest createGatewayRequest(String host) {
+        return new AddMembersRequest(Role.GATEWAY, List.of(new Address(host, 9_000)), false);
+    }
+
     private static AddMembersRequest createGroupRequest(String host) {
         return new AddMembersRequest(
                 Role.JOURNAL,
@@ -194,13 +307,17 @@ class LateCatalogCopyTest {
     }
 
     private void offerCopy(Catalog copy) {
+        runCopyHolder(copy);
+        assertThat(getCatalog().descendsFrom(copy)).isTrue();
+    }
+
+    private void runCopyHolder(Catalog copy) {
         Member holder = new Member(Role.PARTITION, 99, "holder", 1, false);
         SimulatedProcess process = cluster.world.startProcess("holder", environment -> new CoordinatorClient(
                         environment, cluster.fileCatalog, holder, 0, new CoordinatorClient.Listener() {})
                 .setStoredCatalog(copy));
         cluster.runMillis(3_000);
         process.kill();
-        assertThat(getCatalog().descendsFrom(copy)).isTrue();
     }
 
     private Catalog getCatalog() {
