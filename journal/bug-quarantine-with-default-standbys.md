@@ -15,3 +15,7 @@ with `-Dbeacon.defaultStandbys`. Both failed without the fix.
 
 **Cost.** After a real cut of two partitions, the pairs that lost both copies are suspects, so a partition loads one of them at a time, as
 after two crashes. That delay was not measured.
+
+**Open** (independent model-run check, review4; both cases of `SharedSilenceTest` are expected to fail). If an unrelated partition pauses
+during the hang, all 5 still hang. Conversely, the fix quarantines a healthy pair after three cuts: 2.9 s without an owner instead of 0.9 s.
+Recording the silence for every pair with two silent copies left one partition running, but would expose more pairs to the second case.

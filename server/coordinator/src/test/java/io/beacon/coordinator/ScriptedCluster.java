@@ -96,7 +96,10 @@ final class ScriptedCluster {
 
     /** Returns a ready cluster whose policy has learned the baseline rates. */
     static ScriptedCluster startCluster(long seed) {
-        ScriptedCluster cluster = new ScriptedCluster(seed);
+        return startCluster(new ScriptedCluster(seed));
+    }
+
+    static ScriptedCluster startCluster(ScriptedCluster cluster) {
         cluster.fileCatalog.members().forEach(cluster::startMember);
         cluster.waitUntilReady();
         cluster.runMillis(3_000);

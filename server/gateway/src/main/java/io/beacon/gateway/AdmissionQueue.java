@@ -22,7 +22,7 @@ final class AdmissionQueue {
     private static final int WAIT_REDUCTION_DIVISOR = 4;
 
     /** This part of maxQueueDelayMillis is left for the client's connection and for errors of the estimates. */
-    private static final int MARGIN_DIVISOR = 5;
+    static final int MARGIN_DIVISOR = 5;
 
     /** An overload ends after this long without a refusal. */
     private static final long OVERLOAD_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);

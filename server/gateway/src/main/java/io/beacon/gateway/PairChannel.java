@@ -17,6 +17,7 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.runtime.LatencyStage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -143,8 +144,12 @@ final class PairChannel implements PairSubscription.Listener {
         return queue.hasWaitingSessions();
     }
 
-    boolean isBookFull() {
-        return subscription.getOrderCreditLimit() == 0;
+    /** Returns whether the book is at its memory limit, and a list would get its result in time. */
+    boolean canListFullBook() {
+        return subscription.getOrderCreditLimit() == 0
+                && !hasWaitingSessions()
+                && AdmissionQueue.MARGIN_DIVISOR * getWaitingNanos()
+                        < TimeUnit.MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
     }
 
     /** Returns false if an order must be refused on arrival. */

@@ -188,7 +188,7 @@ public final class Session {
             refuseDisabledAccount(command);
         } else if (refusable && !rateLimiter.tryAcquirePermit(resources.clock().getNanos())) {
             refuseCommand(command, RefusalReason.RATE_LIMIT);
-        } else if (!fields.isOrder() && sessionPair.channel.isBookFull()) {
+        } else if (!fields.isOrder() && sessionPair.channel.canListFullBook()) {
             sessionPair.channel.submitEntry(sessionPair, command, false); // A list then uses a cancel's credit.
         } else if (refusable && !sessionPair.channel.tryAdmitOrder(sessionPair)) {
             refuseCommand(command, RefusalReason.OVERLOADED);

@@ -104,6 +104,24 @@ class MemoryLimitTest {
     }
 
     @Test
+    void shouldRefuseTheListsThatOverloadAFullBook() {
+        restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), LIMIT_BYTES);
+        run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
+        fillBook();
+        run.cluster
+                .getProcess(run.cluster.findOwner(PAIR_ID))
+                .setRoundDelayNanos(run.cluster.plan.partition().roundWorkUnits() * 20_000L);
+        CommandFlow flow = new CommandFlow(run, 0);
+
+        flow.sendPeriodically(
+                Trader.Command.createWithoutOrder(PAIR_ID, EntryType.LIST_ORDERS, Side.NONE, 0), 60, MILLISECOND);
+        run.world.runFor(SECOND);
+
+        assertThat(flow.measureMaxLatencyMillis(500 * MILLISECOND)).isLessThan(50);
+        assertThat(flow.trader.getRefusalCount()).isPositive();
+    }
+
+    @Test
     void shouldLimitThePriceLevelsOfAnEmptiedBook() {
         restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), LIMIT_BYTES);
         fillBook();
