@@ -46,7 +46,7 @@ final class Trader {
         population = plan.getPopulation(session, pairIndex);
         measured = session.group().measured;
         share = plan.getShare(session, pairIndex);
-        preloadOrderCount = (int) Math.ceil(share * pair.preloadOrderCount());
+        preloadOrderCount = plan.getPreloadOrderCount(session, pairIndex);
         boolean holdBookSize = pair.flow().holdBookSize;
         minOrderCount = holdBookSize ? preloadOrderCount + 1 : 0;
         int steadyOrderCount = preloadOrderCount + preloadOrderCount / 10 + ORDER_COUNT_SLACK;

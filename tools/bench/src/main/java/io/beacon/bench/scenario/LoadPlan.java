@@ -7,8 +7,10 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -23,6 +25,9 @@ public final class LoadPlan {
     private static final double CPU_SECONDS_PER_WRITE = 18e-6;
     private static final double CPU_SECONDS_PER_COMMAND = 2e-6;
 
+    /** Of max_account_order_count. The flow may add a tenth to a session's preload. */
+    private static final double MAX_ACCOUNT_PRELOAD_FRACTION = 0.9;
+
     private final Scenario scenario;
     private final long seed;
     private final List<PairDefinition> definitions;
@@ -30,6 +35,7 @@ public final class LoadPlan {
     private final List<SessionPlan> sessions = new ArrayList<>();
     private final Set<Integer> hotPartitionIds = new HashSet<>();
     private final double[] totalWeightByPair;
+    private final List<Map<Integer, Double>> preloadFactorsByPair;
 
     public LoadPlan(Scenario scenario, List<PairDefinition> tradingPairs, long seed) {
         this.scenario = scenario;
@@ -39,6 +45,9 @@ public final class LoadPlan {
         SplittableRandom random = new SplittableRandom(seed);
         scenario.sessions.forEach(group -> planSessions(group, random));
         planPairs(random);
+        preloadFactorsByPair = IntStream.range(0, pairs.size())
+                .mapToObj(this::computePreloadFactors)
+                .toList();
         scenario.events.forEach(event -> selectPairs(event.pairs));
         scenario.faults.forEach(fault -> selectPairs(fault.pairs));
     }
@@ -121,6 +130,46 @@ public final class LoadPlan {
 
     public long getPreloadOrderCount() {
         return pairs.stream().mapToLong(PairPlan::preloadOrderCount).sum();
+    }
+
+    /** Returns the session's part of a pair's preload, rounded up. */
+    public int getPreloadOrderCount(SessionPlan session, int pairIndex) {
+        double orderCount = getShare(session, pairIndex) * pairs.get(pairIndex).preloadOrderCount();
+        return (int)
+                Math.ceil(orderCount * preloadFactorsByPair.get(pairIndex).getOrDefault(session.accountIndex(), 1.0));
+    }
+
+    /**
+     * Returns a factor for each account index that moves orders above MAX_ACCOUNT_PRELOAD_FRACTION to the pair's other
+     * accounts. If they cannot take them, all get equal parts. The factor of an absent account is 1.
+     */
+    private Map<Integer, Double> computePreloadFactors(int pairIndex) {
+        PairPlan pair = pairs.get(pairIndex);
+        double maxOrderCount = MAX_ACCOUNT_PRELOAD_FRACTION * pair.definition().maxAccountOrderCount();
+        if (pair.preloadOrderCount() <= maxOrderCount) {
+            return Map.of();
+        }
+        Map<Integer, Double> orderCountsByAccount = new TreeMap<>();
+        for (SessionPlan session : sessions) {
+            if (session.pairIndexes().contains(pairIndex)) {
+                orderCountsByAccount.merge(
+                        session.accountIndex(), getShare(session, pairIndex) * pair.preloadOrderCount(), Double::sum);
+            }
+        }
+        List<Map.Entry<Integer, Double>> largestFirst = new ArrayList<>(orderCountsByAccount.entrySet());
+        largestFirst.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
+        maxOrderCount = Math.max(maxOrderCount, (double) pair.preloadOrderCount() / largestFirst.size());
+
+        Map<Integer, Double> factors = new TreeMap<>();
+        double unassignedCount = pair.preloadOrderCount();
+        double remainingUnscaledCount = pair.preloadOrderCount();
+        for (Map.Entry<Integer, Double> account : largestFirst) {
+            double factor = Math.min(unassignedCount / remainingUnscaledCount, maxOrderCount / account.getValue());
+            factors.put(account.getKey(), factor);
+            unassignedCount -= factor * account.getValue();
+            remainingUnscaledCount -= account.getValue();
+        }
+        return factors;
     }
 
     /** The commands that a session sends in one round share their system calls, which are most of the cost. */

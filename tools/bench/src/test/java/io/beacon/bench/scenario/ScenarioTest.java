@@ -6,17 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.PairDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScenarioTest {
     private static final Path SCENARIO_DIRECTORY = Path.of("../..", "scenarios");
@@ -39,6 +43,46 @@ class ScenarioTest {
         assertThat(plan.getSessions()).hasSize(6000);
         assertThat(plan.getPeakPerSecond()).isEqualTo(39 * 3000 + 200_000);
         assertThat(plan.getPairs().get(0).preloadOrderCount()).isGreaterThan(2_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"weak-source.yaml", "weak-source-saturated.yaml"})
+    void shouldKeepPreloadAndFlowBelowTheAccountOrderLimitWithAnySeed(String fileName) {
+        Scenario scenario = Scenario.readFile(SCENARIO_DIRECTORY.resolve(fileName));
+        List<PairDefinition> pairs = planScenario(scenario).getPairs().stream()
+                .map(PairPlan::definition)
+                .toList();
+
+        for (long seed = 1; seed <= 300; seed++) {
+            IntSummaryStatistics counts = streamPreloadOrderCounts(new LoadPlan(scenario, pairs, seed))
+                    .summaryStatistics();
+
+            assertThat(counts.getMax() * 11 / 10 + 16)
+                    .as("seed=%d", seed)
+                    .isLessThan(pairs.get(0).maxAccountOrderCount());
+            assertThat(counts.getSum()).as("seed=%d", seed).isBetween(2_100_000L, 2_100_000 + counts.getCount());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1000000, 300000, 300000, 100000",
+        "2000000, 450000, 825000, 275000",
+        "2400000, 450000, 900000, 600000",
+        "2850000, 475000, 950000, 950000"
+    })
+    void shouldMoveOnlyAnAccountsExcessPreloadToOtherAccounts(
+            int orderCount, int expectedSharedCount, int expectedMediumCount, int expectedSmallCount) {
+        LoadPlan plan = createPlan("""
+                sessions: [{count: 2, sessions_per_account: 2, weight: 3, skew: 0}, {count: 1, weight: 3}, {count: 1}]
+                preloads: [{pairs: 1, order_count: %d}]
+                """.formatted(orderCount));
+
+        assertThat(streamPreloadOrderCounts(plan).asDoubleStream().toArray())
+                .containsExactly(
+                        new double[] {expectedSharedCount, expectedSharedCount, expectedMediumCount, expectedSmallCount
+                        },
+                        within(1.0));
     }
 
     @Test
@@ -146,6 +190,12 @@ class ScenarioTest {
         assertThatThrownBy(() -> createPlan(yaml))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    private static IntStream streamPreloadOrderCounts(LoadPlan plan) {
+        return plan.getSessions().stream()
+                .filter(session -> session.pairIndexes().contains(0))
+                .mapToInt(session -> plan.getPreloadOrderCount(session, 0));
     }
 
     private LoadPlan planScenario(Scenario scenario) {
