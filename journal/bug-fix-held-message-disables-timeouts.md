@@ -6,7 +6,9 @@
 - **Cause:** A held message counted as input although the gateway was still reading, and the timeout of a Logout started only once
   it was the first message.
 - **Fix:** Silence is excused only while reading is paused. The timeout starts when a Logout is in the held input.
-- **Test:** `LostLoginTest.shouldCancelOnDisconnectWhileARequestIsHeld`.
-- **Cost:** A client that dies with over 16 KiB of held input is still noticed only when the hold ends or its output stalls.
-- **Open case:** `LostLoginTest.shouldCancelOnDisconnectWhileHeldInputPausesReading` is expected to fail: with 400 held orders, the
-  client's bid still trades after 300 s of silence. With 40 it is cancelled.
+- **A second cause:** Over 16 KiB of held input pause reading, so with 400 held orders a dead client's bid still traded after 300 s. Heartbeats
+  behind that input cannot be read in bounded memory. With cancel-on-disconnect, the pause now excuses silence only while messages, answers, a list
+  or a resume advance. A dead client's input is finite, so it times out in either case.
+- **Test:** `LostLoginTest.shouldCancelOnDisconnectWhileARequestIsHeld` and `shouldCancelOnDisconnectWhileHeldInputPausesReading`.
+  `SessionMemoryTest.shouldTimeOutTheLogoutOfASessionAtItsMemoryLimit` needed no further change.
+- **Cost:** A live cancel-on-disconnect client with that much input, and no progress for 2.4 heartbeat intervals, gets a retryable Logout.

@@ -46,6 +46,11 @@ interface FixApplication {
         return 0;
     }
 
+    /** Returns how many reports a resume has replayed on this connection. */
+    default long getReplayedReportCount() {
+        return 0;
+    }
+
     /** Returns whether input or events wait for a read of the session's log. */
     default boolean isReadingLog() {
         return false;

@@ -60,6 +60,8 @@ final class FixSession {
     private int commitWaitMillis;
     private long lastCommittedSequence;
     private long journalSilenceMillis;
+    private long processedMessageCount;
+    private long lastProgressCount;
     private boolean logonAnswered;
     private boolean stateLoaded;
     private boolean closing;
@@ -221,6 +223,7 @@ final class FixSession {
         }
         input.sequenceMessage(message);
         awaitedSequence = 0;
+        processedMessageCount++;
     }
 
     boolean isClosing() {
@@ -239,7 +242,10 @@ final class FixSession {
         return workCreated || checkpointContinued || stored.isWritingCheckpoint();
     }
 
-    /** A client is not silent while this gateway resends or does not read its messages, unless the client does not read either. */
+    /**
+     * A client is not silent while this gateway resends or does not read its messages, unless the client does not read either.
+     * With cancel-on-disconnect, unread input must also advance: otherwise the orders of a dead client would stay indefinitely.
+     */
     void onTick(boolean inputHeld, boolean readPaused, boolean outputStalled) {
         application.onTick();
         if (!logonAnswered) {
@@ -253,7 +259,8 @@ final class FixSession {
         if (!logonAnswered || output.isSuspended()) {
             return;
         }
-        if ((readPaused || output.isResendActive()) && !outputStalled) {
+        boolean readPauseAllowed = pollInputProgress() || !application.hasCancelOnDisconnect();
+        if (((readPaused && readPauseAllowed) || output.isResendActive()) && !outputStalled) {
             heartbeats.recordInput();
         }
         if (closing) {
@@ -267,11 +274,7 @@ final class FixSession {
                 >= (application.hasCancelOnDisconnect() ? JOURNAL_TIMEOUT_MILLIS : commitTimeoutMillis)) {
             logOut("UNAVAILABLE retryable=true: " + logoutDelay.describeMissingAnswers());
         } else if (stateLoaded && heartbeats.advanceSilence()) {
-            LOG.info(
-                    "disconnecting sessionId={}: no message for timeoutMillis={}",
-                    sessionId,
-                    heartbeats.getTimeoutMillis());
-            connection.closeConnection();
+            disconnectSilentClient(readPaused && !outputStalled);
         } else if (!output.isResendActive()) {
             heartbeats.sendHeartbeatIfDue(inputHeld || !stateLoaded);
             runProtocolTimers();
@@ -290,6 +293,27 @@ final class FixSession {
         } catch (IOException e) {
             LOG.warn("cannot close the QuickFIX/J session: sessionId={}", sessionId, e);
         }
+    }
+
+    private void disconnectSilentClient(boolean heartbeatsUnread) {
+        long timeoutMillis = heartbeats.getTimeoutMillis();
+        if (heartbeatsUnread) {
+            logOut("UNAVAILABLE retryable=true: the gateway could not read heartbeats for timeoutMillis="
+                    + timeoutMillis + ", so cancel-on-disconnect applies");
+        } else {
+            LOG.info("disconnecting sessionId={}: no message for timeoutMillis={}", sessionId, timeoutMillis);
+            connection.closeConnection();
+        }
+    }
+
+    /** Returns whether the input, or what it waits for, has advanced since the last call. Fills do not count. */
+    private boolean pollInputProgress() {
+        long previousCount = lastProgressCount;
+        lastProgressCount = processedMessageCount
+                + stored.state.getAnswerCount()
+                + application.getListMessageCount()
+                + application.getReplayedReportCount();
+        return lastProgressCount != previousCount;
     }
 
     /** Returns for how long entries have waited without any commit. */

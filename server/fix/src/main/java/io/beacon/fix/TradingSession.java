@@ -62,6 +62,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     private @Nullable Session core;
     private boolean loginOrdered = true;
     private boolean resuming;
+    private long replayedReportCount;
 
     /** 0 until the core has accepted the login. */
     private int maxUnresolvedCount;
@@ -173,6 +174,11 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
+    public long getReplayedReportCount() {
+        return replayedReportCount;
+    }
+
+    @Override
     public boolean isReadingLog() {
         return detailLoader.isReadingLog();
     }
@@ -242,6 +248,7 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public void sendReport(int pairId, int partitionId, long epoch, DirectBuffer source, int offset) {
+        replayedReportCount += resuming ? 1 : 0;
         if (!cursorCheck.checkOutcome(pairId, outcome.wrap(source, offset))) {
             return;
         }

@@ -1,14 +1,11 @@
 package io.beacon.fix;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostLoginTest extends VenueTest {
     @Test
@@ -88,7 +85,7 @@ class LostLoginTest extends VenueTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void shouldCancelOnDisconnectWhileARequestIsHeld(boolean sendsLogout) {
-        RawClient client = logOnWithHeldRequest();
+        RawClient client = logOnWithHeldRequest("|8013=Y");
         if (sendsLogout) {
             client.sendMessage("5", "");
         }
@@ -100,27 +97,60 @@ class LostLoginTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "paused reading suspends the heartbeat timeout",
-            withExceptions = BrokenPromiseException.class)
     void shouldCancelOnDisconnectWhileHeldInputPausesReading() {
-        RawClient client = logOnWithHeldRequest();
-        for (int index = 0; index < 400; index++) {
-            client.sendMessage("D", "11=held-" + index + "|40=2|44=1|38=1|" + BUY);
-        }
+        RawClient client = logOnWithHeldRequest("|8013=Y");
+        sendBids(client, 400);
         venue.runForMillis(300_000); // The heartbeat timeout is 72 s.
 
         RawClient seller = logOn(2);
         placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
-        String report = seller.expectMessage("35=8|11=ask");
-        checkPromise(!report.contains("|150=F|"), "the silent client's order traded: report=" + report);
-        assertThat(report).contains("|58=UNFILLED|");
+        seller.expectMessage("150=4|58=UNFILLED");
+        assertThat(client.hasMessage("58=UNAVAILABLE retryable=true: the gateway could not read heartbeats for"
+                        + " timeoutMillis=72000, so cancel-on-disconnect applies"))
+                .isTrue();
     }
 
-    /** The session has cancel-on-disconnect, a resting bid, and a request that waits for an unavailable pair. */
-    private RawClient logOnWithHeldRequest() {
+    @Test
+    void shouldKeepACancelOnDisconnectSessionWhoseHeldInputAdvances() {
+        RawClient client = connectClient(0);
+        client.sendMessage("A", "98=0|108=1|8013=Y|554=" + venue.createKey(1, 1));
+        client.expectMessage("35=A");
+        venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).kill();
+        venue.world.getNetwork().setLinkDelayNanos("gateway-0", "partition-0", 100_000_000);
+
+        StringBuilder requests = new StringBuilder();
+        for (int index = 0; index < 300; index++) { // Each mass status holds the input until its order is answered.
+            requests.append(client.formatMessage("D", "11=" + index + "|40=2|44=1|38=1|59=3|" + BUY));
+            requests.append(client.formatMessage("AF", "584=" + index + "|585=1|55=BTC-USD"));
+        }
+        client.sendText(requests.toString());
+        venue.runForMillis(10_000);
+
+        assertThat(client.hasMessage("11=20")).isTrue();
+        assertThat(client.hasMessage("11=150")).isFalse();
+        assertThat(client.isClosed()).isFalse();
+    }
+
+    @Test
+    void shouldKeepASessionWithoutCancelOnDisconnectWhileHeldInputPausesReading() {
+        RawClient client = logOnWithHeldRequest("");
+        sendBids(client, 400);
+
+        venue.runForMillis(100_000);
+
+        assertThat(client.isClosed()).isFalse();
+    }
+
+    private static void sendBids(RawClient client, int orderCount) {
+        for (int index = 0; index < orderCount; index++) {
+            client.sendMessage("D", "11=held-" + index + "|40=2|44=1|38=1|" + BUY);
+        }
+    }
+
+    /** The session has a resting bid, and a request that waits for an unavailable pair. */
+    private RawClient logOnWithHeldRequest(String logonFields) {
         String otherPair = "55=ETH-USD|54=1|60=<TIME>";
-        RawClient client = sendLogon(0, venue.createKey(1, 1), 1, "|8013=Y");
+        RawClient client = sendLogon(0, venue.createKey(1, 1), 1, logonFields);
         client.expectMessage("35=A");
         placeOrder(client, "bid", BUY + "|44=1|38=1");
         placeOrder(client, "other", otherPair + "|44=1|38=1");
@@ -146,6 +176,19 @@ class LostLoginTest extends VenueTest {
 
         client.expectMessage("35=2");
         client.expectMessage("35=5|58=UNAVAILABLE retryable=true: the messages from MsgSeqNum=3 were not processed...");
+    }
+
+    @Test
+    void shouldAnswerTheRequestsBeforeASequenceGapBeforeItsLogout() {
+        RawClient client = logOn(1);
+        placeOrder(client, "bid", BUY + "|44=1|38=1");
+        String cancel = client.formatMessage("F", "11=cancel|41=bid|" + BUY);
+        client.nextNumber++;
+
+        client.sendText(cancel + client.formatMessage("5", ""));
+
+        client.expectMessage("150=4|11=cancel");
+        client.expectMessage("35=5|58=UNAVAILABLE retryable=true: the messages from MsgSeqNum=4 were not processed...");
     }
 
     @Test

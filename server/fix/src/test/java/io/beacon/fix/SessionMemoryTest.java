@@ -2,6 +2,7 @@ package io.beacon.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,25 @@ class SessionMemoryTest extends VenueTest {
         client.expectMessage("58=STATUS_DISCARDED...");
         client.sendMessage("F", "11=cancel|41=1|" + BUY);
         client.expectMessage("150=4");
+    }
+
+    @Test
+    void shouldTimeOutTheLogoutOfASessionAtItsMemoryLimit() {
+        String otherPair = "55=ETH-USD|54=1|60=<TIME>";
+        RawClient client = logOn(1);
+        placeOrder(client, "other", otherPair + "|44=1|38=1");
+        placeOrdersUntilLimit(client);
+        venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).kill();
+        venue.getProcess(venue.catalog.findMember(Role.PARTITION, 1)).kill();
+
+        client.sendMessage("F", "11=unanswered|41=other|" + otherPair);
+        client.sendMessage("F", "11=held|41=0|" + BUY);
+        client.sendMessage("5", "");
+        venue.runForMillis(10_500);
+
+        assertThat(client.isClosed()).isTrue();
+        client.expectMessage(
+                "35=5|58=UNAVAILABLE retryable=true: the next logon has the results of unansweredCount=1...");
     }
 
     @Test
