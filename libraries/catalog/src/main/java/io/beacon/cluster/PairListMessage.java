@@ -20,6 +20,11 @@ public final class PairListMessage {
         connection.send(message.getBuffer(), message.getLength());
     }
 
+    /** Returns the bytes of the last list that was sent. */
+    public int getLength() {
+        return message.getLength();
+    }
+
     private void encodePairs(Catalog catalog) {
 
         List<PairDefinition> pairs = catalog.getTradingPairs();

@@ -4,6 +4,7 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
@@ -41,7 +42,7 @@ final class SubscriberConnection implements ConnectionHandler {
     /** The unsent output of all subscribers. */
     private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
 
-    private static final int MAX_SUBSCRIPTION_COUNT = 4096;
+    private static final int MAX_SUBSCRIPTION_COUNT = Catalog.MAX_PAIR_COUNT;
     private static final int MAX_PENDING_LIST_COUNT = 100;
     private static final int MAX_API_KEY_LENGTH = 256;
     private static final int LOGIN_TIMEOUT_SECONDS = 5;
@@ -84,6 +85,9 @@ final class SubscriberConnection implements ConnectionHandler {
     private int nextSubscriptionIndex;
     private int pendingListCount;
 
+    /** One pair list may be queued in addition to MAX_QUEUED_BYTES, which it can almost fill. */
+    private int pairListBytes;
+
     /** A client measures ageMillis after it has received this heartbeat, so no delay of its request makes the start late. */
     private OptionalLong lastHeartbeatNanos = OptionalLong.empty();
 
@@ -117,7 +121,7 @@ final class SubscriberConnection implements ConnectionHandler {
                 || header.wrap(buffer, offset).schemaId() != HeartbeatDecoder.SCHEMA_ID
                 || header.blockLength() > length - Messages.HEADER_LENGTH) {
             disconnect(DisconnectReason.PROTOCOL_ERROR, false, "invalid message header: frameLength=" + length);
-        } else if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+        } else if (isOutputAboveLimit()) {
             disconnectSlowConsumer();
         } else if (header.templateId() == HeartbeatDecoder.TEMPLATE_ID) {
             lastHeartbeatNanos = OptionalLong.of(server.environment.getMonotonicNanos());
@@ -288,10 +292,11 @@ final class SubscriberConnection implements ConnectionHandler {
             pendingListCount--;
             if (!confirmed) {
                 disconnect(DisconnectReason.UNAVAILABLE, true, "the feed's list of pairs may be old");
-            } else if (getConnection().getQueuedBytes() > MAX_QUEUED_BYTES) {
+            } else if (isOutputAboveLimit()) {
                 disconnectSlowConsumer();
             } else {
                 server.pairList.sendPairList(getConnection(), server.streams.getCatalog());
+                pairListBytes = server.pairList.getLength();
             }
         });
     }
@@ -327,6 +332,9 @@ final class SubscriberConnection implements ConnectionHandler {
 
     /** A second subscription to a pair replaces the first. */
     private void addSubscription(int pairId, long firstSequence, int ageMillis) {
+        if (subscriptions.removeIf(previous -> previous.pairId == pairId)) {
+            server.subscriptionCount--;
+        }
         if (firstSequence < (isDropCopy() ? 0 : 1) || subscriptions.size() >= MAX_SUBSCRIPTION_COUNT) {
             disconnect(
                     DisconnectReason.PROTOCOL_ERROR,
@@ -345,16 +353,14 @@ final class SubscriberConnection implements ConnectionHandler {
                     : lastHeartbeatNanos.orElse(nowNanos) - TimeUnit.MILLISECONDS.toNanos(ageMillis);
             subscription.start = new DropCopyStart(server.environment, server.streams.getLinks(), requestNanos);
         }
-        if (!subscriptions.removeIf(previous -> previous.pairId == subscription.pairId)) {
-            if (server.subscriptionCount == SubscriberServer.MAX_TOTAL_SUBSCRIPTION_COUNT) {
-                disconnect(
-                        DisconnectReason.UNAVAILABLE,
-                        true,
-                        "the feed has its maximum of subscriptionCount=" + server.subscriptionCount);
-                return;
-            }
-            server.subscriptionCount++;
+        if (server.subscriptionCount == SubscriberServer.MAX_TOTAL_SUBSCRIPTION_COUNT) {
+            disconnect(
+                    DisconnectReason.UNAVAILABLE,
+                    true,
+                    "the feed has its maximum of subscriptionCount=" + server.subscriptionCount);
+            return;
         }
+        server.subscriptionCount++;
         subscriptions.add(subscription);
         resolveStream(subscription);
     }
@@ -427,6 +433,10 @@ final class SubscriberConnection implements ConnectionHandler {
                 .text(text);
         getConnection().send(message.getBuffer(), message.getLength());
         getConnection().close();
+    }
+
+    private boolean isOutputAboveLimit() {
+        return getConnection().getQueuedBytes() > MAX_QUEUED_BYTES + pairListBytes;
     }
 
     private void disconnectSlowConsumer() {

@@ -13,6 +13,7 @@ import io.beacon.matching.Snapshot;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.ConfirmOwnerDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.OutcomeEncoder;
@@ -42,6 +43,9 @@ final class TestPartition implements LogWriter.Listener {
     long firstRetainedSequence = 1;
     /** Makes each rejection also advance firstRetainedSequence, as on a busy pair. */
     boolean retentionAdvancing;
+
+    /** Whether it also confirms the list of pairs. */
+    boolean ownsRegistry;
     /** The outcome that is published with a wrong quantity, or 0. */
     long corruptedSequence;
 
@@ -135,11 +139,10 @@ final class TestPartition implements LogWriter.Listener {
 
     private void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
         if (Messages.getTemplateId(buffer, offset) == ConfirmOwnerDecoder.TEMPLATE_ID) {
-            long requestId = Messages.wrapMessage(new ConfirmOwnerDecoder(), buffer, offset)
-                    .requestId();
+            ConfirmOwnerDecoder confirmation = Messages.wrapMessage(new ConfirmOwnerDecoder(), buffer, offset);
             message.beginMessage(new OwnerConfirmedEncoder())
-                    .pairId(pair.pairId())
-                    .requestId(requestId)
+                    .pairId(confirmation.pairId())
+                    .requestId(confirmation.requestId())
                     .lastSequence(outcomes.size())
                     .timestampNanos(environment.getEpochNanos())
                     .catalogVersion(0)
@@ -176,9 +179,16 @@ final class TestPartition implements LogWriter.Listener {
     }
 
     private void sendRoute() {
+        sendRoute(pair.pairId());
+        if (ownsRegistry) {
+            sendRoute(Records.SESSION_REGISTRY_PAIR_ID);
+        }
+    }
+
+    private void sendRoute(int pairId) {
         if (feed != null && epoch != 0) {
             message.beginMessage(new RouteEncoder())
-                    .pairId(pair.pairId())
+                    .pairId(pairId)
                     .partitionId(member.index())
                     .epoch(epoch);
             feed.send(message.getBuffer(), message.getLength());
