@@ -9,6 +9,7 @@
   complete cursors, as the Java client does. Open for other logins, where the search prevents a false `NOT_SEQUENCED`.
 - **Why no general fix:** A command that never arrived and one that committed on an omitted, unavailable pair give the same login and the same
   reachable state. Only a record in the registry before each session's first command on a pair could separate them, and cancels would then
-  depend on the registry.
+  depend on the registry. The login cannot be accepted with that result still open either: results arrive in submission order, and released
+  clients treat a `LoginAccepted` before it as a protocol violation. The Java client of 0.2.0 has complete cursors, but its login does not identify it.
 - **Test:** `ResumeTest.shouldNotWaitForAnUnusedPairIfTheClientDeclaresCompleteCursors`; `LostLoginTest.shouldRefuseAnUnsequencedOrderWhileAnUnusedPairHasNoOwner`;
   `ResumeTest.shouldRefuseACommandWhileAnUnusedPairIsUnavailable` is expected to fail.
