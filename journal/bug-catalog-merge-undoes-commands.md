@@ -8,7 +8,7 @@
 - **Fix:** The three revocations cover the ranges that a restore has skipped. The catalog records the version of the last command for each
   account, pair and member (`CommandVersions`), and the later one decides. It also keeps the revision of a resume.
 - **Test:** `LateCatalogCopyTest` and `CommandVersionsTest`.
-- **Cost and limits:** The catalog keeps 1,024 command versions, about 40 kB; older commands are merged by their states. A revoked skipped range
-  also covers a key that the newer disks issue between their return and the merge.
-- **Still open, expected to fail:** `LateCatalogCopyTest.shouldKeepAnAccountDisabledAfterItsCommandVersionIsEvicted`, which passes with one target fewer, and
-  `shouldNotRevokeAKeyIssuedAfterTheRevocationOfALostRange`, which passes without the revocation.
+- **Cost and limits:** The catalog keeps 1,024 command versions, about 40 kB; older commands are merged by their states.
+- **Later keys:** A revoked skipped range also covered a key that the newer disks issued between their return and the merge. The registry now has each key's
+  creation time, for 8 bytes, and the merge exempts the keys that are newer than the copy (`shouldNotRevokeAKeyIssuedAfterTheRevocationOfALostRange`).
+- **Still open, expected to fail:** `LateCatalogCopyTest.shouldKeepAnAccountDisabledAfterItsCommandVersionIsEvicted`, which passes with one target fewer.

@@ -39,6 +39,11 @@ public final class ApiKeys {
             Pattern.compile("bk1\\.([1-9]\\d{0,8})\\.([1-9]\\d{0,8})\\.([tpr])\\.([\\w-]{43})");
     private static final int NONCE_LENGTH = 16;
 
+    /** Precedes the signed claims of an issued key. Release 0.2.0 signed them without a prefix. */
+    private static final String SIGNATURE_PREFIX = "2:";
+
+    private static final String LEGACY_SIGNATURE_PREFIX = "";
+
     private final ClusterSecrets secrets;
 
     private final Supplier<KeyState> stateSource;
@@ -108,7 +113,7 @@ public final class ApiKeys {
         nonceSource.nextBytes(nonce);
         ByteBuffer.wrap(nonce).putInt((int) keyGeneration);
         loadSecrets();
-        return signKey(macs.get(0), identity, nonce);
+        return signKey(macs.get(0), SIGNATURE_PREFIX, identity, nonce);
     }
 
     /** Returns the key's identity, or null if this cluster did not create it. The caller checks revocation. */
@@ -125,7 +130,7 @@ public final class ApiKeys {
         byte[] nonce = Arrays.copyOf(Base64.getUrlDecoder().decode(matcher.group(4)), NONCE_LENGTH);
         KeyState state = stateSource.get();
         loadSecrets();
-        boolean valid = macs.stream().anyMatch(mac -> isSignedBy(mac, identity, nonce, key))
+        boolean valid = macs.stream().anyMatch(mac -> isSignedBy(mac, state, identity, nonce, key))
                 || state.earlierSecretDigests().containsDigest(KeyDigests.computeDigest(key))
                 || isSignedByRangeSecret(state, identity, nonce, key);
         boolean denied =
@@ -135,7 +140,11 @@ public final class ApiKeys {
 
     /** A derived key has no generation. */
     private boolean hasLostGeneration(KeyState state, Identity identity, byte[] nonce, String key) {
-        return Integer.toUnsignedLong(ByteBuffer.wrap(nonce).getInt()) < state.getKeyGeneration(identity.sessionId())
+        long generation = Integer.toUnsignedLong(ByteBuffer.wrap(nonce).getInt());
+        boolean duplicate = state.duplicateRanges().stream()
+                .anyMatch(range -> range.keyGeneration() == generation
+                        && range.sessionIds().containsSession(identity.sessionId()));
+        return (duplicate || generation < state.getKeyGeneration(identity.sessionId()))
                 && macs.stream().noneMatch(mac -> isEqualKey(deriveKey(mac, identity), key));
     }
 
@@ -149,7 +158,7 @@ public final class ApiKeys {
         }
         return IntStream.range(0, rangeMacs.size())
                 .filter(index -> state.unregisteredRanges().get(index).containsSession(identity.sessionId()))
-                .anyMatch(index -> isSignedBy(rangeMacs.get(index), identity, nonce, key));
+                .anyMatch(index -> isSignedBy(rangeMacs.get(index), state, identity, nonce, key));
     }
 
     private void loadSecrets() {
@@ -164,8 +173,12 @@ public final class ApiKeys {
         }
     }
 
-    private static boolean isSignedBy(Mac mac, Identity identity, byte[] nonce, String key) {
-        return isEqualKey(signKey(mac, identity, nonce), key) || isEqualKey(deriveKey(mac, identity), key);
+    private static boolean isSignedBy(Mac mac, KeyState state, Identity identity, byte[] nonce, String key) {
+        boolean acceptsLegacySignature = !state.legacyKeysListed()
+                || state.unregisteredRanges().stream().anyMatch(range -> range.containsSession(identity.sessionId()));
+        return isEqualKey(signKey(mac, SIGNATURE_PREFIX, identity, nonce), key)
+                || isEqualKey(deriveKey(mac, identity), key)
+                || (acceptsLegacySignature && isEqualKey(signKey(mac, LEGACY_SIGNATURE_PREFIX, identity, nonce), key));
     }
 
     private static boolean isEqualKey(String expectedKey, String key) {
@@ -177,9 +190,9 @@ public final class ApiKeys {
         return formatKey(claims, mac.doFinal(claims.getBytes(UTF_8)));
     }
 
-    private static String signKey(Mac mac, Identity identity, byte[] nonce) {
+    private static String signKey(Mac mac, String prefix, Identity identity, byte[] nonce) {
         String claims = formatClaims(identity);
-        mac.update(claims.getBytes(UTF_8));
+        mac.update((prefix + claims).getBytes(UTF_8));
         byte[] signature = mac.doFinal(nonce);
         System.arraycopy(nonce, 0, signature, 0, NONCE_LENGTH);
         return formatKey(claims, signature);

@@ -352,6 +352,12 @@ public record Catalog(
                 .anyMatch(pair -> !pair.symbol().equals(symbolsByPairId.getOrDefault(pair.pairId(), pair.symbol())));
     }
 
+    /** Returns whether a login under previous may have a key of lost entries, or use a pairId that now has another symbol. */
+    public boolean invalidatesLogins(Catalog previous) {
+        return hasPairIdConflict(previous)
+                || (previous.isCommitted() && keys.legacyKeysListed() && !previous.keys.legacyKeysListed());
+    }
+
     public long getStatusRevision(int pairId) {
         return statusRevisionsByPairId.getOrDefault(pairId, 0L);
     }

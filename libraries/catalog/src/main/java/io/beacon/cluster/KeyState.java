@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,10 +14,12 @@ import java.util.stream.Stream;
  *     the journal has lost
  * @param revokedRanges were unregistered, and an operator has revoked them or their secret is lost
  * @param secretFingerprint identifies the secret that signs new keys, or is empty before the catalog's first entry
- * @param earlierSecretDigests the registered keys that an earlier secret has signed
+ * @param earlierSecretDigests the registered keys that an earlier secret or release 0.2.0 has signed
  * @param wrappedSecrets the secrets that signed the first unregistered ranges; see {@link SecretRotation}
  * @param accessRevision increases with each change of the catalog's {@link AccessLists}; each pair journals it
  * @param lostRanges were skipped after a restore, because lost entries may have issued them
+ * @param legacyKeysListed whether earlierSecretDigests has every registered key of release 0.2.0
+ * @param duplicateRanges were issued by two restores of one backup
  */
 public record KeyState(
         int sessionIdLimit,
@@ -26,14 +29,17 @@ public record KeyState(
         KeyDigests earlierSecretDigests,
         Map<String, String> wrappedSecrets,
         long accessRevision,
-        List<LostRange> lostRanges) {
+        List<LostRange> lostRanges,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean legacyKeysListed,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DuplicateRange> duplicateRanges) {
     public static final KeyState EMPTY =
-            new KeyState(0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of(), 0, List.of());
+            new KeyState(0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of(), 0, List.of(), false, List.of());
 
-    /** A stored document may lack wrappedSecrets and lostRanges. */
+    /** A stored document may lack the last five components. */
     public KeyState {
         wrappedSecrets = Objects.requireNonNullElse(wrappedSecrets, Map.of());
         lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
+        duplicateRanges = Objects.requireNonNullElse(duplicateRanges, List.of());
     }
 
     /** The session identifiers from first to limit - 1. */
@@ -48,6 +54,9 @@ public record KeyState(
      * an earlier restore of the same backup continued above them too.
      */
     public record LostRange(SessionIdRange sessionIds, long keyGeneration) {}
+
+    /** No key in sessionIds that names keyGeneration is valid, because a registered key has its session. */
+    public record DuplicateRange(SessionIdRange sessionIds, long keyGeneration) {}
 
     /** Returns the revoked and the lost ranges. */
     public List<SessionIdRange> listDeniedRanges() {
@@ -73,7 +82,9 @@ public record KeyState(
                 earlierSecretDigests,
                 wrappedSecrets,
                 accessRevision,
-                lostRanges);
+                lostRanges,
+                legacyKeysListed,
+                duplicateRanges);
     }
 
     public KeyState withAccessRevision(long revision) {
@@ -85,7 +96,27 @@ public record KeyState(
                 earlierSecretDigests,
                 wrappedSecrets,
                 revision,
-                lostRanges);
+                lostRanges,
+                legacyKeysListed,
+                duplicateRanges);
+    }
+
+    /**
+     * Release 0.2.0 recorded no restore, so only the registry distinguishes its keys from those of lost entries. In the
+     * result, its signature suffices only in an unregistered range.
+     */
+    public KeyState withLegacyKeys(Stream<byte[]> registeredDigests) {
+        return new KeyState(
+                sessionIdLimit,
+                unregisteredRanges,
+                revokedRanges,
+                secretFingerprint,
+                earlierSecretDigests.addDigests(registeredDigests),
+                wrappedSecrets,
+                accessRevision,
+                lostRanges,
+                true,
+                duplicateRanges);
     }
 
     /** Adds the range from firstSessionId to sessionIdLimit, unless it is empty. */
@@ -104,7 +135,9 @@ public record KeyState(
                 earlierSecretDigests,
                 wrappedSecrets,
                 accessRevision,
-                lostRanges);
+                lostRanges,
+                legacyKeysListed,
+                duplicateRanges);
     }
 
     /** Adds a range that starts at or above sessionIdLimit, and continues after it. */
@@ -117,7 +150,9 @@ public record KeyState(
                 earlierSecretDigests,
                 wrappedSecrets,
                 accessRevision,
-                Stream.concat(lostRanges.stream(), Stream.of(range)).toList());
+                Stream.concat(lostRanges.stream(), Stream.of(range)).toList(),
+                legacyKeysListed,
+                duplicateRanges);
     }
 
     /** Revokes each unregistered key above sessionId. That includes the lost ranges, which a merge can make valid again. */
@@ -143,7 +178,9 @@ public record KeyState(
                 earlierSecretDigests,
                 wrappedSecrets,
                 accessRevision,
-                lostRanges);
+                lostRanges,
+                legacyKeysListed,
+                duplicateRanges);
     }
 
     /** Revokes the unregistered ranges from firstIndex on. */
@@ -159,6 +196,8 @@ public record KeyState(
                 earlierSecretDigests,
                 firstIndex == 0 ? Map.of() : wrappedSecrets,
                 accessRevision,
-                lostRanges);
+                lostRanges,
+                legacyKeysListed,
+                duplicateRanges);
     }
 }

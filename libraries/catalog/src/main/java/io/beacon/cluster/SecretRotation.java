@@ -54,7 +54,9 @@ public final class SecretRotation {
                         state.earlierSecretDigests().addDigests(registeredDigests),
                         wrappedSecrets,
                         state.accessRevision(),
-                        state.lostRanges())
+                        state.lostRanges(),
+                        state.legacyKeysListed(),
+                        state.duplicateRanges())
                 .revokeUnregisteredRanges(rangeSecrets.size());
     }
 

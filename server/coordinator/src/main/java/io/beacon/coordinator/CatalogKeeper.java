@@ -115,6 +115,9 @@ final class CatalogKeeper {
         problems = merge.conflicts();
         problems.forEach(LOG::error);
         Catalog next = applySecret(merge.catalog());
+        if (!getLatest().keys().legacyKeysListed()) {
+            next = next.withKeys(next.keys().withLegacyKeys(log.getKeys().streamDigests()));
+        }
         if (next.equals(getLatest()) && next.hasClusterId()) {
             context.view.setCatalog(next);
             distributeCatalog.run();

@@ -76,7 +76,7 @@ final class KeyIssuer {
     void registerKey(CreatedKey key, Runnable onCommitted) {
         ApiKeys.Identity identity =
                 new ApiKeys.Identity(key.sessionId(), key.accountId(), key.privileged(), key.readOnly());
-        log.appendKey(IssuedKey.describeKey(identity, key.key()), onCommitted);
+        log.appendKey(IssuedKey.describeKey(identity, key.key(), clock.getEpochNanos() / 1_000_000), onCommitted);
         updateSessionIdLimit();
     }
 

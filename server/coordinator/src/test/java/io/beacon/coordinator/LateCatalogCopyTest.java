@@ -247,7 +247,6 @@ class LateCatalogCopyTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
     void shouldNotRevokeAKeyIssuedAfterTheRevocationOfALostRange() {
         Catalog lost = createLostVersion();
         SessionIdRange range = new SessionIdRange(KeyRegistry.FIRST_SESSION_ID, KeyRegistry.FIRST_SESSION_ID + 100_000);

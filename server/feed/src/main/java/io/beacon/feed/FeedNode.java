@@ -182,8 +182,12 @@ public final class FeedNode {
         public void onCatalog(Catalog catalog) {
             catalogListener.accept(catalog);
             if (services != null) {
+                Catalog previous = services.streams.getCatalog();
                 services.streams.updateCatalog(catalog);
                 services.subscribers.disconnectRevokedKeys();
+                if (catalog.invalidatesLogins(previous)) {
+                    services.subscribers.disconnectAfterCatalogChange();
+                }
             }
         }
 

@@ -259,6 +259,10 @@ final class SubscriberConnection implements ConnectionHandler {
         }
     }
 
+    void disconnectAfterCatalogChange() {
+        disconnect(DisconnectReason.UNAVAILABLE, true, "a restore or an upgrade has changed the catalog");
+    }
+
     void disconnectIfRevoked() {
         if (identity != null && server.streams.getLinks().getAccessLists().isRevoked(identity.sessionId())) {
             disconnect(DisconnectReason.KEY_REVOKED, false, "the key is revoked: sessionId=" + identity.sessionId());

@@ -76,6 +76,10 @@ final class SubscriberServer {
         connections.forEach(connection -> connection.disconnectAfterLoss(pairId));
     }
 
+    void disconnectAfterCatalogChange() {
+        connections.forEach(SubscriberConnection::disconnectAfterCatalogChange);
+    }
+
     void disconnectRevokedKeys() {
         connections.forEach(SubscriberConnection::disconnectIfRevoked);
     }

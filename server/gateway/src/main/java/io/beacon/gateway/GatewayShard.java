@@ -164,9 +164,9 @@ public final class GatewayShard {
     private final class GatewayRequests implements ShardPipe.Shard {
         @Override
         public void updateCatalog(Catalog catalog) {
-            if (catalog.hasPairIdConflict(newestCatalog)) {
+            if (catalog.invalidatesLogins(newestCatalog)) {
                 for (Session session : resources.sessionTable().copySessions()) {
-                    session.disconnect(DisconnectReason.UNAVAILABLE, "a restore has changed the pair identifiers");
+                    session.disconnect(DisconnectReason.UNAVAILABLE, "a restore or an upgrade has changed the catalog");
                 }
             }
             newestCatalog = catalog;

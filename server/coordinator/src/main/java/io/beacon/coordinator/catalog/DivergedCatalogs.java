@@ -36,7 +36,8 @@ public record DivergedCatalogs(Catalog ancestor, Catalog stored, Catalog copy) {
                                 .distinct()
                                 .toList(),
                         mergeLists(Catalog::disabledAccountIds, CommandVersions::formatAccountTarget),
-                        new DivergedKeys(ancestor.keys(), stored.keys(), copy.keys()).mergeChanges(registry),
+                        new DivergedKeys(ancestor.keys(), stored.keys(), copy.keys(), copy.version())
+                                .mergeChanges(registry),
                         new MemberChanges(
                                 mergeMemberLists(catalog ->
                                                 catalog.memberChanges().added())

@@ -1,6 +1,7 @@
 package io.beacon.coordinator.catalog;
 
 import io.beacon.cluster.KeyState;
+import io.beacon.cluster.KeyState.DuplicateRange;
 import io.beacon.cluster.KeyState.LostRange;
 import io.beacon.cluster.KeyState.SessionIdRange;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
  * The keys of {@link DivergedCatalogs}. An operator's revocation on either side stays. A range that one side has skipped as lost
  * is valid again where the other side has issued it.
  */
-record DivergedKeys(KeyState ancestor, KeyState stored, KeyState copy) {
+record DivergedKeys(KeyState ancestor, KeyState stored, KeyState copy, long copyVersion) {
     /** registry is that of the log, which holds stored. */
     KeyState mergeChanges(KeyRegistry registry) {
         KeyState registered =
@@ -23,8 +24,7 @@ record DivergedKeys(KeyState ancestor, KeyState stored, KeyState copy) {
                 Math.max(registered.sessionIdLimit(), copy.sessionIdLimit()),
                 Stream.concat(stored.unregisteredRanges().stream(), unregisteredRanges)
                         .toList(),
-                Stream.of(stored.revokedRanges(), copy.revokedRanges(), listReissuedRanges(registry))
-                        .flatMap(List::stream)
+                Stream.concat(stored.revokedRanges().stream(), streamCopyRevocations(registry))
                         .distinct()
                         .toList(),
                 stored.secretFingerprint(),
@@ -37,7 +37,19 @@ record DivergedKeys(KeyState ancestor, KeyState stored, KeyState copy) {
                                 listRemainingLostRanges(copy, registered).stream()
                                         .map(lost -> exemptRegisteredKeys(lost, registry)))
                         .distinct()
+                        .toList(),
+                stored.legacyKeysListed(),
+                Stream.concat(stored.duplicateRanges().stream(), streamDuplicateRanges(registry))
+                        .distinct()
                         .toList());
+    }
+
+    /** A revoked range of the copy does not cover the keys that were created after the copy's last change. */
+    private Stream<SessionIdRange> streamCopyRevocations(KeyRegistry registry) {
+        SessionIdRange laterKeys = registry.findRangeCreatedAfter(copyVersion);
+        return hasSessions(laterKeys)
+                ? copy.revokedRanges().stream().flatMap(range -> subtractRanges(range, List.of(laterKeys)).stream())
+                : copy.revokedRanges().stream();
     }
 
     /** Returns the session identifiers that side may have issued since the ancestor. */
@@ -71,11 +83,11 @@ record DivergedKeys(KeyState ancestor, KeyState stored, KeyState copy) {
     }
 
     /** Returns the registered session identifiers that the copy has issued again. Two keys must not share a session. */
-    private List<SessionIdRange> listReissuedRanges(KeyRegistry registry) {
+    private Stream<DuplicateRange> streamDuplicateRanges(KeyRegistry registry) {
         return listIssuedRanges(copy).stream()
                 .filter(range -> copy.getKeyGeneration(range.first()) > stored.getKeyGeneration(range.first()))
                 .flatMap(range -> subtractRanges(range, subtractRegisteredKeys(range, registry)).stream())
-                .toList();
+                .map(range -> new DuplicateRange(range, copy.getKeyGeneration(range.first())));
     }
 
     private static List<SessionIdRange> subtractRegisteredKeys(SessionIdRange range, KeyRegistry registry) {

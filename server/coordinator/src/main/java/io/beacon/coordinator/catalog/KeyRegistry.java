@@ -2,8 +2,10 @@ package io.beacon.coordinator.catalog;
 
 import static io.beacon.cluster.KeyDigests.DIGEST_LENGTH;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.KeyDigests;
+import io.beacon.cluster.KeyState.SessionIdRange;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.BitSet;
@@ -13,8 +15,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 
-/** The identity and the digest of each issued key, in the order of the session identifiers: 20 bytes per key. */
+/** The identity, the creation time and the digest of each issued key, in the order of the session identifiers: 28 bytes per key. */
 public final class KeyRegistry {
     /** Lower identifiers are for tools that derive their keys from the secret. */
     public static final int FIRST_SESSION_ID = 500_000_000;
@@ -28,17 +31,29 @@ public final class KeyRegistry {
             Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
     private static final long SECONDS_PER_SESSION_ID = 2;
 
-    /** What the log stores of a key. digest is in Base64. */
-    public record IssuedKey(int sessionId, int accountId, boolean privileged, boolean readOnly, String digest) {
-        public static IssuedKey describeKey(ApiKeys.Identity identity, String key) {
+    /** What the log stores of a key. digest is in Base64. createdEpochMillis is 0 for a key of release 0.2.0. */
+    public record IssuedKey(
+            int sessionId,
+            int accountId,
+            boolean privileged,
+            boolean readOnly,
+            String digest,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long createdEpochMillis) {
+        public static IssuedKey describeKey(ApiKeys.Identity identity, String key, long createdEpochMillis) {
             String digest = Base64.getEncoder().encodeToString(KeyDigests.computeDigest(key));
             return new IssuedKey(
-                    identity.sessionId(), identity.accountId(), identity.privileged(), identity.readOnly(), digest);
+                    identity.sessionId(),
+                    identity.accountId(),
+                    identity.privileged(),
+                    identity.readOnly(),
+                    digest,
+                    createdEpochMillis);
         }
     }
 
     private final IntArrayList sessionIds = new IntArrayList();
     private final IntArrayList accountIds = new IntArrayList();
+    private final LongArrayList createdEpochMillis = new LongArrayList();
     private final BitSet privilegedIndexes = new BitSet();
     private final BitSet readOnlyIndexes = new BitSet();
     private final ExpandableArrayBuffer digests = new ExpandableArrayBuffer();
@@ -60,6 +75,17 @@ public final class KeyRegistry {
     /** Returns an identifier above that of every registered key. */
     public int getSessionIdLimit() {
         return sessionIds.isEmpty() ? FIRST_SESSION_ID : sessionIds.getInt(sessionIds.size() - 1) + 1;
+    }
+
+    /** Returns the range of the newest keys that were all created after epochMillis. It may be empty. */
+    SessionIdRange findRangeCreatedAfter(long epochMillis) {
+        int firstSessionId = getSessionIdLimit();
+        for (int index = sessionIds.size() - 1;
+                index >= 0 && createdEpochMillis.getLong(index) > epochMillis;
+                index--) {
+            firstSessionId = sessionIds.getInt(index);
+        }
+        return new SessionIdRange(firstSessionId, getSessionIdLimit());
     }
 
     public boolean containsSession(int sessionId) {
@@ -96,6 +122,7 @@ public final class KeyRegistry {
         digests.putBytes(sessionIds.size() * DIGEST_LENGTH, Base64.getDecoder().decode(key.digest()));
         privilegedIndexes.set(sessionIds.size(), key.privileged());
         readOnlyIndexes.set(sessionIds.size(), key.readOnly());
+        createdEpochMillis.addLong(key.createdEpochMillis());
         accountIds.addInt(key.accountId());
         sessionIds.addInt(key.sessionId());
     }

@@ -11,13 +11,13 @@ import io.beacon.cluster.KeyState.SessionIdRange;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.SkippedVersions;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
-import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.runtime.ClusterSecrets;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DivergedCatalogsTest {
     private static final int FIRST_ID = KeyRegistry.FIRST_SESSION_ID;
@@ -64,7 +64,7 @@ class DivergedCatalogsTest {
     void shouldValidateOnlyTheLostKeysThatTheOtherSideHasIssued(boolean originalIsStored) {
         if (originalIsStored) {
             for (int sessionId = FIRST_ID; sessionId < FIRST_ID + 3; sessionId++) {
-                registry.addKey(IssuedKey.describeKey(new ApiKeys.Identity(sessionId, 1, false), "key"));
+                registry.addKey(IssuedKey.describeKey(new ApiKeys.Identity(sessionId, 1, false), "key", 0));
             }
         }
         Catalog merged = mergeCatalogs(
@@ -87,27 +87,43 @@ class DivergedCatalogsTest {
     }
 
     @Test
-    void shouldRevokeOnlyTheRegisteredKeysThatASecondRestoreHasIssuedAgain() {
+    void shouldKeepARegisteredKeyWhoseSessionASecondRestoreHasIssuedAgain() {
         Catalog merged = mergeTwoRestores();
 
-        assertThat(IntStream.range(FIRST_ID + 10, FIRST_ID + 20).filter(AccessLists.copyFromCatalog(merged)::isRevoked))
-                .containsExactly(FIRST_ID + 12);
+        assertThat(IntStream.range(FIRST_ID + 10, FIRST_ID + 20))
+                .noneMatch(AccessLists.copyFromCatalog(merged)::isRevoked)
+                .allMatch(sessionId -> isKeyValid(merged, sessionId, 7));
+        assertThat(isKeyValid(merged, FIRST_ID + 12, 8)).isFalse();
         assertThat(merged.keys().getKeyGeneration(FIRST_ID + 19)).isEqualTo(7);
         assertThat(merged.keys().getKeyGeneration(FIRST_ID + 20)).isEqualTo(8);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
-    void shouldKeepARegisteredKeyWhoseSessionASecondRestoreHasIssuedAgain() {
-        BrokenPromiseException.checkPromise(
-                !AccessLists.copyFromCatalog(mergeTwoRestores()).isRevoked(FIRST_ID + 12),
-                "the merge has revoked a registered key");
+    void shouldApplyARevokedRangeOnlyToEarlierRegisteredKeys() {
+        for (int index = 0; index < 2; index++) {
+            registry.addKey(IssuedKey.describeKey(
+                    new ApiKeys.Identity(FIRST_ID + index, 1, false), "key", RESTORED.version() + index));
+        }
+        KeyState revoked = KeyState.EMPTY
+                .withLostRange(new LostRange(new SessionIdRange(FIRST_ID, FIRST_ID + 3), 7))
+                .revokeUnregisteredKeysAfter(0);
+
+        Catalog merged = mergeCatalogs(ORIGINAL, RESTORED.withKeys(revoked), true);
+
+        assertThat(IntStream.range(FIRST_ID, FIRST_ID + 3).filter(AccessLists.copyFromCatalog(merged)::isRevoked))
+                .containsExactly(FIRST_ID, FIRST_ID + 2);
+    }
+
+    private static boolean isKeyValid(Catalog catalog, int sessionId, long keyGeneration) {
+        ApiKeys apiKeys = new ApiKeys(new ClusterSecrets(new byte[] {1}), catalog::keys);
+        String key = apiKeys.issueKey(new ApiKeys.Identity(sessionId, 1, false), keyGeneration, new Random(1));
+        return apiKeys.authenticateKey(key) != null;
     }
 
     /** The log has registered FIRST_ID + 10 to FIRST_ID + 19, and the copy has issued FIRST_ID + 12. */
     private Catalog mergeTwoRestores() {
         for (int sessionId = FIRST_ID + 10; sessionId < FIRST_ID + 20; sessionId++) {
-            registry.addKey(IssuedKey.describeKey(new ApiKeys.Identity(sessionId, 1, false), "key"));
+            registry.addKey(IssuedKey.describeKey(new ApiKeys.Identity(sessionId, 1, false), "key", 0));
         }
         KeyState first = KeyState.EMPTY.withLostRange(new LostRange(new SessionIdRange(FIRST_ID, FIRST_ID + 10), 7));
         KeyState second = KeyState.EMPTY.withLostRange(new LostRange(new SessionIdRange(FIRST_ID, FIRST_ID + 12), 8));
