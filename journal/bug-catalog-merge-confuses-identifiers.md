@@ -9,7 +9,5 @@
 - **Fix:** `DivergedPairs` matches pairs by symbol. The later command decides the settings, and gets a revision above both. The log keeps the
   replicas of an added group with a pair. A descendant whose pair identifiers conflict with the log's is merged too.
 - **Test:** `LateCatalogCopyTest`.
-- **Limits:** Of two partitions, gateways or feeds that were added with one name, only that of the later catalog stays. A pair's settings are
-  merged as a whole, not one by one.
-- **Still open, expected to fail:** `LateCatalogCopyTest.shouldKeepChangesOfDifferentSettingsOfOnePair` and
-  `shouldKeepTwoMembersThatWereAddedWithOneName`.
+- **Settings and names:** The merge then still took a pair's settings as a whole, and kept one of two members that were added with one name. It now merges each setting
+  (`shouldKeepChangesOfDifferentSettingsOfOnePair`), and gives the other member a new index (`shouldKeepTwoMembersThatWereAddedWithOneName`).

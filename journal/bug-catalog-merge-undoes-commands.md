@@ -8,7 +8,10 @@
 - **Fix:** The three revocations cover the ranges that a restore has skipped. The catalog records the version of the last command for each
   account, pair and member (`CommandVersions`), and the later one decides. It also keeps the revision of a resume.
 - **Test:** `LateCatalogCopyTest` and `CommandVersionsTest`.
-- **Cost and limits:** The catalog keeps 1,024 command versions, about 40 kB; older commands are merged by their states.
+- **Cost and limits:** The catalog keeps 1,024 command versions, about 40 kB. The merge reads the log's older ones from the log
+  (`shouldKeepAnAccountDisabledAfterItsCommandVersionIsEvicted`).
 - **Later keys:** A revoked skipped range also covered a key that the newer disks issued between their return and the merge. The registry now has each key's
   creation time, for 8 bytes, and the merge exempts the keys that are newer than the copy (`shouldNotRevokeAKeyIssuedAfterTheRevocationOfALostRange`).
-- **Still open, expected to fail:** `LateCatalogCopyTest.shouldKeepAnAccountDisabledAfterItsCommandVersionIsEvicted`, which passes with one target fewer.
+- **Open:** A copy has no log. One that has evicted a repeated `account disable` is identical to one that never had it, so the merge must lose either that command or
+  the log's `account enable`. It keeps the account disabled (`DivergedCatalogsTest.shouldKeepAnAccountEnabledIfTheCopyHasEvictedOtherCommands`, expected to fail).
+  Without eviction, every node's catalog would grow with each account that a command ever named.

@@ -13,6 +13,11 @@
   must be restarted, and emptied again if it has stored that catalog.
 - **A journal from before 0.3.0** names no cluster. The leader now compares the identifier that it derives from the log with its own
   (`RestoredCatalogTest.shouldRefuseAReleasedJournalOfAnotherCluster`).
-- **Open:** one such replica is adopted (`DiscardedHistoryTest.shouldNotAdoptForeignDiskThatNamesNoCluster`). Its files are like those of an interrupted upgrade,
-  and the secret's fingerprint in `.catalog` also differs after a permitted replacement of the secret. An empty member cannot tell which of two
-  clusters with its secret is its own (`TransportSecurityTest.shouldJoinItsClusterAfterAForeignMemberAnswersFirst`); the cluster file would have to name it.
+  A single such replica refuses to start if its `.catalog` has another secret and no address of the cluster file
+  (`LiveCatalogTest.shouldRefuseAReleasedCopyWithAnotherSecretAndOtherAddresses`). An upgrade that also changes both must delete that file.
+- **Open, one replica of 0.2.0:** it is adopted if only one of the two differs, or it has no `.catalog` (`DiscardedHistoryTest.shouldNotAdoptForeignDiskThatNamesNoCluster`).
+  Its files are then those of an own replica that missed the upgrade and a permitted change of the secret or the addresses. Its peers cannot outvote it: after one
+  of them has lost its disk, it may hold the only copy of committed entries.
+- **Open, an empty member** (`TransportSecurityTest.shouldJoinItsClusterAfterAForeignMemberAnswersFirst`): its inputs are the secret, the cluster file and the answers. These
+  are the same whether the first peer is its own and the others are down, or that peer is foreign and the others are slow. It must join in the first case, and so joins
+  in the second. Changing the cluster later would combine the entries that it has copied with another cluster's. Only an operator who names the cluster could decide.

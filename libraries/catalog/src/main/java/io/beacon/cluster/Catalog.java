@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId never changes once the leader has committed it; until then {@link ClusterIdentity#NONE}
  * @param statusRevisionsByPairId the revision of the entry that last set each pair's trading status, also to open
  * @param commandVersionsByTarget the version of the last command for an account, a pair or a member; see {@link CommandVersions}
+ * @param legacyOrigin is recorded when a catalog of release 0.2.0 is upgraded or relocated
  */
 public record Catalog(
         long version,
@@ -38,7 +39,8 @@ public record Catalog(
         String clusterId,
         SkippedVersions skippedVersions,
         Map<Integer, Long> statusRevisionsByPairId,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> commandVersionsByTarget) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> commandVersionsByTarget,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LegacyOrigin legacyOrigin) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
     public static final int MAX_MEMBER_COUNT = 1_000;
@@ -49,7 +51,10 @@ public record Catalog(
     public static final long MIN_COMMITTED_VERSION = 2;
     public static final Catalog EMPTY = new Catalog(0, List.of(), List.of(), 0, List.of(), List.of());
 
-    /** A stored document may lack the last six components. */
+    /** A gatewayId has 9 bits for the index. */
+    private static final int MAX_GATEWAY_COUNT = 512;
+
+    /** A stored document may lack the last seven components. */
     public Catalog {
         tradingStatusesByPairId = Objects.requireNonNullElse(tradingStatusesByPairId, Map.of());
         memberChanges = Objects.requireNonNullElse(memberChanges, MemberChanges.EMPTY);
@@ -81,7 +86,12 @@ public record Catalog(
                 ClusterIdentity.NONE,
                 SkippedVersions.EMPTY,
                 Map.of(),
-                Map.of());
+                Map.of(),
+                null);
+    }
+
+    public static int getMaxMemberCount(Role role) {
+        return role == Role.GATEWAY ? MAX_GATEWAY_COUNT : MAX_MEMBER_COUNT;
     }
 
     public boolean hasClusterId() {
@@ -101,9 +111,8 @@ public record Catalog(
     /** Returns whether other belongs to the same cluster, and replacing it by this catalog would lose a change. */
     public boolean lacksChangesOf(Catalog other) {
         if (!other.hasClusterId()) {
-            // A catalog of release 0.2.0 identifies its cluster only by the secret.
-            return keys.secretFingerprint().equals(other.keys.secretFingerprint())
-                    && skippedVersions.containsVersion(other.version);
+            return skippedVersions.containsVersion(other.version)
+                    && LegacyOrigin.collectValues(this).matchesCopy(other);
         }
         return clusterId.equals(other.clusterId) && !descendsFrom(other);
     }
@@ -123,7 +132,27 @@ public record Catalog(
                 clusterId,
                 newSkippedVersions,
                 statusRevisionsByPairId,
-                commandVersionsByTarget);
+                commandVersionsByTarget,
+                legacyOrigin);
+    }
+
+    public Catalog withLegacyOrigin(LegacyOrigin origin) {
+        return new Catalog(
+                version,
+                members,
+                pairs,
+                feedCopyCount,
+                feedIndexesByPairId,
+                revokedSessionIds,
+                disabledAccountIds,
+                keys,
+                memberChanges,
+                tradingStatusesByPairId,
+                clusterId,
+                skippedVersions,
+                statusRevisionsByPairId,
+                commandVersionsByTarget,
+                origin);
     }
 
     public Catalog withClusterId(String newClusterId) {
@@ -141,7 +170,8 @@ public record Catalog(
                 newClusterId,
                 skippedVersions,
                 statusRevisionsByPairId,
-                commandVersionsByTarget);
+                commandVersionsByTarget,
+                legacyOrigin);
     }
 
     public boolean isCommitted() {
@@ -163,7 +193,8 @@ public record Catalog(
                 clusterId,
                 skippedVersions,
                 statusRevisionsByPairId,
-                commandVersionsByTarget);
+                commandVersionsByTarget,
+                legacyOrigin);
     }
 
     /** Sorts newMembers by role and index. */
@@ -185,7 +216,8 @@ public record Catalog(
                 clusterId,
                 skippedVersions,
                 statusRevisionsByPairId,
-                commandVersionsByTarget);
+                commandVersionsByTarget,
+                legacyOrigin);
     }
 
     /** Adds the members that file proposes. It cannot undo a command, or move a journal replica that stores a log. */
@@ -215,7 +247,8 @@ public record Catalog(
                 clusterId,
                 skippedVersions,
                 statusRevisionsByPairId,
-                commandVersionsByTarget);
+                commandVersionsByTarget,
+                legacyOrigin);
     }
 
     public Catalog withPairs(List<PairDefinition> newPairs) {
@@ -233,7 +266,8 @@ public record Catalog(
                 clusterId,
                 skippedVersions,
                 statusRevisionsByPairId,
-                commandVersionsByTarget);
+                commandVersionsByTarget,
+                legacyOrigin);
     }
 
     public Catalog withFeeds(int copyCount, Map<Integer, List<Integer>> assignments) {
@@ -251,7 +285,8 @@ public record Catalog(
                 clusterId,
                 skippedVersions,
                 statusRevisionsByPairId,
-                commandVersionsByTarget);
+                commandVersionsByTarget,
+                legacyOrigin);
     }
 
     public Catalog withRevokedSessions(List<Integer> sessionIds) {
@@ -269,7 +304,8 @@ public record Catalog(
                 clusterId,
                 skippedVersions,
                 statusRevisionsByPairId,
-                commandVersionsByTarget);
+                commandVersionsByTarget,
+                legacyOrigin);
     }
 
     public Catalog withDisabledAccounts(List<Integer> accountIds) {
@@ -287,7 +323,8 @@ public record Catalog(
                 clusterId,
                 skippedVersions,
                 statusRevisionsByPairId,
-                commandVersionsByTarget);
+                commandVersionsByTarget,
+                legacyOrigin);
     }
 
     public Catalog withKeys(KeyState newKeys) {
@@ -305,7 +342,8 @@ public record Catalog(
                 clusterId,
                 skippedVersions,
                 statusRevisionsByPairId,
-                commandVersionsByTarget);
+                commandVersionsByTarget,
+                legacyOrigin);
     }
 
     public Catalog withTradingStatuses(Map<Integer, TradingStatus> statuses, Map<Integer, Long> revisions) {
@@ -323,7 +361,8 @@ public record Catalog(
                 clusterId,
                 skippedVersions,
                 revisions,
-                commandVersionsByTarget);
+                commandVersionsByTarget,
+                legacyOrigin);
     }
 
     public Catalog withCommandVersions(Map<String, Long> versionsByTarget) {
@@ -341,7 +380,8 @@ public record Catalog(
                 clusterId,
                 skippedVersions,
                 statusRevisionsByPairId,
-                versionsByTarget);
+                versionsByTarget,
+                legacyOrigin);
     }
 
     /** Returns whether a pairId has different symbols in this catalog and in other, which only a restore causes. */

@@ -7,6 +7,7 @@ import io.beacon.protocol.codec.TradingStatus;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -42,7 +43,9 @@ public record CatalogChange(
         @Nullable Map<Integer, Long> statusRevisionsByPairId,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-        Map<String, Long> commandVersionsByTarget) {
+        Map<String, Long> commandVersionsByTarget,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LegacyOrigin legacyOrigin) {
 
     public static CatalogChange computeChange(Catalog base, Catalog target) {
         Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
@@ -78,7 +81,8 @@ public record CatalogChange(
                 base.statusRevisionsByPairId().equals(target.statusRevisionsByPairId())
                         ? null
                         : target.statusRevisionsByPairId(),
-                commandVersions);
+                commandVersions,
+                Objects.equals(base.legacyOrigin(), target.legacyOrigin()) ? null : target.legacyOrigin());
     }
 
     public Catalog applyTo(Catalog base) {
@@ -107,7 +111,8 @@ public record CatalogChange(
                 requireNonNullElse(skippedVersions, base.skippedVersions()),
                 requireNonNullElse(statusRevisionsByPairId, base.statusRevisionsByPairId()),
                 CommandVersions.mergeVersions(
-                        base.commandVersionsByTarget(), requireNonNullElse(commandVersionsByTarget, Map.of())));
+                        base.commandVersionsByTarget(), requireNonNullElse(commandVersionsByTarget, Map.of())),
+                legacyOrigin == null ? base.legacyOrigin() : legacyOrigin);
     }
 
     private static <T> List<T> subtractList(List<T> elements, List<T> excluded) {

@@ -25,8 +25,8 @@ public final class CommandVersions {
         return "pair " + pair.symbol().toUpperCase(Locale.ROOT);
     }
 
-    public static String formatSettingsTarget(PairDefinition pair) {
-        return formatPairTarget(pair) + " settings";
+    public static String formatSettingTarget(PairDefinition pair, String settingKey) {
+        return formatPairTarget(pair) + " " + settingKey;
     }
 
     public static String formatMemberTarget(Member member) {
@@ -50,10 +50,24 @@ public final class CommandVersions {
     /** Returns the targets whose last command in catalog is later than any that other has, or may have evicted. */
     public static Set<String> findLaterTargets(Catalog catalog, Catalog other) {
         Map<String, Long> otherVersions = other.commandVersionsByTarget();
-        long maxEvictedVersion = otherVersions.size() < MAX_TARGET_COUNT ? 0 : Collections.min(otherVersions.values());
+        long maxEvictedVersion = computeMaxEvictedVersion(other);
         return catalog.commandVersionsByTarget().entrySet().stream()
                 .filter(entry -> entry.getValue() > otherVersions.getOrDefault(entry.getKey(), maxEvictedVersion))
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns a bound of the versions that catalog may have evicted. One with more than MAX_TARGET_COUNT was completed from its log. */
+    public static long computeMaxEvictedVersion(Catalog catalog) {
+        Map<String, Long> versions = catalog.commandVersionsByTarget();
+        return versions.size() == MAX_TARGET_COUNT ? Collections.min(versions.values()) : 0;
+    }
+
+    /** Returns the MAX_TARGET_COUNT targets with the highest versions. */
+    public static Map<String, Long> selectNewestVersions(Map<String, Long> versions) {
+        return versions.entrySet().stream()
+                .sorted(Collections.reverseOrder(Map.Entry.comparingByValue()))
+                .limit(MAX_TARGET_COUNT)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max, TreeMap::new));
     }
 }

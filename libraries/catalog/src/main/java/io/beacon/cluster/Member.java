@@ -23,7 +23,7 @@ public record Member(Role role, int index, String host, int port, boolean spare)
         return new Id(role, index);
     }
 
-    Member withIndex(int newIndex) {
+    public Member withIndex(int newIndex) {
         return new Member(role, newIndex, host, port, spare);
     }
 

@@ -82,7 +82,12 @@ public final class MemberNumbering {
         List<Member> replicas = stored.getMembers(Role.JOURNAL).stream()
                 .filter(replica -> replica.index() / Catalog.JOURNAL_GROUP_SIZE <= lastGroup)
                 .toList();
-        return stored.withMemberChanges(file.memberChanges())
+        // Without a clusterId, only the replaced addresses show that stored may be another cluster's.
+        Catalog identified = stored.isCommitted() && !stored.hasClusterId() && stored.legacyOrigin() == null
+                ? stored.withLegacyOrigin(LegacyOrigin.collectValues(stored))
+                : stored;
+        return identified
+                .withMemberChanges(file.memberChanges())
                 .withMembers(combineMembers(List.of(replicas, file.members())));
     }
 
@@ -99,7 +104,7 @@ public final class MemberNumbering {
      * The added members of file are its restored_journals, or come from a newer copy of the catalog. stored knows an address
      * from then on, so no move is repeated.
      */
-    private static Catalog moveRestoredReplicas(Catalog file, Catalog stored) {
+    static Catalog moveRestoredReplicas(Catalog file, Catalog stored) {
         Catalog moved = stored;
         for (Member replica : file.memberChanges().added()) {
             Member previous = stored.findMember(Role.JOURNAL, replica.index());

@@ -2,6 +2,9 @@ package io.beacon.cluster;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The properties of a pair that can change, as the cluster file and the admin API name them. Null keeps a value. */
@@ -31,6 +34,20 @@ public record PairSettings(
                 pair.rules().priceIncrement(),
                 pair.rules().quantityIncrement(),
                 pair.rules().priceBandBasisPoints());
+    }
+
+    public static PairSettings createFromMap(Map<String, Long> valuesByKey) {
+        return Json.parseJson(Json.formatJson(valuesByKey), PairSettings.class);
+    }
+
+    /** Returns the values that are not null, by their keys in the admin API. */
+    public Map<String, Long> convertToMap() {
+        Map<String, Long> valuesByKey = new TreeMap<>();
+        Json.parseJson(Json.formatJson(this), JsonNode.class).properties().stream()
+                .filter(property -> !property.getValue().isNull())
+                .forEach(property ->
+                        valuesByKey.put(property.getKey(), property.getValue().longValue()));
+        return valuesByKey;
     }
 
     /** Passes each setting of pair to visitor. The ranges leave at least one valid price and quantity. */

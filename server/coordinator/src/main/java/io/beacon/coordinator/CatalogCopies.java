@@ -30,7 +30,9 @@ final class CatalogCopies {
     /** Returns false if the view's catalog stays older than copy. Without a clusterId in the view, the secret decides. */
     boolean tryAdoptCopy(Catalog copy) {
         Catalog current = view.getCatalog();
-        if (getOrigin(copy).equals(getOrigin(current)) || apiKeys.matchesSecret(copy.keys())) {
+        if (getOrigin(copy).equals(getOrigin(current))
+                || apiKeys.matchesSecret(copy.keys())
+                || current.lacksChangesOf(copy)) {
             adoptCatalog(copy);
         } else if (!current.hasClusterId()) {
             undecidedCopiesByOrigin.merge(

@@ -5,6 +5,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.LegacyCatalog;
+import io.beacon.cluster.LegacyOrigin;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
@@ -115,6 +116,10 @@ final class CatalogKeeper {
         problems = merge.conflicts();
         problems.forEach(LOG::error);
         Catalog next = applySecret(merge.catalog());
+        if (getLatest().isCommitted() && !getLatest().hasClusterId()) {
+            next = next.withLegacyOrigin(
+                    LegacyOrigin.collectValues(getLatest()).addValues(LegacyOrigin.collectValues(next)));
+        }
         if (!getLatest().keys().legacyKeysListed()) {
             next = next.withKeys(next.keys().withLegacyKeys(log.getKeys().streamDigests()));
         }
@@ -189,7 +194,8 @@ final class CatalogKeeper {
                 copy.version(),
                 getLatest().version(),
                 ancestor.version());
-        return new DivergedCatalogs(ancestor, getLatest(), copy).mergeChanges(log.getKeys());
+        return new DivergedCatalogs(ancestor, ancestorSearch.addEvictedCommands(getLatest()), copy)
+                .mergeChanges(log.getKeys());
     }
 
     private @Nullable List<PairDefinition> pollUnlistedPairs() {

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates the requests that add, remove or replace members. Each method returns the changed catalog, or throws AdminException. */
 final class Membership {
-    /** A gatewayId has 9 bits for the index. */
-    private static final int MAX_GATEWAY_COUNT = 512;
 
     private Membership() {}
 
@@ -145,7 +143,7 @@ final class Membership {
 
     /** A removed member regains its index. No other member receives that, until every index has been used. */
     private static int chooseIndex(Catalog catalog, Role role, Address address) {
-        int maxCount = role == Role.GATEWAY ? MAX_GATEWAY_COUNT : Catalog.MAX_MEMBER_COUNT;
+        int maxCount = Catalog.getMaxMemberCount(role);
         CatalogAdditions.requireCapacity(
                 role.getLabel() + "s", catalog.getMembers(role).size(), maxCount);
         MemberChanges changes = catalog.memberChanges();

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +45,10 @@ final class PairSettingsChanges {
         CompletableFuture<PairDefinition> result = requests.addRequest("the owner of pair " + pair.getId());
         LOG.info("changing a pair's settings: {}", changed);
         catalogs.storeCatalog(
-                catalogs.recordCommand(catalog, Stream.of(CommandVersions.formatSettingsTarget(changed)))
+                catalogs.recordCommand(
+                                catalog,
+                                settings.convertToMap().keySet().stream()
+                                        .map(key -> CommandVersions.formatSettingTarget(changed, key)))
                         .withPairs(catalog.pairs().stream()
                                 .map(other -> other.pairId() == pair.getId() ? changed : other)
                                 .toList()),

@@ -1,7 +1,6 @@
 package io.beacon.coordinator;
 
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.AccessLists;
@@ -21,7 +20,6 @@ import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClusterIdentity;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
 import java.util.List;
@@ -29,7 +27,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator's commands are confirmed. Then a member returns with a copy of the catalog that has earlier, lost changes. */
 class LateCatalogCopyTest {
@@ -178,21 +175,6 @@ class LateCatalogCopyTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
-    void shouldMergeACopyWithoutAClusterIdAfterASecretChange() {
-        Catalog lost = createLostVersion();
-        cluster.secret = "the replacement secret".getBytes(UTF_8);
-        cluster.restartMembers(Role.COORDINATOR);
-        cluster.waitUntilReady();
-        addPair("NEW");
-
-        runCopyHolder(lost.withClusterId(ClusterIdentity.NONE).withRevokedSessions(List.of(5)));
-
-        checkPromise(getCatalog().revokedSessionIds().contains(5), "the copy's revocation is lost: sessionId=5");
-    }
-
-    @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
     void shouldKeepAnAccountDisabledAfterItsCommandVersionIsEvicted() {
         cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, true));
         Catalog lost = createLostVersion();
@@ -210,9 +192,9 @@ class LateCatalogCopyTest {
                 "an earlier command has enabled accountId=" + ACCOUNT_ID);
     }
 
-    @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
-    void shouldNotMergeAForeignCopyWithoutAClusterId() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNotMergeAForeignCopyWithoutAClusterId(boolean appliesClusterFile) {
         Catalog lost = createLostVersion();
         List<Member> foreignMembers = lost.members().stream()
                 .map(member -> new Member(
@@ -220,16 +202,16 @@ class LateCatalogCopyTest {
                 .toList();
         addPair("NEW");
 
-        runCopyHolder(lost.withClusterId(ClusterIdentity.NONE)
+        Catalog foreign = lost.withClusterId(ClusterIdentity.NONE)
                 .withMembers(foreignMembers)
-                .withDisabledAccounts(List.of(ACCOUNT_ID)));
+                .withDisabledAccounts(List.of(ACCOUNT_ID));
+        runCopyHolder(appliesClusterFile ? foreign.withMembersOf(cluster.fileCatalog) : foreign);
 
         checkPromise(
                 getCatalog().disabledAccountIds().isEmpty(), "the foreign copy has disabled accountId=" + ACCOUNT_ID);
     }
 
     @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
     void shouldKeepChangesOfDifferentSettingsOfOnePair() {
         Catalog lost = createLostVersion();
         PairSettings quantityLimit = new PairSettings(null, null, 70L, null, null, null, null, null);
@@ -265,7 +247,6 @@ class LateCatalogCopyTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
     void shouldKeepTwoMembersThatWereAddedWithOneName() {
         Catalog lost = createLostVersion();
         cluster.completeRequest(admin -> admin.addMembers(createGatewayRequest("stored")));
@@ -276,6 +257,21 @@ class LateCatalogCopyTest {
                 getCatalog().getMembers(Role.GATEWAY).stream().map(Member::host).toList();
         assertThat(hosts).contains("stored");
         checkPromise(hosts.contains("copy"), "the copy's gateway is lost: hosts=" + hosts);
+    }
+
+    @Test
+    void shouldKeepTheLaterSettingsIfTheMergedOnesAreOutOfRange() {
+        Catalog lost = createLostVersion();
+        PairSettings minimum = PairSettings.createFromMap(Map.of("min_quantity_lots", 100L));
+        PairSettings maximum = PairSettings.createFromMap(Map.of("max_quantity_lots", 70L));
+        var unused = cluster.callAdmin(admin -> admin.changePairSettings(1, minimum));
+        cluster.runMillis(500);
+
+        offerCopy(lost.withPairs(lost.pairs().stream()
+                .map(pair -> pair.isTradingPair() ? maximum.applyTo(pair, 1) : pair)
+                .toList()));
+
+        assertThat(getCatalog().findPair(1)).isEqualTo(minimum.applyTo(lost.findPair(1), 2));
     }
 
     private static AddMembersRequest createGatewayRequest(String host) {

@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,10 +61,7 @@ class RestoredCatalogTest {
     void shouldRecoverCopyThatANodeDoesNotStartFrom(boolean changesRestoredCatalog) {
         Catalog backup = createCatalog();
         writeReleasedCatalog(backup);
-        cluster.fileCatalog.members().stream()
-                .filter(member -> member.role() != Role.JOURNAL)
-                .forEach(cluster::startMember);
-        cluster.waitUntilReady();
+        startOtherMembers();
         if (changesRestoredCatalog) {
             cluster.completeRequest(admin -> admin.setAccountDisabled(OTHER_ACCOUNT_ID, true));
         }
@@ -129,6 +127,30 @@ class RestoredCatalogTest {
 
         assertThatThrownBy(() -> cluster.runMillis(10_000))
                 .hasStackTraceContaining("another cluster than the journal's");
+    }
+
+    @Test
+    void shouldMergeACopyWithoutAClusterIdAfterASecretChange() {
+        Catalog backup = createCatalog().withClusterId(ClusterIdentity.NONE);
+        writeReleasedCatalog(backup);
+        cluster.secret = "the replacement secret".getBytes(UTF_8);
+        startOtherMembers();
+
+        Member holder = new Member(Role.PARTITION, 99, "holder", 1, false);
+        cluster.world.startProcess("holder", environment -> new CoordinatorClient(
+                        environment, cluster.fileCatalog, holder, 0, new CoordinatorClient.Listener() {})
+                .setStoredCatalog(backup.withRevokedSessions(List.of(5)).withVersion(backup.version() + 1)));
+        cluster.runMillis(3_000);
+
+        assertThat(cluster.gatewayShards.get(0).getCatalog().revokedSessionIds())
+                .containsExactly(5);
+    }
+
+    private void startOtherMembers() {
+        cluster.fileCatalog.members().stream()
+                .filter(member -> member.role() != Role.JOURNAL)
+                .forEach(cluster::startMember);
+        cluster.waitUntilReady();
     }
 
     /** Returns a catalog that agrees with the cluster file and the secret. */

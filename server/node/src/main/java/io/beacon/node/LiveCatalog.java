@@ -1,5 +1,6 @@
 package io.beacon.node;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
@@ -34,6 +35,8 @@ public final class LiveCatalog {
     private final Path directory;
     private final ClusterIdentity identity;
     private final Consumer<Catalog> checkMembership;
+    private final Role role;
+    private final boolean relocatesLegacyCopy;
     private volatile Catalog catalog;
 
     /** Used only on the writer's worker. */
@@ -61,9 +64,12 @@ public final class LiveCatalog {
         markersPending = self.role() == Role.JOURNAL;
         this.checkMembership = checkMembership;
         Path file = directory.resolve(CatalogFile.FILE_NAME);
-        catalog = Files.exists(file)
-                ? MemberNumbering.createNodeCatalog(fileCatalog, CatalogFile.readFile(file), self)
+        Catalog copy = Files.exists(file) ? CatalogFile.readFile(file) : null;
+        catalog = copy != null
+                ? MemberNumbering.createNodeCatalog(fileCatalog, copy, self)
                 : DataLayout.applyRecordedPairs(directory, fileCatalog);
+        role = self.role();
+        relocatesLegacyCopy = copy != null && copy.legacyOrigin() == null && catalog.legacyOrigin() != null;
         identity.adoptClusterId(DataLayout.readClusterId(directory, catalog));
         storedCatalog = catalog;
         previousIntervalCatalog = catalog;
@@ -98,6 +104,16 @@ public final class LiveCatalog {
 
     Catalog getCatalog() {
         return catalog;
+    }
+
+    /** Throws IllegalStateException if a copy of release 0.2.0 shares neither the secret nor an address with this cluster. */
+    void requireOwnLegacyCopy(ApiKeys apiKeys) {
+        if (relocatesLegacyCopy && !apiKeys.matchesSecret(catalog.keys())) {
+            throw new IllegalStateException(
+                    "the directory has the data of another cluster, with another secret and other addresses: directory="
+                            + directory + "; move it away, or delete its " + CatalogFile.FILE_NAME
+                            + " if this cluster has changed both");
+        }
     }
 
     synchronized void adoptCatalog(Catalog received) {
@@ -138,6 +154,12 @@ public final class LiveCatalog {
             if (failure != null) {
                 LOG.error("cannot store the catalog: version={}, cause={}", newest.version(), failure.toString());
                 return;
+            }
+            // A feed's streams and replays keep the journal group that their pairId had when they were opened.
+            if (role == Role.FEED && storedCatalog.isCommitted() && newest.hasPairIdConflict(storedCatalog)) {
+                throw new IllegalStateException(
+                        "a restore has changed the pair identifiers; start the feed again: catalogVersion="
+                                + newest.version());
             }
             storedCatalog = newest;
             LOG.info("stored the catalog: version={}", newest.version());

@@ -1,14 +1,20 @@
 package io.beacon.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIllegalStateException;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Json;
+import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.FileDisk;
@@ -23,10 +29,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -59,6 +68,40 @@ class LiveCatalogTest {
                     .isThrownBy(() -> LiveCatalog.readStoredCopy(directory))
                     .withMessageContaining("cannot read the stored catalog");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"own, own, false", "own, other, false", "other, own, false", "other, other, true"})
+    void shouldRefuseAReleasedCopyWithAnotherSecretAndOtherAddresses(String host, String secret, boolean refused)
+            throws IOException {
+        Catalog copy = createJournalCatalog(host)
+                .withVersion(1_000)
+                .withKeys(new ApiKeys(secret.getBytes(UTF_8)).applySecrets(KeyState.EMPTY, Stream.empty()));
+        Files.writeString(directory.resolve(CatalogFile.FILE_NAME), "beacon-catalog 2\n" + Json.formatJson(copy));
+        Catalog file = createJournalCatalog("own");
+        LiveCatalog live = new LiveCatalog(
+                directory, file, file.members().get(0), new ClusterIdentity("journal-0"), catalog -> {});
+
+        Throwable failure =
+                catchIllegalStateException(() -> live.requireOwnLegacyCopy(new ApiKeys("own".getBytes(UTF_8))));
+
+        assertThat(failure != null).isEqualTo(refused);
+    }
+
+    @Test
+    void shouldStopAFeedAfterStoringAChangedPairId() throws IOException {
+        Catalog copy = CATALOG.withPairs(List.of(PairDefinition.createDefault(1, "OLD", 0, 0)));
+        Catalog merged = copy.withVersion(1_001).withPairs(List.of(PairDefinition.createDefault(1, "NEW", 1, 0)));
+        try (FileDisk disk = FileDisk.open(directory)) {
+            CatalogFile.writeFile(disk, copy);
+        }
+        Member feed = new Member(Role.FEED, 0, "node", 1000, false);
+        LiveCatalog live =
+                new LiveCatalog(directory, Catalog.EMPTY, feed, new ClusterIdentity("feed-0"), catalog -> {});
+        world.startProcess("node", environment -> live.createWriter(environment).accept(merged));
+
+        assertThatThrownBy(() -> world.runFor(SECONDS.toNanos(3))).hasStackTraceContaining("start the feed again");
+        assertThat(simulatedDisk.listPaths()).contains(CatalogFile.FILE_NAME);
     }
 
     @Test
@@ -141,5 +184,11 @@ class LiveCatalogTest {
         LiveCatalog live = openReplica(directory, checkedCatalogs::add);
         world.startProcess("node", environment -> live.createWriter(environment).accept(CATALOG));
         world.runFor(SECONDS.toNanos(3));
+    }
+
+    private static Catalog createJournalCatalog(String host) {
+        return Catalog.EMPTY.withMembers(IntStream.range(0, Catalog.JOURNAL_GROUP_SIZE)
+                .mapToObj(index -> new Member(Role.JOURNAL, index, host + index, 1000, false))
+                .toList());
     }
 }

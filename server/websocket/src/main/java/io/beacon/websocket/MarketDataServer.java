@@ -90,6 +90,12 @@ public final class MarketDataServer {
         return catalogCheck.getAsBoolean();
     }
 
+    /** Returns false if a restore may have given the pairId of pair to another symbol. */
+    boolean isPairIdCurrent(DecimalPair pair) {
+        return !partitions.getAnnouncements().predatesConnection(catalogSource.get())
+                && pairs.getPair(pair.getPairId()).getSymbol().equals(pair.getSymbol());
+    }
+
     /** See {@link PartitionLinks#confirmPairs}. */
     void confirmPairs(Consumer<Boolean> listener) {
         partitions.confirmPairs(catalogSource.get(), confirmed -> listener.accept(confirmed && isCatalogCurrent()));

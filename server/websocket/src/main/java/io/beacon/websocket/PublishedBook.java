@@ -80,8 +80,9 @@ final class PublishedBook implements BookFollower.Listener {
     /** Compares the book with the journal. Returns true if it trails too far to keep its subscriptions. */
     boolean checkStale() {
         long nowNanos = server.environment.getMonotonicNanos();
-        current =
-                follower.computeStalenessNanos() <= TimeUnit.MILLISECONDS.toNanos(server.settings.maxStalenessMillis());
+        current = server.isPairIdCurrent(pair)
+                && follower.computeStalenessNanos()
+                        <= TimeUnit.MILLISECONDS.toNanos(server.settings.maxStalenessMillis());
         if (current) {
             loadDeadlineNanos = nowNanos;
         }

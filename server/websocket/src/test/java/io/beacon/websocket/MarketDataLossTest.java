@@ -4,6 +4,7 @@ import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
 import io.beacon.simulatedruntime.BrokenPromiseException;
@@ -66,6 +67,26 @@ class MarketDataLossTest {
         placeLaterBids(venue);
 
         checkPromise(!isResumed(venue, "book", lostSequence), "resumed after lostSequence=" + lostSequence);
+    }
+
+    /** In the feed's copy from before a restore, the pairId of BTC-USD belongs to LOST-USD. */
+    @Test
+    void shouldNotServeABookUnderTheSymbolOfADivergedCatalog() {
+        SimulatedVenue venue = new SimulatedVenue(1);
+        placeBid(venue, 1, "100.00");
+        Member partition = venue.getMember(Role.PARTITION, 0);
+        Member feed = venue.getMember(Role.FEED, 1);
+        venue.getProcess(Role.FEED, 1).kill();
+        venue.startMember(feed);
+        venue.runForMillis(3000);
+        venue.changeMarketDataCatalog(1, current -> current.withVersion(current.version() - 1)
+                .withPairs(List.of(
+                        PairDefinition.createDefault(SimulatedVenue.BTC_PAIR_ID, "LOST-USD", 0, partition.index()))));
+
+        JsonClient client = venue.connectClient(Role.FEED, 1);
+        client.sendText("{'type':'subscribe','symbol':'LOST-USD','channel':'book'}");
+
+        client.expectMessage("{'type':'refused','code':'unavailable'}");
     }
 
     /** Returns the book's sequence afterwards. The feed retains the updates, because it has a subscriber. */

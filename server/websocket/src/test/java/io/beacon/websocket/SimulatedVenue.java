@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** The production nodes of a small cluster in a simulated world. Feeds 1 and 2 serve BTC-USD, and feed 0 does not. */
 final class SimulatedVenue {
@@ -100,6 +101,11 @@ final class SimulatedVenue {
             pairs.add(PairDefinition.createDefault(pairs.size(), "ADDED-" + index, 0, 0));
         }
         feedCatalogs.put(feed, current.withPairs(pairs).withVersion(current.version() + 1));
+    }
+
+    /** Only the market data of the feed uses the catalog. */
+    void changeMarketDataCatalog(int feedIndex, UnaryOperator<Catalog> change) {
+        feedCatalogs.compute(getMember(Role.FEED, feedIndex), (feed, current) -> change.apply(current));
     }
 
     /** The account has the identifier of the session. */

@@ -5,6 +5,9 @@ import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import io.beacon.cluster.Catalog;
 import io.beacon.journal.JournalClient;
 import io.beacon.replay.LogReader;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,7 @@ public final class AncestorSearch {
     private final long logVersion;
     private final Catalog copy;
     private final LogReader reader;
+    private final Map<String, Long> commandVersionsByTarget = new HashMap<>();
     private Catalog ancestor = Catalog.EMPTY;
 
     /** The search ends at logVersion. */
@@ -32,15 +36,25 @@ public final class AncestorSearch {
         return decoder.getCatalog().version() >= logVersion ? ancestor : null;
     }
 
+    /** Returns latest, the log's catalog, with the version of every command since the ancestor. */
+    public Catalog addEvictedCommands(Catalog latest) {
+        Map<String, Long> versions = new TreeMap<>(commandVersionsByTarget);
+        versions.putAll(latest.commandVersionsByTarget());
+        return latest.withCommandVersions(versions);
+    }
+
     public void close() {
         reader.close();
     }
 
     private void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount) {
         for (int index = 0; index < entryCount; index++) {
+            Catalog previous = decoder.getCatalog();
             decoder.onEntries(firstSequence + index, entries, offset + index * ENTRY_LENGTH, 1);
             if (copy.descendsFrom(decoder.getCatalog())) {
                 ancestor = decoder.getCatalog();
+            } else if (decoder.getCatalog().version() != previous.version()) {
+                commandVersionsByTarget.putAll(decoder.getCatalog().commandVersionsByTarget());
             }
         }
     }

@@ -18,14 +18,16 @@ import java.util.stream.Stream;
 /**
  * The three-way merge of two catalogs that were changed independently, one before a restore and one after it.
  *
- * @param stored the log's catalog
+ * @param stored the log's catalog, with {@link AncestorSearch#addEvictedCommands its evicted commands}
  */
 public record DivergedCatalogs(Catalog ancestor, Catalog stored, Catalog copy) {
     /** Returns a catalog with the changes of both, and the higher version. registry is that of the log. */
     public Catalog mergeChanges(KeyRegistry registry) {
         Catalog mergedPairs = new DivergedPairs(ancestor, stored, copy).mergeChanges();
         List<Member> members = mergeMembers(mergedPairs.pairs());
-        return new Catalog(
+        List<Member> addedMembers =
+                mergeMemberLists(catalog -> catalog.memberChanges().added());
+        Catalog merged = new Catalog(
                         Math.max(stored.version(), copy.version()),
                         members,
                         mergedPairs.pairs(),
@@ -35,15 +37,11 @@ public record DivergedCatalogs(Catalog ancestor, Catalog stored, Catalog copy) {
                                 .flatMap(catalog -> catalog.revokedSessionIds().stream())
                                 .distinct()
                                 .toList(),
-                        mergeLists(Catalog::disabledAccountIds, CommandVersions::formatAccountTarget),
+                        mergeDisabledAccounts(),
                         new DivergedKeys(ancestor.keys(), stored.keys(), copy.keys(), copy.version())
                                 .mergeChanges(registry),
                         new MemberChanges(
-                                mergeMemberLists(catalog ->
-                                                catalog.memberChanges().added())
-                                        .stream()
-                                        .filter(members::contains)
-                                        .toList(),
+                                addedMembers.stream().filter(members::contains).toList(),
                                 mergeMemberLists(catalog ->
                                                 catalog.memberChanges().removed())
                                         .stream()
@@ -53,8 +51,40 @@ public record DivergedCatalogs(Catalog ancestor, Catalog stored, Catalog copy) {
                         copy.hasClusterId() ? copy.clusterId() : stored.clusterId(),
                         SkippedVersions.computeIntersection(stored, copy),
                         mergedPairs.statusRevisionsByPairId(),
-                        CommandVersions.mergeVersions(stored.commandVersionsByTarget(), copy.commandVersionsByTarget()))
+                        CommandVersions.mergeVersions(
+                                CommandVersions.selectNewestVersions(stored.commandVersionsByTarget()),
+                                copy.commandVersionsByTarget()),
+                        stored.legacyOrigin())
                 .withMembers(members);
+        return renumberDisplacedMembers(merged, addedMembers);
+    }
+
+    /** If the copy may have evicted a command that is later than the log's, its disabled account stays disabled. */
+    private List<Integer> mergeDisabledAccounts() {
+        long maxEvictedVersion = CommandVersions.computeMaxEvictedVersion(copy);
+        Stream<Integer> undecidedAccountIds = copy.disabledAccountIds().stream()
+                .filter(accountId -> stored.commandVersionsByTarget()
+                                .getOrDefault(CommandVersions.formatAccountTarget(accountId), Long.MAX_VALUE)
+                        < maxEvictedVersion);
+        return Stream.concat(
+                        mergeLists(Catalog::disabledAccountIds, CommandVersions::formatAccountTarget).stream(),
+                        undecidedAccountIds)
+                .distinct()
+                .toList();
+    }
+
+    /** Gives a new index to each added feed, partition or gateway whose name the other side has given to another member. */
+    private static Catalog renumberDisplacedMembers(Catalog merged, List<Member> addedMembers) {
+        Catalog result = merged;
+        for (Member member : addedMembers) {
+            int index = result.memberChanges().computeNextIndex(member.role(), result.members().stream());
+            if (member.role() != Role.JOURNAL
+                    && index < Catalog.getMaxMemberCount(member.role())
+                    && result.members().stream().noneMatch(member::hasSameRoleAndAddress)) {
+                result = result.changeMembers(List.of(), List.of(member.withIndex(index)));
+            }
+        }
+        return result;
     }
 
     /**

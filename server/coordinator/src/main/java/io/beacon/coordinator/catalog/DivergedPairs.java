@@ -2,7 +2,7 @@ package io.beacon.coordinator.catalog;
 
 import static io.beacon.cluster.CommandVersions.findLaterTargets;
 import static io.beacon.cluster.CommandVersions.formatPairTarget;
-import static io.beacon.cluster.CommandVersions.formatSettingsTarget;
+import static io.beacon.cluster.CommandVersions.formatSettingTarget;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
@@ -100,21 +100,61 @@ final class DivergedPairs {
         }
     }
 
-    /** Each side counts its own revisions, so they decide only if neither side has the later command. */
+    /** Merges each setting separately. If the result is out of range, the catalog with the higher version decides all of them. */
     private PairDefinition mergeSettings(PairDefinition storedPair, PairDefinition copyPair) {
         if (copyPair.tickSize().compareTo(storedPair.tickSize()) != 0
                 || copyPair.lotSize().compareTo(storedPair.lotSize()) != 0) {
             return storedPair;
         }
-        String target = formatSettingsTarget(storedPair);
-        boolean copyIsLater = laterCopyTargets.contains(target)
-                || (!laterStoredTargets.contains(target)
-                        && copyPair.rules().revision() > storedPair.rules().revision());
-        PairDefinition later = copyIsLater ? copyPair : storedPair;
-        PairDefinition earlier = copyIsLater ? storedPair : copyPair;
-        PairSettings settings = PairSettings.copyFromPair(later);
-        // An owner journals only settings with a higher revision than that of its log.
-        int minRevision = earlier.rules().revision() + (settings.equals(PairSettings.copyFromPair(earlier)) ? 0 : 1);
-        return settings.applyTo(storedPair, Math.max(later.rules().revision(), minRevision));
+        Map<String, Long> values = getSettingValues(storedPair);
+        Map<String, Long> copyValues = getSettingValues(copyPair);
+        copyValues.entrySet().removeAll(values.entrySet());
+        copyValues.keySet().removeIf(key -> !isCopySettingLater(storedPair, copyPair, key));
+        values.putAll(copyValues);
+        PairSettings settings = PairSettings.createFromMap(values);
+        if (!hasValidSettings(settings.applyTo(storedPair, 0))) {
+            LOG.error(
+                    "the settings of two catalogs contradict each other, so the later catalog's apply: symbol={}",
+                    storedPair.symbol());
+            settings = PairSettings.copyFromPair(copy.version() > stored.version() ? copyPair : storedPair);
+        }
+        return settings.applyTo(
+                storedPair, Math.max(computeRevision(storedPair, settings), computeRevision(copyPair, settings)));
+    }
+
+    /** Requires that the two values of key differ. Each side counts its own revisions, so they are the last criterion. */
+    private boolean isCopySettingLater(PairDefinition storedPair, PairDefinition copyPair, String key) {
+        String target = formatSettingTarget(storedPair, key);
+        if (laterCopyTargets.contains(target) || laterStoredTargets.contains(target)) {
+            return laterCopyTargets.contains(target);
+        }
+        boolean changedInCopy = isSettingChanged(copyPair, key);
+        return changedInCopy == isSettingChanged(storedPair, key)
+                ? copyPair.rules().revision() > storedPair.rules().revision()
+                : changedInCopy;
+    }
+
+    private boolean isSettingChanged(PairDefinition pair, String key) {
+        PairDefinition ancestorPair = ancestor.findPair(pair.pairId());
+        return ancestorPair == null
+                || !Objects.equals(
+                        getSettingValues(ancestorPair).get(key),
+                        getSettingValues(pair).get(key));
+    }
+
+    private static Map<String, Long> getSettingValues(PairDefinition pair) {
+        return PairSettings.copyFromPair(pair).convertToMap();
+    }
+
+    private static boolean hasValidSettings(PairDefinition pair) {
+        List<Boolean> results = new ArrayList<>();
+        PairSettings.visitSettings(
+                pair, (key, value, minValue, maxValue) -> results.add(minValue <= value && value <= maxValue));
+        return !results.contains(false);
+    }
+
+    /** An owner journals only settings with a higher revision than that of its log. */
+    private static int computeRevision(PairDefinition previous, PairSettings settings) {
+        return previous.rules().revision() + (settings.equals(PairSettings.copyFromPair(previous)) ? 0 : 1);
     }
 }

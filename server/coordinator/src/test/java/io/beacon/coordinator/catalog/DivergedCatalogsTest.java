@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.KeyState.LostRange;
 import io.beacon.cluster.KeyState.SessionIdRange;
@@ -12,12 +13,16 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.SkippedVersions;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
 import io.beacon.runtime.ClusterSecrets;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DivergedCatalogsTest {
     private static final int FIRST_ID = KeyRegistry.FIRST_SESSION_ID;
@@ -112,6 +117,32 @@ class DivergedCatalogsTest {
 
         assertThat(IntStream.range(FIRST_ID, FIRST_ID + 3).filter(AccessLists.copyFromCatalog(merged)::isRevoked))
                 .containsExactly(FIRST_ID, FIRST_ID + 2);
+    }
+
+    @Test
+    void shouldKeepAnAccountDisabledIfTheCopyHasEvictedThatCommand() {
+        assertThat(mergeAfterEviction(Map.of(CommandVersions.formatAccountTarget(1), 25L))
+                        .disabledAccountIds())
+                .contains(1);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldKeepAnAccountEnabledIfTheCopyHasEvictedOtherCommands() {
+        BrokenPromiseException.checkPromise(
+                !mergeAfterEviction(Map.of()).disabledAccountIds().contains(1), "the merge has disabled accountId=1");
+    }
+
+    /** The log has enabled account 1. The copy has evictedVersions, and then MAX_TARGET_COUNT later commands. */
+    private Catalog mergeAfterEviction(Map<String, Long> evictedVersions) {
+        Map<String, Long> laterVersions = IntStream.range(0, CommandVersions.MAX_TARGET_COUNT)
+                .boxed()
+                .collect(Collectors.toMap(index -> CommandVersions.formatAccountTarget(100 + index), index -> 30L));
+        return mergeCatalogs(
+                ORIGINAL.withDisabledAccounts(List.of(2, 3))
+                        .withCommandVersions(Map.of(CommandVersions.formatAccountTarget(1), 20L)),
+                RESTORED.withCommandVersions(CommandVersions.mergeVersions(evictedVersions, laterVersions)),
+                true);
     }
 
     private static boolean isKeyValid(Catalog catalog, int sessionId, long keyGeneration) {
