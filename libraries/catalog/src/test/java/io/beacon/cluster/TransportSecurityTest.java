@@ -27,6 +27,7 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -129,6 +130,21 @@ class TransportSecurityTest {
             client.execute(() -> connection.send(new UnsafeBuffer(frame), frame.length));
             assertThat(recorder.frames.take()).isEqualTo(frame);
         }
+    }
+
+    @Test
+    void shouldProbeThePortOfABlockedNodeWithoutAHandshake() throws Exception {
+        NetworkSecurity security = createTlsNode("ca", LOOPBACK, VALID);
+        startEchoServer(ConnectionKind.INTERNAL, security);
+        client.setSecurity(security);
+        CompletableFuture<Boolean> accepted =
+                new CompletableFuture<Boolean>().completeOnTimeout(false, 60, TimeUnit.SECONDS);
+        server.execute(accepted::join);
+
+        client.execute(() -> client.probePort(address, () -> accepted.complete(true)));
+
+        assertThat(accepted.join()).isTrue();
+        assertThat(serverHandlerCount).hasValue(0);
     }
 
     @Test

@@ -49,6 +49,12 @@ public interface Environment extends LatencyRecorder {
     /** Makes one attempt. The handler receives either onOpen and later onClose, or onConnectFailed. */
     void connect(Address address, ConnectionKind kind, ConnectionHandler handler);
 
+    /**
+     * Opens and closes one TCP connection without any handshake, and runs onAccepted if that succeeded. The operating system
+     * accepts it also for a process that is paused or hangs.
+     */
+    void probePort(Address address, Runnable onAccepted);
+
     /** Accepts connections. Several environments of one process may share an address; each gets a share of them. */
     void listen(Address address, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory);
 

@@ -193,6 +193,11 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public void probePort(Address address, Runnable onAccepted) {
+        network.connect(address, ConnectionKind.CLIENT_STREAM, new PortProbe(onAccepted));
+    }
+
+    @Override
     public void listen(Address address, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {
         loop.requireOwnThread();
         SharedListener.addShare(address, new SharedListener.Share(network, kind, handlerFactory));

@@ -271,7 +271,7 @@ final class NettyNetwork {
         }
         channel.config()
                 .setConnectTimeoutMillis((int) TimeUnit.NANOSECONDS.toMillis(TransportTimeouts.CONNECT_TIMEOUT_NANOS));
-        ClientTls tls = getClientTls(server, kind);
+        ClientTls tls = handler instanceof PortProbe ? null : getClientTls(server, kind);
         ConnectionSetup setup = new ConnectionSetup(this, channel, server, handler, tls != null, getLinkKey(kind));
         ChannelFuture registration = registerChannel(channel, kind, setup, () -> handler);
         if (registration.isSuccess()) {

@@ -56,7 +56,7 @@ public final class CoordinatorNode {
         election = new LeaderElection(
                 environment, context, store, apiKeys, connections::distributeCatalog, this::runRound);
         admin = new AdminService(context, election::getLeader, election::resignLeadership);
-        verdicts = new PartitionVerdicts(context);
+        verdicts = new PartitionVerdicts(environment, context);
         isolation = new LeaderIsolation(context);
         actingLeader = new ActingLeader(context, verdicts, store);
     }

@@ -45,7 +45,7 @@ final class PairQuarantine {
             Verdict verdict,
             long failedNanos) {
         boolean isHang() {
-            return verdict == Verdict.SILENT || verdict == Verdict.CUT_OFF;
+            return verdict == Verdict.SILENT;
         }
 
         boolean isOwnerLoss() {
@@ -120,7 +120,7 @@ final class PairQuarantine {
                 && failure.incarnation() == failure.partition().incarnation
                 && detector.isRunning(failure.partition()));
         List<PartitionView> restarted = getStoppedPartitions().stream()
-                .filter(partition -> !partition.verdict.isProcessFailure() && !isInSharedSilence(partition))
+                .filter(partition -> !partition.hasProcessFailed())
                 .filter(partition -> partition.notReadyReason == null)
                 .toList();
         stoppedPartitionsCutOff = !restarted.isEmpty()
@@ -197,15 +197,6 @@ final class PairQuarantine {
                         readyPartitions.size() > 1 && partition.copies.stream().allMatch(PairCopy::isStandby))
                 .map(PartitionView::getId)
                 .toList();
-    }
-
-    /** Returns whether the partition fell silent with another copy of the pair, and has not been heard since. */
-    private boolean isInSharedSilence(PartitionView partition) {
-        return partition.verdict == Verdict.CUT_OFF
-                && failures.stream()
-                        .anyMatch(failure -> failure.partition() == partition
-                                && failure.verdict() == Verdict.CUT_OFF
-                                && failure.incarnation() == partition.incarnation);
     }
 
     private List<PartitionView> getStoppedPartitions() {

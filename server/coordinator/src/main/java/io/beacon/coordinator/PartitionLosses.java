@@ -13,35 +13,17 @@ final class PartitionLosses {
         for (PartitionView partition : view.partitions) {
             if (failures.isRunning(partition)) {
                 partition.lossRecorded = false;
-            } else if (partition.verdict.isProcessFailure()) {
-                recordLoss(partition, partition.verdict);
+            } else if (partition.hasProcessFailed()) {
+                recordLoss(partition, partition.verdict == Verdict.CRASHED ? Verdict.CRASHED : Verdict.SILENT);
             }
         }
-        recordSharedSilence(view);
         view.pairs.forEach(pair -> pair.quarantine.updateFailures(pair, view.partitions, failures));
     }
 
-    /** Call when a partition has restarted. */
+    /** Call when a partition has restarted. No pair has caused a restart after a network cut or a power loss. */
     static void recordLoss(PartitionView partition) {
-        recordLoss(partition, Verdict.CRASHED);
-    }
-
-    /** An entry that hangs both an owner and its standby looks like a cut. It counts for the pairs on all of those partitions. */
-    private static void recordSharedSilence(ClusterView view) {
-        List<PartitionView> silentPartitions = view.partitions.stream()
-                .filter(partition -> partition.verdict == Verdict.CUT_OFF && !partition.lossRecorded)
-                .toList();
-        if (silentPartitions.size() < 2) {
-            return;
-        }
-        silentPartitions.forEach(partition -> partition.lossRecorded = true);
-        for (PairView pair : view.pairs) {
-            List<PairCopy> silentCopies = pair.copies.stream()
-                    .filter(copy -> silentPartitions.contains(copy.partition))
-                    .toList();
-            if (silentCopies.size() == silentPartitions.size()) {
-                silentCopies.forEach(copy -> pair.quarantine.recordLoss(copy, Verdict.CUT_OFF, false));
-            }
+        if (partition.verdict != Verdict.CUT_OFF) {
+            recordLoss(partition, Verdict.CRASHED);
         }
     }
 

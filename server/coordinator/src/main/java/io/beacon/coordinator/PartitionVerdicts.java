@@ -1,11 +1,14 @@
 package io.beacon.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.ReachabilityMatrix.Column;
 import io.beacon.coordinator.ReachabilityMatrix.Heartbeats;
 import io.beacon.coordinator.ReachabilityMatrix.Load;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.Environment;
 import io.beacon.runtime.RunClock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,7 @@ final class PartitionVerdicts {
     /** Stalls of two partitions within this time show contention, in which a successor would stall too. */
     private static final long CONTENTION_MILLIS = 15_000;
 
+    private final Environment environment;
     private final CoordinatorContext context;
     private final RunClock clock;
     /** The only partition that has been slow since {@link #SHARED_SLOWNESS_MILLIS} without any, or null. */
@@ -39,7 +43,8 @@ final class PartitionVerdicts {
     private long contentionNanos = RunClock.NEVER;
     private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
 
-    PartitionVerdicts(CoordinatorContext context) {
+    PartitionVerdicts(Environment environment, CoordinatorContext context) {
+        this.environment = environment;
         this.context = context;
         clock = context.clock;
     }
@@ -53,6 +58,7 @@ final class PartitionVerdicts {
                 .filter(gateway -> gateway.hasReportedPeers && hadTimeToConnect(gateway))
                 .toList();
         List<PartitionView> partitions = context.view.partitions;
+        partitions.forEach(this::updateProbe);
         matrix = new ReachabilityMatrix(partitions.stream()
                 .map(partition -> createColumn(
                         partition,
@@ -66,6 +72,19 @@ final class PartitionVerdicts {
 
     boolean hasUnresponsivePartition() {
         return matrix.columns().stream().anyMatch(Column::isUnresponsive);
+    }
+
+    /** The probe tells a hang from a network cut. It starts early, so that its result precedes the takeover. */
+    private void updateProbe(PartitionView partition) {
+        if (2 * partition.heartbeats.getSilenceNanos()
+                < MILLISECONDS.toNanos(context.settings.heartbeatTimeoutMillis())) {
+            partition.probeSent = false;
+            partition.probeAccepted = false;
+        } else if (!partition.probeSent && partition.connection != null) {
+            partition.probeSent = true;
+            environment.probePort(
+                    partition.member.getInternalAddress(), () -> partition.probeAccepted = partition.probeSent);
+        }
     }
 
     private void confirmVerdict(PartitionView partition, Verdict candidate) {
@@ -128,7 +147,7 @@ final class PartitionVerdicts {
     private Column createColumn(PartitionView partition, List<NodeView> gateways, boolean hearsGateway) {
         return new Column(
                 classifyHeartbeats(partition),
-                partition.heartbeats.getSilenceNanos(),
+                partition.probeAccepted,
                 gateways.stream()
                         .map(gateway -> gateway.peers.getStatus(Role.PARTITION, partition.getId()))
                         .toList(),

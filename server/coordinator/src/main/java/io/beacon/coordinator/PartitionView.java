@@ -43,6 +43,11 @@ final class PartitionView extends NodeView {
     /** Set by {@link PartitionLosses}. */
     boolean lossRecorded;
 
+    /** Whether its port was probed during the current silence. Set by {@link PartitionVerdicts}, like the next one. */
+    boolean probeSent;
+
+    boolean probeAccepted;
+
     /** Set by {@link PartitionVerdicts}, like the next three. */
     Verdict verdict = Verdict.CRASHED;
 
@@ -76,6 +81,15 @@ final class PartitionView extends NodeView {
 
     long getRemainingSuspicionNanos(long nowNanos) {
         return Math.max(0, suspectedNanos + suspicionDurationNanos - nowNanos);
+    }
+
+    /** The gateways may report the hang of a partition without commands only after its heartbeat timeout. */
+    boolean hasProcessFailed() {
+        return switch (verdict) {
+            case CRASHED, SILENT -> true;
+            case CUT_OFF, CUT_OFF_FROM_COORDINATOR -> probeAccepted;
+            default -> false;
+        };
     }
 
     boolean hearsGateway() {

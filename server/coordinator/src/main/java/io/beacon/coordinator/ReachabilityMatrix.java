@@ -1,14 +1,10 @@
 package io.beacon.coordinator;
 
-import io.beacon.cluster.CoordinatorClient;
 import io.beacon.protocol.codec.PeerStatus;
 import java.util.List;
 
 /** What all nodes observe of each partition at one time. The verdicts are a pure function of it. */
 record ReachabilityMatrix(List<Column> columns) {
-    /** Partitions whose last heartbeats are closer than this fell silent together. */
-    private static final long SHARED_SILENCE_NANOS = 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS;
-
     /** The coordinator's own observation. */
     enum Heartbeats {
         REGULAR,
@@ -30,13 +26,14 @@ record ReachabilityMatrix(List<Column> columns) {
     /**
      * The observations of one partition.
      *
+     * @param probeAccepted whether its port has accepted a connection during its current silence
      * @param gatewayStatuses one for each running gateway that has reported
      * @param hearsGateway false if neither this coordinator nor the partition hears a gateway
      * @param ready false also during its grace period, in which its reachability is assumed and not observed
      */
     record Column(
             Heartbeats heartbeats,
-            long heartbeatSilenceNanos,
+            boolean probeAccepted,
             List<PeerStatus> gatewayStatuses,
             boolean hearsGateway,
             boolean ready,
@@ -85,7 +82,7 @@ record ReachabilityMatrix(List<Column> columns) {
             }
             boolean heardByGateway = column.countGateways(PeerStatus.UNRESPONSIVE)
                     < column.gatewayStatuses().size();
-            return heardByGateway || isSilenceShared(column) ? Verdict.CUT_OFF : Verdict.SILENT;
+            return heardByGateway || !column.probeAccepted() ? Verdict.CUT_OFF : Verdict.SILENT;
         }
         if (column.isUnreachable() && !hasReachablePartition()) {
             return Verdict.HEALTHY;
@@ -99,14 +96,6 @@ record ReachabilityMatrix(List<Column> columns) {
             return Verdict.UNRESPONSIVE;
         }
         return column.isSlow() ? Verdict.SLOW : Verdict.HEALTHY;
-    }
-
-    private boolean isSilenceShared(Column column) {
-        return columns.stream()
-                        .filter(other -> Math.abs(other.heartbeatSilenceNanos() - column.heartbeatSilenceNanos())
-                                < SHARED_SILENCE_NANOS)
-                        .count()
-                > 1;
     }
 
     private boolean hasReachablePartition() {

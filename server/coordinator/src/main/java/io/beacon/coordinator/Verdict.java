@@ -11,9 +11,9 @@ enum Verdict {
     CUT_OFF_FROM_GATEWAYS(200),
     /** This coordinator does not hear it, but most gateways get its results. */
     CUT_OFF_FROM_COORDINATOR(0),
-    /** This coordinator does not hear it, but some gateway does, or another partition fell silent with it. */
+    /** This coordinator does not hear it, but some gateway does, or its port accepts no connection. */
     CUT_OFF(0),
-    /** It alone has stopped responding to every node, as a process that hangs does. */
+    /** It responds to no node although its port accepts connections: the process hangs or is paused. */
     SILENT(0),
     /** Its connection has closed while it was running, or it has never connected. */
     CRASHED(0);
@@ -27,9 +27,5 @@ enum Verdict {
 
     boolean isResponsive() {
         return this == HEALTHY || this == SLOW;
-    }
-
-    boolean isProcessFailure() {
-        return this == SILENT || this == CRASHED;
     }
 }

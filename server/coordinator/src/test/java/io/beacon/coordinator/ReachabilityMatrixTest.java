@@ -1,6 +1,5 @@
 package io.beacon.coordinator;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.coordinator.ReachabilityMatrix.Column;
@@ -44,11 +43,13 @@ class ReachabilityMatrixTest {
     }
 
     @Test
-    void shouldFindACutWhenPartitionsFallSilentTogether() {
-        Column silent = createColumn(Heartbeats.TIMED_OUT, "UNREACHABLE UNREACHABLE", true, Load.LOW);
+    void shouldTellACutFromAHangWhenPartitionsFallSilentTogether() {
+        Column hung = createColumn(Heartbeats.TIMED_OUT, "UNREACHABLE UNREACHABLE", true, Load.LOW);
+        Column cutOff = new Column(Heartbeats.TIMED_OUT, false, hung.gatewayStatuses(), true, true, Load.LOW);
+        ReachabilityMatrix matrix = new ReachabilityMatrix(List.of(hung, cutOff, HEALTHY));
 
-        assertThat(new ReachabilityMatrix(List.of(silent, silent, HEALTHY)).decideVerdict(0))
-                .isEqualTo(Verdict.CUT_OFF);
+        assertThat(matrix.decideVerdict(0)).isEqualTo(Verdict.SILENT);
+        assertThat(matrix.decideVerdict(1)).isEqualTo(Verdict.CUT_OFF);
     }
 
     @Test
@@ -62,7 +63,7 @@ class ReachabilityMatrixTest {
     private static Column createColumn(Heartbeats heartbeats, String gatewayStatuses, boolean hearsGateway, Load load) {
         return new Column(
                 heartbeats,
-                MILLISECONDS.toNanos(heartbeats == Heartbeats.TIMED_OUT ? 400 : 10),
+                heartbeats == Heartbeats.TIMED_OUT,
                 gatewayStatuses == null
                         ? List.of()
                         : Stream.of(gatewayStatuses.split(" "))

@@ -23,6 +23,7 @@ import io.beacon.protocol.codec.ReserveMemoryDecoder;
 import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.SubmitEntryDecoder;
 import io.beacon.protocol.codec.TakeOverPairDecoder;
+import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +95,8 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
         partitionId = member.index();
         incarnation = environment.getRandom().nextLong();
         lastReportNanos = environment.getMonotonicNanos();
+        environment.listen(
+                member.getInternalAddress(), ConnectionKind.INTERNAL, () -> (connection, buffer, offset, length) -> {});
         client = new CoordinatorClient(environment, cluster.fileCatalog, member, incarnation, this);
         environment.scheduleRepeating(MILLISECONDS.toNanos(100), this::applyEntries);
     }

@@ -3,13 +3,11 @@ package io.beacon.coordinator;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair's owner and standby fall silent together, which a hanging pair and a network cut both cause. */
 class SharedSilenceTest {
@@ -25,9 +23,6 @@ class SharedSilenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a third silent partition suggests a network cut",
-            withExceptions = BrokenPromiseException.class)
     void shouldStopAHangingPairWhileAnotherPartitionIsPaused() {
         cluster.runMillis(5_000);
         int otherId = IntStream.range(0, PARTITION_COUNT)
@@ -48,10 +43,12 @@ class SharedSilenceTest {
         cluster.runMillis(20_000);
 
         checkPromise(silentIds.size() < PARTITION_COUNT, "silentIds=" + silentIds);
+        assertThat(cluster.getOwnerIds(0, 2, 3, 4, 5, 6, 7, 8, 9))
+                .doesNotContain(-1)
+                .doesNotContainAnyElementsOf(silentIds);
     }
 
     @Test
-    @ExpectedToFail(value = "three cuts count as three hangs", withExceptions = BrokenPromiseException.class)
     void shouldNotQuarantineAHealthyPairAfterNetworkCuts() {
         cluster.callAdmin(admin -> admin.migratePair(4, 3));
         cluster.callAdmin(admin -> admin.migratePair(7, 4));

@@ -85,6 +85,11 @@ final class SimulatedEnvironment implements Environment {
     }
 
     @Override
+    public void probePort(Address address, Runnable onAccepted) {
+        world.getNetwork().probePort(this, address, onAccepted);
+    }
+
+    @Override
     public void listen(Address address, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory) {
         world.getNetwork().listen(this, address, kind, handlerFactory);
     }

@@ -174,6 +174,20 @@ public final class SimulatedNetwork {
         }
     }
 
+    void probePort(SimulatedEnvironment client, Address address, Runnable onAccepted) {
+        List<Listener> shares = listeners.get(address.toString());
+        if (shares != null
+                && canConnect(
+                        client.process.getHost(),
+                        shares.get(0).environment().process.getHost())) {
+            client.dispatchLater(2 * maxLatencyNanos, onAccepted);
+        }
+    }
+
+    private static boolean canConnect(SimulatedHost source, SimulatedHost destination) {
+        return destination.isPowered() && !isCut(source, destination) && !isCut(destination, source);
+    }
+
     void removeProcess(SimulatedProcess process) {
         listeners.values().removeIf(shares -> shares.get(0).environment().process == process);
         for (SimulatedConnection end : findConnections(end -> end.getProcess() == process)) {
@@ -205,8 +219,7 @@ public final class SimulatedNetwork {
         SimulatedHost destination = shares == null
                 ? hosts.get(address.host())
                 : shares.get(0).environment().process.getHost();
-        if (destination != null
-                && (!destination.isPowered() || isCut(source, destination) || isCut(destination, source))) {
+        if (destination != null && !canConnect(source, destination)) {
             client.dispatchLater(TransportTimeouts.CONNECT_TIMEOUT_NANOS, handler::onConnectFailed);
         } else if (shares == null || !shares.get(0).memberName().equals(address.memberName())) {
             client.dispatchLater(drawLatencyNanos(), handler::onConnectFailed);

@@ -193,6 +193,20 @@ abstract class EnvironmentContract {
     }
 
     @Test
+    void shouldAcceptAProbeOnlyWhileThePortHasAListener() {
+        runTask(client, () -> client.probePort(address, () -> calls.add("without listener")));
+        // The probe's connection starts in the same queue as this one.
+        runTask(client, () -> client.connect(address, ConnectionKind.CLIENT, clientHandler));
+        waitUntil(() -> !clientHandler.events.isEmpty());
+
+        runTask(server, () -> server.listen(address, ConnectionKind.INTERNAL, () -> serverHandler));
+        runTask(client, () -> client.probePort(address, () -> calls.add("with listener")));
+        waitUntil(() -> calls.contains("with listener"));
+
+        assertThat(calls).containsExactly("with listener");
+    }
+
+    @Test
     void shouldCloseConnectionOnOversizedFrame() {
         openConnection(ConnectionKind.CLIENT);
         String longest = "x".repeat(ConnectionKind.CLIENT.getMaxFrameLength());

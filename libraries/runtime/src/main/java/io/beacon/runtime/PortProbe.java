@@ -1,0 +1,15 @@
+package io.beacon.runtime;
+
+import org.agrona.DirectBuffer;
+
+/** The handler of {@link Environment#probePort}. Its connection never uses TLS. */
+record PortProbe(Runnable onAccepted) implements ConnectionHandler {
+    @Override
+    public void onOpen(Connection connection) {
+        connection.close();
+        onAccepted.run();
+    }
+
+    @Override
+    public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {}
+}
