@@ -7,7 +7,12 @@
 - **Fix:** A node's file no longer adds or moves another feed, partition or gateway, in a received or a stored catalog. A node also connects to each
   coordinator of a received catalog.
 - **Test:** `MovedMemberTest`.
-- **Limit:** The file still decides the coordinators in a node's own catalog, because a node must find them after any move. A node that restarts with an
-  old file reaches a moved coordinator only after the next catalog change. Until it restarts with the new file, it reports lost entries only to the others.
-- **Tests of the limit:** `MovedMemberTest.shouldSendHeartbeatsToAMovedCoordinatorAfterARestartWithTheOldFile` and
-  `shouldReportALossToAMovedCoordinator` are expected to fail: the moved coordinator receives no such message in 60 s.
+
+## A moved coordinator and an old file
+
+- **Symptom:** A node that restarted with the old file reached a moved coordinator only after the next catalog change, and never reported a loss to it.
+- **Cause:** The file decides the coordinators in a node's own catalog, because a node must find them after any move. The stored copy therefore lacked
+  the new address, and `LossReporter` used only that catalog.
+- **Fix:** Each coordinator announces the addresses in the coordinators' heartbeats on every connection, and both kinds of link follow them.
+- **Test:** `MovedCoordinatorTest`. It replaces two cases of `MovedMemberTest`, whose scripted leader announces nothing. It has real coordinators,
+  and allows 1 s instead of 60 s.

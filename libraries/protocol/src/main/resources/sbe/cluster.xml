@@ -271,6 +271,12 @@
   <!-- Leader to each node, periodically, and from that node to each coordinator. -->
   <sbe:message name="RelayedLeaderHeartbeat" id="193"/>
 
+  <!-- Coordinator to each connection: the address in the NodeHeartbeat of a connected coordinator. -->
+  <sbe:message name="CoordinatorAddress" id="194">
+    <field name="memberIndex" id="1" type="int32"/>
+    <data name="address" id="2" type="varString"/>
+  </sbe:message>
+
   <!-- Coordinator to each coordinator, after each NodeHeartbeat. -->
   <sbe:message name="LeaderStatus" id="127">
     <field name="contact" id="1" type="LeaderContact"/>

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.CoordinatorAddressDecoder;
 import io.beacon.protocol.codec.NodeHeartbeatEncoder;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
@@ -12,12 +13,8 @@ import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
-import io.beacon.runtime.Link;
 import io.beacon.runtime.MetricSource;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
@@ -66,8 +63,7 @@ public final class CoordinatorClient {
     private final Listener listener;
     private final Catalog fileCatalog;
     private final CatalogFetcher fetcher;
-    private final List<Link> links = new ArrayList<>();
-    private final Set<Address> linkedAddresses = new HashSet<>();
+    private final CoordinatorLinks links;
     private final MessageBuffer message = new MessageBuffer();
     private final NodeHeartbeatEncoder heartbeat = new NodeHeartbeatEncoder();
     private final PingEncoder ping = new PingEncoder();
@@ -85,7 +81,8 @@ public final class CoordinatorClient {
         fileCatalog = catalog;
         fetcher = new CatalogFetcher(environment, this::onCatalogUpdate);
         environment.addMetricSource(listener);
-        connectToCoordinators(catalog);
+        links = new CoordinatorLinks(environment, Events::new);
+        links.addCoordinators(catalog);
         environment.scheduleRepeating(
                 self.role() == Role.PARTITION ? PARTITION_HEARTBEAT_INTERVAL_NANOS : OTHER_HEARTBEAT_INTERVAL_NANOS,
                 this::sendHeartbeat);
@@ -102,12 +99,7 @@ public final class CoordinatorClient {
 
     /** Sends a frame to each connected coordinator. Delivery is not guaranteed. */
     public void broadcast(DirectBuffer frame, int length) {
-        for (int index = 0; index < links.size(); index++) {
-            Connection connection = links.get(index).getConnection();
-            if (connection != null && connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
-                connection.send(frame, length);
-            }
-        }
+        links.broadcastFrame(frame, length, MAX_QUEUED_BYTES);
     }
 
     /** Sends a heartbeat now, in addition to the periodic ones, and calls {@link Listener#onHeartbeat}. */
@@ -136,21 +128,12 @@ public final class CoordinatorClient {
         if (received.supersedes(catalog) && !received.lacksChangesOf(getOwnCopy())) {
             storedCatalog = Catalog.EMPTY;
             catalog = MemberNumbering.createNodeCatalog(fileCatalog, received, self);
-            connectToCoordinators(MemberNumbering.applyRelocation(fileCatalog, received));
+            links.addCoordinators(MemberNumbering.applyRelocation(fileCatalog, received));
             listener.onCatalog(catalog);
             sendHeartbeat();
         } else if (received.version() == 0) {
             // A coordinator whose catalog is older requests this one.
             new CatalogFrames(catalog).sendTo(connection);
-        }
-    }
-
-    /** Earlier addresses keep their links, because the node's file may be newer than the committed catalog. */
-    private void connectToCoordinators(Catalog source) {
-        for (Member coordinator : source.getMembers(Role.COORDINATOR)) {
-            if (linkedAddresses.add(coordinator.getInternalAddress())) {
-                links.add(new Link(environment, coordinator.getInternalAddress(), new Events()));
-            }
         }
     }
 
@@ -184,6 +167,8 @@ public final class CoordinatorClient {
                 listener.onLeaderHeartbeat();
                 message.beginMessage(new RelayedLeaderHeartbeatEncoder());
                 broadcast(message.getBuffer(), message.getLength());
+            } else if (Messages.getTemplateId(buffer, offset) == CoordinatorAddressDecoder.TEMPLATE_ID) {
+                links.addAnnouncedAddress(buffer, offset);
             } else {
                 listener.onMessage(buffer, offset, length);
             }

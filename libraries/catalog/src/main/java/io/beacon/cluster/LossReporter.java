@@ -3,12 +3,12 @@ package io.beacon.cluster;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CoordinatorAddressDecoder;
 import io.beacon.protocol.codec.LossAcceptedDecoder;
 import io.beacon.protocol.codec.LossEvidenceEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
-import io.beacon.runtime.Link;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,16 +29,17 @@ public final class LossReporter {
     private record Evidence(int logId, EntryMark entry, String holder) {}
 
     private final Environment environment;
-    private final List<Member> coordinators;
+    private final Catalog catalog;
     private final Member self;
     private final Map<Evidence, List<Runnable>> callbacksByEvidence = new LinkedHashMap<>();
-    private final List<Link> links = new ArrayList<>();
+    private final CoordinatorLinks links;
     private final MessageBuffer message = new MessageBuffer();
 
     public LossReporter(Environment environment, Catalog catalog, Member self) {
         this.environment = environment;
         this.self = self;
-        coordinators = catalog.getMembers(Role.COORDINATOR);
+        this.catalog = catalog;
+        links = new CoordinatorLinks(environment, Events::new);
     }
 
     /**
@@ -58,25 +58,21 @@ public final class LossReporter {
                     entry.sequence(),
                     Instant.EPOCH.plusNanos(entry.timestampNanos()),
                     description);
-            links.forEach(link -> sendEvidence(link.getConnection(), evidence));
+            encodeEvidence(evidence);
+            links.broadcastFrame(message.getBuffer(), message.getLength(), Long.MAX_VALUE);
         }
-        if (links.isEmpty()) {
-            coordinators.forEach(member -> links.add(new Link(environment, member.getInternalAddress(), new Events())));
-        }
+        links.addCoordinators(catalog);
         List<Runnable> callbacks = callbacksByEvidence.computeIfAbsent(evidence, key -> new ArrayList<>());
         callbacks.add(onAccepted);
         return () -> callbacks.remove(onAccepted);
     }
 
-    private void sendEvidence(@Nullable Connection connection, Evidence evidence) {
-        if (connection != null) {
-            message.beginMessage(new LossEvidenceEncoder())
-                    .logId(evidence.logId())
-                    .sequence(evidence.entry().sequence())
-                    .timestampNanos(evidence.entry().timestampNanos())
-                    .holder(evidence.holder());
-            connection.send(message.getBuffer(), message.getLength());
-        }
+    private void encodeEvidence(Evidence evidence) {
+        message.beginMessage(new LossEvidenceEncoder())
+                .logId(evidence.logId())
+                .sequence(evidence.entry().sequence())
+                .timestampNanos(evidence.entry().timestampNanos())
+                .holder(evidence.holder());
     }
 
     private void onLossAccepted(int logId, long lastTimestampNanos) {
@@ -90,15 +86,17 @@ public final class LossReporter {
             }
         }
         if (callbacksByEvidence.isEmpty()) {
-            links.forEach(Link::close);
-            links.clear();
+            links.removeAllLinks();
         }
     }
 
     private final class Events implements ConnectionHandler {
         @Override
         public void onOpen(Connection connection) {
-            callbacksByEvidence.keySet().forEach(evidence -> sendEvidence(connection, evidence));
+            for (Evidence evidence : callbacksByEvidence.keySet()) {
+                encodeEvidence(evidence);
+                connection.send(message.getBuffer(), message.getLength());
+            }
         }
 
         @Override
@@ -106,6 +104,8 @@ public final class LossReporter {
             if (Messages.getTemplateId(buffer, offset) == LossAcceptedDecoder.TEMPLATE_ID) {
                 LossAcceptedDecoder acceptance = Messages.wrapMessage(new LossAcceptedDecoder(), buffer, offset);
                 onLossAccepted(acceptance.logId(), acceptance.lastTimestampNanos());
+            } else if (Messages.getTemplateId(buffer, offset) == CoordinatorAddressDecoder.TEMPLATE_ID) {
+                links.addAnnouncedAddress(buffer, offset);
             }
         }
     }

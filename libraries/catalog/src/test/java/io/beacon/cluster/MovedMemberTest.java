@@ -1,15 +1,11 @@
 package io.beacon.cluster;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Messages;
-import io.beacon.protocol.codec.LossEvidenceDecoder;
 import io.beacon.protocol.codec.NodeHeartbeatDecoder;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +14,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader's cluster file has moved a member, and another node still has the old file. */
 class MovedMemberTest {
@@ -42,38 +37,6 @@ class MovedMemberTest {
         runGateway(MOVED_COORDINATOR);
 
         assertThat(heartbeatCount).hasPositiveValue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the file overrides the stored coordinator addresses",
-            withExceptions = BrokenPromiseException.class)
-    void shouldSendHeartbeatsToAMovedCoordinatorAfterARestartWithTheOldFile() {
-        AtomicInteger heartbeatCount = countFramesAtMovedCoordinator(NodeHeartbeatDecoder.TEMPLATE_ID);
-        Catalog stored = startLeader(MOVED_COORDINATOR);
-        Member gateway = file.getMembers(Role.GATEWAY).get(0);
-
-        runClient(startProcess(gateway), MemberNumbering.createNodeCatalog(file, stored, gateway), gateway);
-        world.runFor(TimeUnit.SECONDS.toNanos(60));
-
-        checkPromise(heartbeatCount.get() > 0, "heartbeatCount=" + heartbeatCount);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "loss reports use only the file's coordinator addresses",
-            withExceptions = BrokenPromiseException.class)
-    void shouldReportALossToAMovedCoordinator() {
-        AtomicInteger reportCount = countFramesAtMovedCoordinator(LossEvidenceDecoder.TEMPLATE_ID);
-        startLeader(MOVED_COORDINATOR);
-        Member feed = file.getMembers(Role.FEED).get(0);
-        Environment environment = startProcess(feed);
-        Catalog catalog = runClient(environment, file, feed).getCatalog();
-
-        new LossReporter(environment, catalog, feed).reportLoss(1, new EntryMark(1, 1), "stored outcomes", () -> {});
-        world.runFor(TimeUnit.SECONDS.toNanos(60));
-
-        checkPromise(reportCount.get() > 0, "reportCount=" + reportCount);
     }
 
     private static Catalog createFileCatalog() {
@@ -101,8 +64,8 @@ class MovedMemberTest {
         return frameCount;
     }
 
-    /** Returns the committed catalog, which the leader sends in response to each frame. */
-    private Catalog startLeader(Member moved) {
+    /** The leader sends the committed catalog in response to each frame. */
+    private void startLeader(Member moved) {
         List<Member> members = new ArrayList<>(file.members());
         members.replaceAll(member -> member.getId().equals(moved.getId()) ? moved : member);
         Catalog committed = new Catalog(2, members, List.of(), 1, List.of(), List.of());
@@ -114,7 +77,6 @@ class MovedMemberTest {
                         leader.getInternalAddress(),
                         ConnectionKind.INTERNAL,
                         () -> (connection, buffer, offset, length) -> frames.sendTo(connection)));
-        return committed;
     }
 
     private Environment startProcess(Member member) {

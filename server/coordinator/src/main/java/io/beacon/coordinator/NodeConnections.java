@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
+import io.beacon.cluster.Role;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
@@ -50,6 +51,7 @@ final class NodeConnections {
     private final GatewayTrafficDecoder traffic = new GatewayTrafficDecoder();
     private final PeerReportDecoder peerReport = new PeerReportDecoder();
     private final CatalogDistributor distributor;
+    private final CoordinatorAddresses coordinatorAddresses = new CoordinatorAddresses();
     private final MessageBuffer leaderMessage = new MessageBuffer();
     private final MessageBuffer pingMessage = new MessageBuffer();
     /** The open connections of members. */
@@ -97,6 +99,11 @@ final class NodeConnections {
 
         Handler(long connectionNumber) {
             this.connectionNumber = connectionNumber;
+        }
+
+        @Override
+        public void onOpen(Connection connection) {
+            coordinatorAddresses.addConnection(connection);
         }
 
         @Override
@@ -163,6 +170,7 @@ final class NodeConnections {
 
         @Override
         public void onClose(Connection connection) {
+            coordinatorAddresses.removeConnection(connection);
             context.losses.removeReporter(connection);
             if (node == null) {
                 return;
@@ -242,8 +250,12 @@ final class NodeConnections {
                 }
                 return;
             }
+            String address = message.address();
+            if (sender.member.role() == Role.COORDINATOR) {
+                coordinatorAddresses.recordAddress(connection, sender.member.index(), address);
+            }
             // A replaced process has its successor's index.
-            if (!message.address().equals(sender.member.getInternalAddress().toString())
+            if (!address.equals(sender.member.getInternalAddress().toString())
                     && context.view.getCatalog().memberChanges().added().contains(sender.member)) {
                 return;
             }
