@@ -1,11 +1,13 @@
-# An owner is not replaced if most gateways reach neither it nor the leader
+# An owner was not replaced if most gateways reached neither it nor the leader
 
-- **Status:** Open. No fix was attempted.
-- **Found by:** a model's review of `Requirements.canTrade`, which counts only gateways that reach every running coordinator. The
+- **Found by:** a model's review of `Requirements.canTrade`, which counted only gateways that reach every running coordinator. The
   guarantees have no such condition.
-- **Symptom:** Two of three gateways are cut off from the owner and from the leader, and reach all other nodes. No takeover follows
-  within 30 s, in 3 of 3 simulated seeds, so only the third gateway reaches the pair's owner.
-- **Cause:** `ReachabilityMatrix` takes the majority among the gateways that report to the leader. The only one that does reaches the owner.
-- **Possible fix:** Relay the gateways' reports through the followers or the partitions.
-- **Test:** `PartialCutTest.shouldReplaceAnOwnerIfMostGatewaysReachNeitherItNorTheLeader` is expected to fail.
-  `shouldReplaceAnOwnerThatMostGatewaysCannotReach` omits the cut from the leader, and passes. With a fix, remove the condition from `canTrade`.
+- **Symptom:** Two of three gateways were cut off from the owner and from the leader, and reached all other nodes. No takeover followed
+  within 30 s, so only the third gateway reached the pair's owner.
+- **Cause:** `ReachabilityMatrix` took the majority among the gateways that report to the leader.
+- **Fix:** Each partition reports whose pings it receives. A gateway that only partitions hear counts in the majority, with each partition's
+  own observation. A useful successor reaches both the leader and those gateways, so this path always exists; a relay through the followers
+  would not. `canTrade` no longer has the condition.
+- **Tests:** `PartialCutTest.shouldReplaceAnOwnerIfMostGatewaysReachNeitherItNorTheLeader` failed without the fix.
+  `shouldReplaceAnOwnerIfMostGatewaysReachNeitherItNorAnyCoordinator` and `shouldKeepOwnersWhileGatewaysThatMissTheLeaderStopAndReturn` are new.
+- **Cost:** A partition's report has one row for each gateway that it does not hear.

@@ -259,7 +259,7 @@
 
   <!-- Gateway or partition to each coordinator, periodically and at each change: the peers that are not RESPONSIVE. A
          gateway observes each partition. A partition observes each journal group's quorum, whose index is the group's, and
-         all gateways together, as index 0. -->
+         each gateway's pings. Index -1 is all gateways together. -->
     <sbe:message name="PeerReport" id="192">
         <group name="peers" id="1">
             <field name="role" id="2" type="uint8"/>

@@ -11,6 +11,9 @@ import org.agrona.DirectBuffer;
 
 /** One node's row of the reachability matrix. A peer that it does not list is RESPONSIVE. */
 public final class PeerStatuses {
+    /** The index under which a partition reports whether it hears any gateway. */
+    public static final int ANY_GATEWAY_INDEX = -1;
+
     private static final int ROLE_BITS = 8;
 
     private final MessageBuffer message = new MessageBuffer();

@@ -28,6 +28,9 @@ class NodeView {
     long connectedNanos = RunClock.NEVER;
 
     long catalogVersion;
+
+    /** The last time at which no running partition received a gateway's pings. */
+    long unobservedNanos;
     /** What a coordinator last reported. */
     LeaderContact leaderContact = LeaderContact.HEARD;
 
@@ -40,6 +43,7 @@ class NodeView {
 
     NodeView(Member member, RunClock clock) {
         heartbeats = new PeerLiveness(clock);
+        unobservedNanos = clock.getNanos();
         this.member = member;
     }
 }

@@ -8,8 +8,10 @@ import io.beacon.coordinator.ReachabilityMatrix.Column;
 import io.beacon.coordinator.ReachabilityMatrix.Heartbeats;
 import io.beacon.coordinator.ReachabilityMatrix.Load;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.RunClock;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,11 +60,13 @@ final class PartitionVerdicts {
                 .filter(gateway -> gateway.hasReportedPeers && hadTimeToConnect(gateway))
                 .toList();
         List<PartitionView> partitions = context.view.partitions;
+        List<NodeView> indirectGateways = updateIndirectGateways(connectedGateways);
         partitions.forEach(this::updateProbe);
         matrix = new ReachabilityMatrix(partitions.stream()
                 .map(partition -> createColumn(
                         partition,
                         hadTimeToConnect(partition) ? connectedGateways : List.of(),
+                        hadTimeToConnect(partition) ? indirectGateways : List.of(),
                         !gateways.isEmpty() || !hadTimeToConnect(partition) || partition.hearsGateway()))
                 .toList());
         for (int index = 0; index < partitions.size(); index++) {
@@ -72,6 +76,29 @@ final class PartitionVerdicts {
 
     boolean hasUnresponsivePartition() {
         return matrix.columns().stream().anyMatch(Column::isUnresponsive);
+    }
+
+    /** Returns the gateways outside connectedGateways whose pings have reached a running partition for the grace period. */
+    private List<NodeView> updateIndirectGateways(List<NodeView> connectedGateways) {
+        List<NodeView> indirectGateways = new ArrayList<>();
+        for (NodeView node : context.view.nodes) {
+            if (node.member.role() != Role.GATEWAY) {
+                continue;
+            }
+            if (context.view.partitions.stream().noneMatch(partition -> receivesPings(partition, node))) {
+                node.unobservedNanos = clock.getNanos();
+            } else if (clock.hasElapsed(node.unobservedNanos, context.settings.reconnectGraceMillis())
+                    && !connectedGateways.contains(node)) {
+                indirectGateways.add(node);
+            }
+        }
+        return indirectGateways;
+    }
+
+    private boolean receivesPings(PartitionView partition, NodeView gateway) {
+        return partition.hasReportedPeers
+                && partition.peers.getStatus(Role.GATEWAY, gateway.member.index()) == PeerStatus.RESPONSIVE
+                && context.failures.isRunning(partition);
     }
 
     /** The probe tells a hang from a network cut. It starts early, so that its result precedes the takeover. */
@@ -144,12 +171,16 @@ final class PartitionVerdicts {
         return clock.hasElapsed(node.connectedNanos, context.settings.reconnectGraceMillis());
     }
 
-    private Column createColumn(PartitionView partition, List<NodeView> gateways, boolean hearsGateway) {
+    private Column createColumn(
+            PartitionView partition, List<NodeView> gateways, List<NodeView> indirectGateways, boolean hearsGateway) {
         return new Column(
                 classifyHeartbeats(partition),
                 partition.probeAccepted,
                 gateways.stream()
                         .map(gateway -> gateway.peers.getStatus(Role.PARTITION, partition.getId()))
+                        .toList(),
+                indirectGateways.stream()
+                        .map(gateway -> partition.peers.getStatus(Role.GATEWAY, gateway.member.index()))
                         .toList(),
                 hearsGateway,
                 partition.notReadyReason == null && hadTimeToConnect(partition),

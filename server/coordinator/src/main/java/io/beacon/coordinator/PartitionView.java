@@ -3,6 +3,7 @@ package io.beacon.coordinator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.PolicySettings;
@@ -93,7 +94,7 @@ final class PartitionView extends NodeView {
     }
 
     boolean hearsGateway() {
-        return peers.getStatus(Role.GATEWAY, 0) == PeerStatus.RESPONSIVE;
+        return peers.getStatus(Role.GATEWAY, PeerStatuses.ANY_GATEWAY_INDEX) == PeerStatus.RESPONSIVE;
     }
 
     boolean reachesJournal(int group) {

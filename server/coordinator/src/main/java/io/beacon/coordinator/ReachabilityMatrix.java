@@ -1,6 +1,7 @@
 package io.beacon.coordinator;
 
 import io.beacon.protocol.codec.PeerStatus;
+import java.util.Collections;
 import java.util.List;
 
 /** What all nodes observe of each partition at one time. The verdicts are a pure function of it. */
@@ -28,6 +29,7 @@ record ReachabilityMatrix(List<Column> columns) {
      *
      * @param probeAccepted whether its port has accepted a connection during its current silence
      * @param gatewayStatuses one for each running gateway that has reported
+     * @param pingStatuses its own observation of each further gateway, which only partitions hear
      * @param hearsGateway false if neither this coordinator nor the partition hears a gateway
      * @param ready false also during its grace period, in which its reachability is assumed and not observed
      */
@@ -35,6 +37,7 @@ record ReachabilityMatrix(List<Column> columns) {
             Heartbeats heartbeats,
             boolean probeAccepted,
             List<PeerStatus> gatewayStatuses,
+            List<PeerStatus> pingStatuses,
             boolean hearsGateway,
             boolean ready,
             Load load) {
@@ -56,7 +59,9 @@ record ReachabilityMatrix(List<Column> columns) {
         }
 
         private boolean isUnreachable() {
-            return !hearsGateway || hasGatewayMajority(PeerStatus.UNREACHABLE);
+            int unreachableCount =
+                    countGateways(PeerStatus.UNREACHABLE) + Collections.frequency(pingStatuses, PeerStatus.UNREACHABLE);
+            return !hearsGateway || 2 * unreachableCount > gatewayStatuses.size() + pingStatuses.size();
         }
 
         /** Returns whether most gateways get no response, whatever this coordinator observes. */

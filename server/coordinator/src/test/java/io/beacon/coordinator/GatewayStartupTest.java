@@ -74,6 +74,7 @@ class GatewayStartupTest {
 
     private void reportGatewayStatus(PeerStatus status, int... partitionIds) {
         PeerStatuses statuses = new PeerStatuses();
+        statuses.setStatus(Role.GATEWAY, PeerStatuses.ANY_GATEWAY_INDEX, status);
         statuses.setStatus(Role.GATEWAY, 0, status);
         for (int partitionId : partitionIds) {
             cluster.getProcess("partition-" + partitionId)

@@ -45,7 +45,8 @@ class ReachabilityMatrixTest {
     @Test
     void shouldTellACutFromAHangWhenPartitionsFallSilentTogether() {
         Column hung = createColumn(Heartbeats.TIMED_OUT, "UNREACHABLE UNREACHABLE", true, Load.LOW);
-        Column cutOff = new Column(Heartbeats.TIMED_OUT, false, hung.gatewayStatuses(), true, true, Load.LOW);
+        Column cutOff =
+                new Column(Heartbeats.TIMED_OUT, false, hung.gatewayStatuses(), List.of(), true, true, Load.LOW);
         ReachabilityMatrix matrix = new ReachabilityMatrix(List.of(hung, cutOff, HEALTHY));
 
         assertThat(matrix.decideVerdict(0)).isEqualTo(Verdict.SILENT);
@@ -69,6 +70,7 @@ class ReachabilityMatrixTest {
                         : Stream.of(gatewayStatuses.split(" "))
                                 .map(PeerStatus::valueOf)
                                 .toList(),
+                List.of(),
                 hearsGateway,
                 true,
                 load);

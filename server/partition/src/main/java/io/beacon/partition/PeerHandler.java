@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import io.beacon.cluster.GatewayIds;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.OwnedPair;
 import io.beacon.partition.lifecycle.PageAccounting;
@@ -42,6 +43,7 @@ final class PeerHandler implements ConnectionHandler {
     private final EntryCodec entryCodec = new EntryCodec();
     private final PingEncoder ping = new PingEncoder();
     private @Nullable TargetMigration migration;
+    private int gatewayIndex;
 
     PeerHandler(PartitionContext context, PairTable pairs, PageAccounting pages, RouteAnnouncer routes) {
         this.context = context;
@@ -75,7 +77,7 @@ final class PeerHandler implements ConnectionHandler {
                 }
             }
             case PingEncoder.TEMPLATE_ID -> {
-                context.recordGatewayPing();
+                context.recordGatewayPing(gatewayIndex);
                 context.beginMessage(ping);
                 context.sendMessage(connection);
             }
@@ -138,6 +140,7 @@ final class PeerHandler implements ConnectionHandler {
     }
 
     private void onConsumerHello(Connection connection, ConsumerHelloDecoder hello) {
+        gatewayIndex = GatewayIds.getMemberIndex(hello.gatewayId());
         routes.addConsumer(connection, hello.gatewayId());
         for (PairLifecycle pair : pairs.getPairs()) {
             if (pair.getState() instanceof OwnedPair) {

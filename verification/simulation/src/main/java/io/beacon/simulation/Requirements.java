@@ -34,13 +34,11 @@ final class Requirements {
             return true;
         }
         List<Member> gateways = listRunningMembers(Role.GATEWAY);
-        List<Member> coordinators = listRunningMembers(Role.COORDINATOR);
-        long reportingCount = gateways.stream()
-                .filter(other -> !faults.areConnected(other, owner)
-                        && countReachedPeers(other, coordinators) == coordinators.size())
+        long cutOffCount = gateways.stream()
+                .filter(other -> !faults.areConnected(other, owner))
                 .count();
         return countReachedGateways(owner) == 0
-                || (2 * reportingCount > gateways.size()
+                || (2 * cutOffCount > gateways.size()
                         && hasSuccessor(pairId, partition -> 2 * countReachedGateways(partition) > gateways.size()));
     }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** L is the leader, and C1 and C2 follow it. Partition P0 owns the pair, P2 the session registry, and P1 nothing. */
 class PartialCutTest {
@@ -104,11 +103,28 @@ class PartialCutTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the leader counts only the gateways that report to it",
-            withExceptions = BrokenPromiseException.class)
     void shouldReplaceAnOwnerIfMostGatewaysReachNeitherItNorTheLeader() {
         verifyTakeoverAfterGatewayCut("L P0");
+    }
+
+    @Test
+    void shouldReplaceAnOwnerIfMostGatewaysReachNeitherItNorAnyCoordinator() {
+        verifyTakeoverAfterGatewayCut("L C1 C2 P0");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"KILL", "PAUSE", "POWER_LOSS"})
+    void shouldKeepOwnersWhileGatewaysThatMissTheLeaderStopAndReturn(NodeFault fault) {
+        ScriptedRun run = startRunWithThreeGateways();
+        LivenessCheck check = new LivenessCheck(run.simulation);
+        List<Member> gateways = parseSide(run, "G0 G1");
+        run.injectFault(run.cluster.findLeader(), NodeFault.CUT, 60 * SECOND, gateways);
+        run.world.runFor(5 * SECOND);
+
+        gateways.forEach(gateway -> run.injectFault(gateway, fault, 4 * SECOND));
+        run.world.runFor(10 * SECOND);
+
+        assertThat(check.getFenceCount()).isZero();
     }
 
     private static void verifyTakeoverAfterGatewayCut(String unreachableSide) {
@@ -118,6 +134,8 @@ class PartialCutTest {
             run.injectFault(gateway, NodeFault.CUT, 60 * SECOND, parseSide(run, unreachableSide));
         }
 
+        run.world.runFor(3 * SECOND / 2);
+        assertThat(run.cluster.findOwner(ScriptedRun.PAIR_ID)).isNotEqualTo(run.source);
         run.world.runFor(30 * SECOND);
 
         Member owner = run.cluster.findOwner(ScriptedRun.PAIR_ID);

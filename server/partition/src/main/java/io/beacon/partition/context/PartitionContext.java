@@ -89,8 +89,8 @@ public final class PartitionContext {
         peers.onTick();
     }
 
-    public void recordGatewayPing() {
-        peers.recordGatewayPing();
+    public void recordGatewayPing(int gatewayIndex) {
+        peers.recordGatewayPing(gatewayIndex);
     }
 
     public boolean isJournalReachable(PairDefinition pair) {

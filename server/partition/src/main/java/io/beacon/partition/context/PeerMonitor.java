@@ -1,6 +1,7 @@
 package io.beacon.partition.context;
 
 import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
 import io.beacon.journal.JournalClient;
@@ -10,6 +11,7 @@ import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Reports to the coordinators whether this partition reaches the gateways and each journal group. A coordinator that hears
@@ -57,6 +59,7 @@ final class PeerMonitor {
     private final CoordinatorClient coordinators;
     private final RunClock clock;
     private final PeerLiveness gateways;
+    private final Long2LongHashMap pingNanosByGatewayIndex = new Long2LongHashMap(RunClock.NEVER);
     private final List<JournalGroup> groups = new ArrayList<>();
     private final PeerStatuses statuses = new PeerStatuses();
     private long probeNanos;
@@ -76,7 +79,8 @@ final class PeerMonitor {
         groups.add(new JournalGroup(client));
     }
 
-    void recordGatewayPing() {
+    void recordGatewayPing(int gatewayIndex) {
+        pingNanosByGatewayIndex.put(gatewayIndex, clock.getNanos());
         gateways.recordResponse();
     }
 
@@ -92,15 +96,28 @@ final class PeerMonitor {
     void onTick() {
         boolean probeDue = clock.getNanos() - probeNanos >= PROBE_INTERVAL_NANOS;
         probeNanos = probeDue ? clock.getNanos() : probeNanos;
-        boolean changed = setReachable(Role.GATEWAY, 0, gateways.getSilenceNanos() < GATEWAY_TIMEOUT_NANOS);
+        boolean changed = setReachable(
+                Role.GATEWAY, PeerStatuses.ANY_GATEWAY_INDEX, gateways.getSilenceNanos() < GATEWAY_TIMEOUT_NANOS);
         for (int index = 0; index < groups.size(); index++) {
             JournalGroup group = groups.get(index);
             group.updateProbe(probeDue);
             changed |= setReachable(Role.JOURNAL, index, group.isReachable());
         }
         if (changed || probeDue) {
+            for (Member gateway : coordinators.getCatalog().getMembers(Role.GATEWAY)) {
+                statuses.setStatus(Role.GATEWAY, gateway.index(), classifyGateway(gateway.index()));
+            }
             statuses.broadcastReport(coordinators::broadcast);
         }
+    }
+
+    /** The margin keeps a stopped gateway from being UNREACHABLE for one partition while it is RESPONSIVE for another. */
+    private PeerStatus classifyGateway(int gatewayIndex) {
+        long silenceNanos = clock.getNanos() - pingNanosByGatewayIndex.get(gatewayIndex);
+        if (silenceNanos < GATEWAY_TIMEOUT_NANOS) {
+            return PeerStatus.RESPONSIVE;
+        }
+        return silenceNanos < 2 * GATEWAY_TIMEOUT_NANOS ? PeerStatus.UNRESPONSIVE : PeerStatus.UNREACHABLE;
     }
 
     private boolean setReachable(Role role, int index, boolean reachable) {
