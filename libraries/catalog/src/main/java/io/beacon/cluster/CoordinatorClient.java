@@ -56,7 +56,6 @@ public final class CoordinatorClient {
 
     private static final byte[] NO_DETAIL = {};
 
-    private final Environment environment;
     private final Member self;
     private final byte[] ownAddress;
     private final long incarnation;
@@ -72,7 +71,6 @@ public final class CoordinatorClient {
 
     public CoordinatorClient(
             Environment environment, Catalog catalog, Member self, long incarnation, Listener listener) {
-        this.environment = environment;
         this.self = self;
         ownAddress = self.getInternalAddress().toString().getBytes(UTF_8);
         this.incarnation = incarnation;

@@ -28,7 +28,6 @@ public final class LossReporter {
 
     private record Evidence(int logId, EntryMark entry, String holder) {}
 
-    private final Environment environment;
     private final Catalog catalog;
     private final Member self;
     private final Map<Evidence, List<Runnable>> callbacksByEvidence = new LinkedHashMap<>();
@@ -36,7 +35,6 @@ public final class LossReporter {
     private final MessageBuffer message = new MessageBuffer();
 
     public LossReporter(Environment environment, Catalog catalog, Member self) {
-        this.environment = environment;
         this.self = self;
         this.catalog = catalog;
         links = new CoordinatorLinks(environment, Events::new);
