@@ -4,6 +4,7 @@ import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogAnnouncements;
+import io.beacon.cluster.GatewayIds;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.DisconnectReason;
@@ -27,12 +28,6 @@ public final class GatewayShard {
     private static final Metric CONNECTIONS = Metric.createGauge("gateway_sessions", "Open client sessions.");
     private static final Metric BUFFERED_RECORDS =
             Metric.createGauge("gateway_buffered_records", "Unresolved commands and held reports.");
-    private static final int RANDOM_ID_BITS = 17;
-
-    /** The indexes from {@link GatewaySettings#MAX_SHARD_COUNT} on are for shards that serve only another protocol. */
-    private static final int SHARD_INDEX_COUNT = 32;
-
-    private static final int MAX_MEMBER_COUNT = (1 << (Integer.SIZE - 1 - RANDOM_ID_BITS)) / SHARD_INDEX_COUNT;
 
     private final Gateway gateway;
     private final Member self;
@@ -63,7 +58,7 @@ public final class GatewayShard {
         resources = new ShardResources(
                 environment,
                 settings,
-                createGatewayId(environment, self.index(), shardIndex),
+                GatewayIds.createGatewayId(environment.getRandom(), self.index(), shardIndex),
                 clock,
                 new SlotPool(),
                 new SessionTable(),
@@ -145,20 +140,6 @@ public final class GatewayShard {
         router.pollChannels();
         resources.clock().endRound();
         return workRemains;
-    }
-
-    /**
-     * Member and shard index make the identifier unique among live shards. The random bits distinguish a restarted
-     * shard from its predecessor, so that owners notice the predecessor's loss and cancel its sessions' orders. If they
-     * repeat, an owner admits this shard only after that cancellation.
-     */
-    private static int createGatewayId(Environment environment, int memberIndex, int shardIndex) {
-        if (memberIndex >= MAX_MEMBER_COUNT || shardIndex < 0 || shardIndex >= SHARD_INDEX_COUNT) {
-            throw new IllegalArgumentException("memberIndex=" + memberIndex + " must be below " + MAX_MEMBER_COUNT
-                    + " and shardIndex=" + shardIndex + " below " + SHARD_INDEX_COUNT);
-        }
-        int shardNumber = memberIndex * SHARD_INDEX_COUNT + shardIndex;
-        return shardNumber << RANDOM_ID_BITS | environment.getRandom().nextInt(1, 1 << RANDOM_ID_BITS);
     }
 
     private final class GatewayRequests implements ShardPipe.Shard {
