@@ -174,15 +174,14 @@ public final class SurgeDetector {
 
     /** Waiting costs more on a busy partition, so a steep surge counts faster there. While commands wait, two reports suffice. */
     private long computeEvidenceNanos(OverloadDetector.Pressure pressure, double rate, long stepNanos) {
-        // The limit keeps one burst from moving a quiet pair.
-        double factor = Math.max(
-                Math.min(rate / getThresholdRate(), MAX_EVIDENCE_FACTOR), rate / settings.hotCommandsPerSecond());
+        double factor = rate / Math.min(getThresholdRate(), (double) settings.hotCommandsPerSecond());
         if (pressure == OverloadDetector.Pressure.NONE || factor <= 1) {
             return stepNanos;
         }
         long maxNanos = Math.max(stepNanos, confirmationNanos / 2);
         boolean urgent = pressure == OverloadDetector.Pressure.DELAYED && factor >= 2;
-        return urgent ? maxNanos : Math.min((long) (stepNanos * factor), maxNanos);
+        // The limit keeps a burst that delays no command from moving a quiet pair.
+        return urgent ? maxNanos : Math.min((long) (stepNanos * Math.min(factor, MAX_EVIDENCE_FACTOR)), maxNanos);
     }
 
     private void updateAverages(Sample sample, double sampleRate, double newWorkRate) {

@@ -112,11 +112,18 @@ class SurgeDetectorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a steep surge on a busy partition is confirmed in 50 ms",
-            withExceptions = BrokenPromiseException.class)
     void shouldIgnoreABurstOf50MillisecondsOnABusyPartition() {
-        pressure = Pressure.BUSY;
+        verifyBurstIsIgnored(Pressure.BUSY);
+    }
+
+    @Test
+    @ExpectedToFail(value = "two reports with a delay confirm a surge", withExceptions = BrokenPromiseException.class)
+    void shouldIgnoreABurstOf50MillisecondsThatDelaysCommands() {
+        verifyBurstIsIgnored(Pressure.DELAYED);
+    }
+
+    private void verifyBurstIsIgnored(Pressure partitionPressure) {
+        pressure = partitionPressure;
         addSamples(3_000, 2_000);
         addSamples(400_000, 50);
         addSamples(3_000, 950);
