@@ -11,5 +11,10 @@
   fails without the fix.
 - **Cost:** each follower holds the key registry, 20 bytes per key, and has one reader on journal group 0.
 - **Limit:** a coordinator that has just started, or has just ended a term, reads the whole log before it can lead.
+- **Attempt, not kept:** each coordinator stored the catalog, the records and the keys with the last entry's mark every 2,048 entries, and
+  continued from there if the journal still had that entry. The test below passed, with 92 reads instead of 895. But the simulated time
+  until a leader was 1,520 ms with and without it, after 100 and after 2,000 changes, because the replay overlaps the election. A real restart
+  with 600,000 keys took 12.5 s in total (catalog-log.md). That gain did not justify a second stored copy of the key registry, in a new
+  format, which every restore and exchanged disk must invalidate correctly.
 - **Test of the limit:** `RecoveryCostTest.shouldLeadAfterARestartWithoutReplayingEveryCatalogChange` is expected to fail: three
   restarted coordinators send 59 journal reads until one leads after 100 changes, and 893 after 2,000.

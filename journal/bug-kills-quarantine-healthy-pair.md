@@ -18,5 +18,8 @@
 - **Cost:** a pair that really crashes each process that loads it stops a fourth partition, which then has no other pair.
 - **Limit:** a healthy pair whose retry is killed too waits for a restart or an empty partition. A kill during a load and a crash give the
   coordinator the same input, so any rule that keeps a bad pair from stopping every partition has such a number of kills.
+- **Failed attempt:** draining a partition for every retry passes the test below. But in `shouldDrainOnlyOnePartitionForAPairThatCrashesEachOne`,
+  whose input is the same until the fourth loss, the pair then stops 6 of 7 partitions within 120 s. The exit status would not tell the
+  two apart either, because the kernel ends a process that exhausts the memory with SIGKILL too.
 - **Test of the limit:** `QuarantineTest.shouldRetryAHealthyPairWhoseFirstRetryIsKilled` is expected to fail: after four kills the pair
   has no owner for 300 s, beside three running partitions.
