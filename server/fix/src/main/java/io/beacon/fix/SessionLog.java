@@ -6,8 +6,9 @@ import static java.util.Objects.requireNonNull;
 import io.beacon.journal.JournalClient;
 import io.beacon.journal.LogWriter;
 import io.beacon.replay.LogReader;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -54,7 +55,10 @@ final class SessionLog implements LogWriter.Listener {
     private final int logId;
     private final int minCheckpointEntryCount;
     private final Owner owner;
-    private final ArrayDeque<DurableActions> waitingActions = new ArrayDeque<>();
+
+    @SuppressWarnings("JdkObsolete") // An ArrayDeque would keep the capacity of the largest burst.
+    private final Deque<DurableActions> waitingActions = new LinkedList<>();
+
     private RecordBuffer transaction = new RecordBuffer();
     private List<Runnable> transactionActions = new ArrayList<>();
     private @Nullable LogWriter writer;

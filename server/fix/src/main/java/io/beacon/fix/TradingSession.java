@@ -16,7 +16,6 @@ import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
-import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedList;
 import java.util.List;
@@ -51,7 +50,10 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final ListResponses lists;
     private final CommandFields fields = new CommandFields();
     private final OutcomeDecoder outcome = new OutcomeDecoder();
-    private final ArrayDeque<NumberedCommand> durableCommands = new ArrayDeque<>();
+
+    @SuppressWarnings("JdkObsolete") // An ArrayDeque would keep the capacity of the largest burst.
+    private final Deque<NumberedCommand> durableCommands = new LinkedList<>();
+
     private final CursorCheck cursorCheck;
     private final DetailLoader detailLoader;
 

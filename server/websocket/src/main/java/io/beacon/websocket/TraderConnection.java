@@ -19,7 +19,8 @@ import io.beacon.websocketprotocol.Labels;
 import io.beacon.websocketprotocol.MessageException;
 import io.beacon.websocketprotocol.PairMessages;
 import io.beacon.websocketprotocol.WebSocketStream;
-import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,8 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     private final RateLimiter pairListLimiter;
     private final RateLimiter unsolicitedListLimiter;
     /** The errors whose turn in the result order has not come. The session's maxUnresolvedCount bounds them. */
-    private final ArrayDeque<InvalidCommand> invalidCommands = new ArrayDeque<>(0);
+    @SuppressWarnings("JdkObsolete") // An ArrayDeque would keep the capacity of the largest burst.
+    private final Deque<InvalidCommand> invalidCommands = new LinkedList<>();
 
     /** Replaces the session's description of the disconnect in progress. */
     private @Nullable MessageException disconnectCause;
