@@ -30,7 +30,8 @@ public final class PageAllocator {
 
     private static final int MAX_SLAB_PAGE_COUNT = 2048;
     private static final int MALLOC_OVERHEAD_BYTES = 1024;
-    private static final long MAX_CACHE_BYTES = 32 << 20;
+    private static final long MAX_CACHE_BYTES =
+            Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 8);
 
     /** One cache may grow by this part of the free budget, so large caches stop growing first. */
     private static final int CACHE_GROWTH_DIVISOR = 64;

@@ -50,4 +50,21 @@ public record FeedSettings(
     public static FeedSettings createDefault() {
         return new FeedSettings(512, 1000, 1024, 2048, 128 << 20, 64, 1L << 30, 512 << 10, 4, 1 << 20, 8192);
     }
+
+    /** Returns these settings with the heap budgets multiplied by scale, which is at most 1. A flush of all open blocks still fits. */
+    public FeedSettings scaleBudgets(double scale) {
+        int minPendingCount = Math.min(maxPendingBlockCount, OutcomeStore.MAX_OPEN_BLOCK_COUNT);
+        return new FeedSettings(
+                blockOutcomeCount,
+                flushIntervalMillis,
+                (int) (scale * cacheBlockCount),
+                Math.max(minPendingCount, (int) (scale * maxPendingBlockCount)),
+                segmentBytes,
+                maxSegmentCount,
+                minFreeBytes,
+                syncIntervalBytes,
+                maxRegenerationCount,
+                regenerationReadAheadCount,
+                maxSubscriberCount);
+    }
 }

@@ -45,4 +45,18 @@ public record FixSettings(
     public static FixSettings createDefault() {
         return new FixSettings(2, "BEACON", 4096, 10_000, 1024, 100_000, 10_000, 16_384, 192 << 20);
     }
+
+    /** Returns these settings with the heap budget multiplied by scale, which is at most 1. */
+    public FixSettings scaleBudgets(double scale) {
+        return new FixSettings(
+                threadCount,
+                compId,
+                maxMessageBytes,
+                logonTimeoutMillis,
+                maxConnectionCount,
+                maxOpenOrderCount,
+                retainedIdCount,
+                checkpointEntryCount,
+                (long) (scale * maxMemoryBytes));
+    }
 }

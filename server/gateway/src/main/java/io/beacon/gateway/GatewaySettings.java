@@ -49,4 +49,19 @@ public record GatewaySettings(
     public static GatewaySettings createDefault() {
         return new GatewaySettings(4, 50, 65_536, 2_000_000, 48L << 20, 96L << 20, 32_768, 10_000, 10_000, 200);
     }
+
+    /** Returns these settings with the heap budgets multiplied by scale, which is at most 1. */
+    public GatewaySettings scaleBudgets(double scale) {
+        return new GatewaySettings(
+                shardCount,
+                maxQueueDelayMillis,
+                maxUnresolvedCount,
+                maxOrdersPerSecond,
+                maxSessionBufferBytes,
+                (long) (scale * maxShardBufferBytes),
+                (int) (scale * maxPendingFenceCount),
+                loginTimeoutMillis,
+                idleTimeoutMillis,
+                feedTimeoutMillis);
+    }
 }

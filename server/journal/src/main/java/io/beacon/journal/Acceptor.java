@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The voting part of a replica: it grants promises and accepts appends. */
 final class Acceptor {
-    /** Fits the default heap of a replica of group 0. */
-    static final int MAX_LOG_COUNT = 700_000;
+    /** Fits the default heap of a replica of group 0, and half of a smaller heap. */
+    static final int MAX_LOG_COUNT =
+            (int) Math.min(700_000, Runtime.getRuntime().maxMemory() / 512);
 
     private final JournalStorage storage;
     private final DurableReplies replies;

@@ -13,16 +13,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a feed on one event loop, and its public market data on another. */
 final class FeedRole implements NodeRole {
-    private final FeedSettings settings;
-    private final MarketDataSettings marketDataSettings;
+    private final ClusterFile file;
+    private FeedSettings settings;
+    private MarketDataSettings marketDataSettings;
 
     FeedRole(ClusterFile file) {
-        settings = file.getSettings(Role.FEED.getLabel(), FeedSettings.createDefault());
-        marketDataSettings = file.getSettings(ClusterFile.MARKET_DATA_SECTION, MarketDataSettings.createDefault());
+        this.file = file;
+        settings = readSettings(file, 1);
+        marketDataSettings = readMarketDataSettings(file, 1);
+    }
+
+    static FeedSettings readSettings(ClusterFile file, double budgetScale) {
+        return file.getSettings(
+                Role.FEED.getLabel(), FeedSettings.createDefault().scaleBudgets(budgetScale));
+    }
+
+    static MarketDataSettings readMarketDataSettings(ClusterFile file, double budgetScale) {
+        return file.getSettings(
+                ClusterFile.MARKET_DATA_SECTION,
+                MarketDataSettings.createDefault().scaleBudgets(budgetScale));
     }
 
     @Override
     public void start(NodeContext context) {
+        settings = readSettings(file, context.getBudgetScale());
+        marketDataSettings = readMarketDataSettings(file, context.getBudgetScale());
         CatalogDownload.runWithCatalog(context, () -> startThreads(context));
     }
 

@@ -20,20 +20,22 @@ import org.jspecify.annotations.Nullable;
 /** Runs a gateway's shared links, each of its shards and each of its FIX threads on separate event loops. */
 final class GatewayRole implements NodeRole {
     private final ClusterFile file;
-    private final GatewaySettings settings;
-    private final FixSettings fixSettings;
+    private GatewaySettings settings;
+    private FixSettings fixSettings;
     private final WebSocketSettings webSocketSettings;
     private final AtomicReference<@Nullable GatewayShard> anyShard = new AtomicReference<>();
 
     GatewayRole(ClusterFile file) {
         this.file = file;
-        settings = file.getSettings(Role.GATEWAY.getLabel(), GatewaySettings.createDefault());
-        fixSettings = file.getSettings(ClusterFile.FIX_SECTION, FixSettings.createDefault());
+        settings = readSettings(file, 1);
+        fixSettings = readFixSettings(file, 1);
         webSocketSettings = file.getSettings(ClusterFile.WEBSOCKET_SECTION, WebSocketSettings.createDefault());
     }
 
     @Override
     public void start(NodeContext context) throws IOException {
+        settings = readSettings(file, context.getBudgetScale());
+        fixSettings = readFixSettings(file, context.getBudgetScale());
         GatewayWarmUp.runWarmUp(
                 context.getMember(),
                 context.getSecurity(),
@@ -42,6 +44,16 @@ final class GatewayRole implements NodeRole {
         CatalogDownload.runWithCatalog(
                 context,
                 () -> context.startEnvironment("gateway-links", environment -> startThreads(context, environment)));
+    }
+
+    static GatewaySettings readSettings(ClusterFile file, double budgetScale) {
+        return file.getSettings(
+                Role.GATEWAY.getLabel(), GatewaySettings.createDefault().scaleBudgets(budgetScale));
+    }
+
+    static FixSettings readFixSettings(ClusterFile file, double budgetScale) {
+        return file.getSettings(
+                ClusterFile.FIX_SECTION, FixSettings.createDefault().scaleBudgets(budgetScale));
     }
 
     private void startThreads(NodeContext context, Environment linkEnvironment) {

@@ -1,5 +1,6 @@
 package io.beacon.node;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -24,13 +25,34 @@ public final class HeapBudgets {
     private static final int PRICE_LEVEL_BYTES = 50;
 
     private final List<Budget> budgets = new ArrayList<>();
+    private final long defaultHeapMebibytes;
 
     public HeapBudgets(ClusterFile file, Member member, Machine machine) {
+        defaultHeapMebibytes = switch (member.role()) {
+            case ZOOKEEPER -> 128;
+            // Group 0 has a log for every FIX session.
+            case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 512 : 256;
+            case COORDINATOR, PARTITION -> 256;
+            case FEED -> 1024;
+            case GATEWAY ->
+                256 + 192L * GatewayShards.chooseShardCount(file, member, machine) + computeFixHeapMebibytes(file);
+        };
         if (member.role() == Role.GATEWAY) {
             addGatewayBudgets(file, GatewayShards.chooseShardCount(file, member, machine));
         } else if (member.role() == Role.FEED) {
             addFeedBudgets(file);
         }
+    }
+
+    /** Returns the default heap without {@link #computeAddedMebibytes}. */
+    public long getDefaultHeapMebibytes() {
+        return defaultHeapMebibytes;
+    }
+
+    /** Returns the factor for the default budgets. It is below 1 only if the heap is below both its default and twice their sum. */
+    double computeScale(long heapBytes) {
+        double totalMebibytes = budgets.stream().mapToDouble(Budget::mebibytes).sum();
+        return Math.min(1, heapBytes / MEBIBYTE / Math.min((double) defaultHeapMebibytes, 2 * totalMebibytes));
     }
 
     /** Returns by how much the budgets exceed their defaults. It omits FIX, which has its own term in the default heap. */
@@ -42,8 +64,8 @@ public final class HeapBudgets {
     }
 
     /**
-     * Throws IllegalArgumentException if the budgets that are above their defaults exceed heapBytes. The others do not count,
-     * because lightly loaded clusters run with small heaps.
+     * Throws IllegalArgumentException if the budgets that are above their defaults exceed heapBytes. The others are
+     * scaled to the heap, or were lowered by the cluster file.
      */
     void requireHeap(long heapBytes) {
         List<Budget> raised = budgets.stream().filter(Budget::isRaised).toList();
@@ -104,6 +126,12 @@ public final class HeapBudgets {
                 key,
                 computeBytes.applyAsDouble(file.getSettings(section, defaults)) / MEBIBYTE,
                 computeBytes.applyAsDouble(defaults) / MEBIBYTE));
+    }
+
+    /** The sessions' budget, and a third more for a thread's socket buffers and garbage. */
+    private static long computeFixHeapMebibytes(ClusterFile file) {
+        FixSettings settings = file.getSettings(ClusterFile.FIX_SECTION, FixSettings.createDefault());
+        return settings.threadCount() * ((settings.maxMemoryBytes() >> 20) * 4 / 3);
     }
 
     private static double computeBlockBytes(FeedSettings settings) {

@@ -50,13 +50,16 @@ public final class NodeContext {
     private final Member member;
     private final FileDisk disk;
     private final NodeHooks hooks;
+    private final double budgetScale;
     private final ClusterSecrets secrets;
     private final ClusterIdentity identity;
     private final NetworkSecurity security;
     private final LiveCatalog liveCatalog;
     private final CompletableFuture<String> failureMessage = new CompletableFuture<>();
 
-    private NodeContext(ClusterFile file, Member member, FileDisk disk, NodeHooks hooks) throws IOException {
+    private NodeContext(ClusterFile file, Member member, FileDisk disk, NodeHooks hooks, double budgetScale)
+            throws IOException {
+        this.budgetScale = budgetScale;
         this.file = file;
         this.member = member;
         this.disk = disk;
@@ -70,8 +73,9 @@ public final class NodeContext {
 
     /** Locks the member's data directory for the life of this process. */
     public static NodeContext open(ClusterFile file, Member member, NodeHooks hooks) throws IOException {
-        new HeapBudgets(file, member, Machine.detectMachine())
-                .requireHeap(Runtime.getRuntime().maxMemory());
+        HeapBudgets budgets = new HeapBudgets(file, member, Machine.detectMachine());
+        budgets.requireHeap(Runtime.getRuntime().maxMemory());
+        double budgetScale = budgets.computeScale(Runtime.getRuntime().maxMemory());
         Path directory = file.getDataDirectory(member);
         FileDisk disk = FileDisk.open(directory);
         try {
@@ -87,7 +91,11 @@ public final class NodeContext {
                 ProcessHandle.current().pid(),
                 directory,
                 Runtime.version());
-        return new NodeContext(file, member, disk, hooks);
+        if (budgetScale < 1) {
+            LOG.info("heap_mebibytes is below its default, so the default budgets are scaled: percent={}", (int)
+                    (100 * budgetScale));
+        }
+        return new NodeContext(file, member, disk, hooks, budgetScale);
     }
 
     /**
@@ -149,6 +157,11 @@ public final class NodeContext {
     @Nullable
     ZooKeeperTls createZooKeeperTls() {
         return ZooKeeperTls.createIfEnabled(file.getTls());
+    }
+
+    /** See {@link HeapBudgets#computeScale}. */
+    double getBudgetScale() {
+        return budgetScale;
     }
 
     NodeMonitor getMonitor() {

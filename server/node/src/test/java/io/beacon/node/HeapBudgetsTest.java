@@ -1,16 +1,14 @@
 package io.beacon.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.beacon.cluster.ClusterFile;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapBudgetsTest {
     @TempDir
@@ -33,15 +31,39 @@ class HeapBudgetsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "default budgets are not compared with the heap",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotRunWithDefaultBudgetsAboveTheHeap() {
+        ClusterFile file = ClusterFile.createTemporary("", directory);
         HeapBudgets budgets = readBudgets("", "gateway-0");
 
-        BrokenPromiseException.checkPromise(
-                catchThrowable(() -> budgets.requireHeap(128 << 20)) != null,
-                "576 MiB of budgets are accepted with heapMebibytes=128");
+        budgets.requireHeap(128 << 20);
+        double scale = budgets.computeScale(128 << 20);
+
+        assertThat(2 * GatewayRole.readSettings(file, scale).maxShardBufferBytes()
+                        + 2 * GatewayRole.readFixSettings(file, scale).maxMemoryBytes())
+                .isBetween(48L << 20, 64L << 20);
+    }
+
+    @Test
+    void shouldScaleOnlyTheBudgetsThatTheFileDoesNotSet() {
+        String yaml = "settings: {market_data: {max_level_count: 2000000}}";
+        ClusterFile file = ClusterFile.createTemporary(yaml, directory);
+
+        double scale = readBudgets(yaml, "feed-0").computeScale(256 << 20);
+
+        assertThat(FeedRole.readMarketDataSettings(file, scale).maxLevelCount()).isEqualTo(2_000_000);
+        assertThat(FeedRole.readMarketDataSettings(file, scale).retainedBytes()).isBetween(16L << 20, 32L << 20);
+        assertThat(FeedRole.readSettings(file, scale).cacheBlockCount()).isBetween(256, 512);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"feed-0 | ''", "gateway-0 | ''", "gateway-0 | settings: {fix: {thread_count: 8}}"})
+    void shouldNotScaleBudgetsWithTheDefaultHeap(String memberName, String yaml) {
+        HeapBudgets budgets = readBudgets(yaml, memberName);
+
+        assertThat(budgets.computeScale(budgets.getDefaultHeapMebibytes() << 20))
+                .isEqualTo(1);
     }
 
     private HeapBudgets readBudgets(String yaml, String memberName) {

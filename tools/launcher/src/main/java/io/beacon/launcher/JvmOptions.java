@@ -1,13 +1,10 @@
 package io.beacon.launcher;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.ProcessSettings;
 import io.beacon.cluster.Role;
-import io.beacon.fix.FixSettings;
-import io.beacon.node.GatewayShards;
 import io.beacon.node.HeapBudgets;
 import io.beacon.node.Machine;
 import java.io.IOException;
@@ -149,25 +146,8 @@ public final class JvmOptions {
             return configuredMebibytes;
         }
         // Twice the budget, as for the defaults. A node refuses to start if the cap leaves too little.
-        long addedMebibytes = Math.min(
-                2 * new HeapBudgets(file, member, machine).computeAddedMebibytes(), machine.memoryMebibytes() / 4);
-        return addedMebibytes
-                + switch (role) {
-                    case ZOOKEEPER -> 128;
-                    // Group 0 has a log for every FIX session.
-                    case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 512 : 256;
-                    case COORDINATOR, PARTITION -> 256;
-                    case FEED -> 1024;
-                    case GATEWAY ->
-                        256
-                                + 192L * GatewayShards.chooseShardCount(file, member, machine)
-                                + computeFixHeapMebibytes(file);
-                };
-    }
-
-    /** The sessions' budget, and a third more for a thread's socket buffers and garbage. */
-    private static long computeFixHeapMebibytes(ClusterFile file) {
-        FixSettings settings = file.getSettings(ClusterFile.FIX_SECTION, FixSettings.createDefault());
-        return settings.threadCount() * ((settings.maxMemoryBytes() >> 20) * 4 / 3);
+        HeapBudgets budgets = new HeapBudgets(file, member, machine);
+        return budgets.getDefaultHeapMebibytes()
+                + Math.min(2 * budgets.computeAddedMebibytes(), machine.memoryMebibytes() / 4);
     }
 }
