@@ -14,5 +14,10 @@
       <groupId>io.beacon</groupId>
       <artifactId>beacon-snapshot</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-simulated-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

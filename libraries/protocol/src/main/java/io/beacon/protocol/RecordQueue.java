@@ -33,6 +33,10 @@ public final class RecordQueue {
             return (long) (chunkCount - freeChunks.size()) << chunkShift;
         }
 
+        public long getAllocatedBytes() {
+            return ((long) chunkCount * recordLength) << chunkShift;
+        }
+
         /** Returns touched memory for {@link #addMemory}, for at least recordCount records. Callable from any thread. */
         public ByteBuffer allocateMemory(int recordCount) {
             return ByteBuffer.allocateDirect(BitUtil.align(recordCount, 1 << chunkShift) * recordLength);

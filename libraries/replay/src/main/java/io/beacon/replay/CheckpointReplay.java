@@ -36,7 +36,7 @@ public final class CheckpointReplay {
                         return;
                     }
                     replayer = new JournalReplayer(
-                            resources.getSource(pair), state, resources.pools, worker, this::reportLoss);
+                            resources.getSource(pair), state, resources.buffers, worker, this::reportLoss);
                     onLoaded.accept(replayer);
                 });
     }

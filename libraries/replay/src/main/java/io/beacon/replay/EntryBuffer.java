@@ -8,6 +8,7 @@ import org.agrona.DirectBuffer;
 /** Reads a pair's committed entries into a queue, and stops reading while it is full. */
 public final class EntryBuffer implements LogReader.Listener {
     private final RecordQueue entries;
+    private final ReplayBuffers buffers;
     private final int maxEntryCount;
     private final Consumer<EntryMark> onLost;
     private final LogReader reader;
@@ -19,9 +20,11 @@ public final class EntryBuffer implements LogReader.Listener {
             int pairId,
             EntryMark predecessor,
             RecordQueue entries,
+            ReplayBuffers buffers,
             int maxEntryCount,
             Consumer<EntryMark> onLost) {
         this.entries = entries;
+        this.buffers = buffers;
         this.maxEntryCount = maxEntryCount;
         this.onLost = onLost;
         reader = source.read(pairId, predecessor, this);
@@ -48,6 +51,11 @@ public final class EntryBuffer implements LogReader.Listener {
     }
 
     @Override
+    public long getMaxReadCount() {
+        return buffers.getMaxReadCount();
+    }
+
+    @Override
     public void onEntryLost(EntryMark entry) {
         onLost.accept(entry);
     }
@@ -63,7 +71,7 @@ public final class EntryBuffer implements LogReader.Listener {
     }
 
     private void updateFlowControl() {
-        boolean full = entries.getRecordCount() >= maxEntryCount;
+        boolean full = entries.getRecordCount() >= Math.min(maxEntryCount, buffers.getMaxEntryCount());
         if (full != paused) {
             paused = full;
             reader.setPaused(full);

@@ -8,6 +8,7 @@ import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
+import io.beacon.replay.ReplayBuffers.Batch;
 import io.beacon.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
@@ -24,52 +25,15 @@ public final class JournalReplayer {
         int limitSlice(DirectBuffer entries, int offset, int entryCount);
     }
 
-    /** The buffers of the replayers of one thread. */
-    public static final class Pools {
-        private final RecordQueue.ChunkPool entries = new RecordQueue.ChunkPool(ENTRY_LENGTH, ENTRY_CHUNK_SHIFT);
-        private final ArrayDeque<Batch> freeBatches = new ArrayDeque<>();
-        private final int maxBatchCount;
-        private final int maxEntryCount;
-        private int usedBatchCount;
-
-        /** For replays that should run at the matcher's speed. */
-        public Pools() {
-            this(MAX_BATCH_COUNT, WORKER_ENTRY_COUNT);
-        }
-
-        /** Each replayer holds at most maxBatchCount batches, and stops reading at maxEntryCount entries. */
-        public Pools(int maxBatchCount, int maxEntryCount) {
-            this.maxBatchCount = maxBatchCount;
-            this.maxEntryCount = maxEntryCount;
-        }
-    }
-
-    /** The worker owns a batch from submission to completion. */
-    private static final class Batch {
-        private final RecordQueue outcomes =
-                new RecordQueue(new RecordQueue.ChunkPool(OUTCOME_LENGTH, OUTCOME_CHUNK_SHIFT), 1);
-        private int appliedCount;
-        private long stateBytes;
-    }
-
-    private static final int ENTRY_CHUNK_SHIFT = 11;
-    private static final int OUTCOME_CHUNK_SHIFT = 9;
-
     /** Enough for one chunk of ordinary entries. One unit yields at most two outcomes. */
-    public static final int MAX_WORK_BUDGET = 2 << ENTRY_CHUNK_SHIFT;
-
-    private static final int MAX_BATCH_COUNT = 16;
-
-    /** With this many batches in use on a thread, each replayer has only one. */
-    private static final int MAX_POOLED_BATCH_COUNT = 64;
+    public static final int MAX_WORK_BUDGET = 2 << ReplayBuffers.MAX_CHUNK_SHIFT;
 
     private static final int INLINE_ENTRY_COUNT = 16 << 10;
-    private static final int WORKER_ENTRY_COUNT = 64 << 10;
 
     /** Only the worker uses it while a batch is pending. */
     private final PairState state;
 
-    private final Pools pools;
+    private final ReplayBuffers buffers;
     private final @Nullable Worker worker;
 
     /** Starts with the first entry that no completed batch has applied. */
@@ -97,18 +61,23 @@ public final class JournalReplayer {
      * @param onLost receives the state's last entry if the journal has lost it
      */
     public JournalReplayer(
-            EntrySource source, PairState state, Pools pools, @Nullable Worker worker, Consumer<EntryMark> onLost) {
+            EntrySource source,
+            PairState state,
+            ReplayBuffers buffers,
+            @Nullable Worker worker,
+            Consumer<EntryMark> onLost) {
         this.state = state;
-        this.pools = pools;
+        this.buffers = buffers;
         this.worker = worker;
         stateBytes = state.getSizeBytes();
         outcomeSequence = state.getOutcomeSequence();
         partitionId = state.getOwnerPartitionId();
         epoch = state.getEpoch();
         nextSubmittedSequence = state.getAppliedSequence() + 1;
-        entries = new RecordQueue(pools.entries, nextSubmittedSequence);
-        int maxEntryCount = worker == null ? INLINE_ENTRY_COUNT : pools.maxEntryCount;
-        reader = new EntryBuffer(source, state.getPairId(), state.getLastEntryMark(), entries, maxEntryCount, onLost);
+        entries = buffers.openEntryQueue(nextSubmittedSequence);
+        int maxEntryCount = worker == null ? INLINE_ENTRY_COUNT : Integer.MAX_VALUE;
+        reader = new EntryBuffer(
+                source, state.getPairId(), state.getLastEntryMark(), entries, buffers, maxEntryCount, onLost);
     }
 
     /** Returns whether no batch is pending, which is always so without a worker. */
@@ -159,11 +128,12 @@ public final class JournalReplayer {
         boolean submitted = false;
         while (nextSubmittedSequence <= lastSequence && canSubmitBatch()) {
             long sequence = nextSubmittedSequence;
+            int batchBudget = Math.min(workBudget, buffers.getMaxWorkBudget());
             int entryCount = limiter.limitSlice(
                     entries.getBuffer(sequence),
                     entries.getOffset(sequence),
                     entries.getContiguousCount(sequence, lastSequence));
-            submitBatch(sequence, entryCount, Math.min(workBudget, MAX_WORK_BUDGET));
+            submitBatch(sequence, entryCount, batchBudget);
             submitted = true;
         }
         return submitted;
@@ -219,17 +189,15 @@ public final class JournalReplayer {
 
     private boolean canSubmitBatch() {
         int batchCount = pendingBatchCount + completedBatches.size();
-        boolean pipelined = worker != null && pools.usedBatchCount < MAX_POOLED_BATCH_COUNT;
-        return !closed && !draining && batchCount < (pipelined ? pools.maxBatchCount : 1);
+        return !closed && !draining && batchCount < (worker == null ? 1 : buffers.getMaxBatchCount());
     }
 
     private void submitBatch(long firstSequence, int entryCount, int workBudget) {
-        Batch batch = pools.freeBatches.isEmpty() ? new Batch() : pools.freeBatches.pop();
+        Batch batch = buffers.acquireBatch();
         DirectBuffer buffer = entries.getBuffer(firstSequence);
         int offset = entries.getOffset(firstSequence);
         nextSubmittedSequence += entryCount;
         pendingBatchCount++;
-        pools.usedBatchCount++;
         Runnable applyEntries = () -> {
             batch.outcomes.reset(state.getOutcomeSequence() + 1);
             batch.appliedCount = state.getAppliedSequence() == firstSequence - 1
@@ -265,14 +233,13 @@ public final class JournalReplayer {
             while (!completedBatches.isEmpty()) {
                 releaseFirstBatch();
             }
-            entries.reset(entries.getFirstSequence());
+            buffers.closeEntryQueue(entries);
             state.close();
         }
     }
 
     private void releaseFirstBatch() {
-        pools.freeBatches.push(completedBatches.removeFirst());
-        pools.usedBatchCount--;
+        buffers.releaseBatch(completedBatches.removeFirst());
     }
 
     private boolean isEpochStart(DirectBuffer buffer, int offset) {

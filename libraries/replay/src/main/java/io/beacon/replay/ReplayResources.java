@@ -31,7 +31,7 @@ public final class ReplayResources {
 
     final CheckpointClient checkpoints;
     final LossReporter losses;
-    final JournalReplayer.Pools pools;
+    final ReplayBuffers buffers;
     private final Environment environment;
     private final Function<PairDefinition, EntrySource> sources;
     private final long maxBytes;
@@ -50,9 +50,9 @@ public final class ReplayResources {
             CheckpointClient checkpoints,
             Function<PairDefinition, EntrySource> sources,
             LossReporter losses,
-            JournalReplayer.Pools pools,
+            ReplayBuffers buffers,
             long maxBytes) {
-        this.pools = pools;
+        this.buffers = buffers;
         this.environment = environment;
         this.checkpoints = checkpoints;
         this.sources = sources;

@@ -21,6 +21,10 @@ final class BufferPool {
         }
     }
 
+    int getBufferLength() {
+        return bufferLength;
+    }
+
     PooledBuffer acquire() {
         PooledBuffer buffer = freeBuffers.pollLast();
         return buffer != null ? buffer : createBuffer();

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ConnectionBudget {
     /** For the incomplete input of all connections, and the unsent output of anonymous ones. */
-    static final long MAX_INPUT_BYTES = 32 << 20;
+    static final long MAX_INPUT_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 14);
 
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionBudget.class);
     private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -139,6 +139,13 @@ final class ConnectionBudget {
             } else {
                 totalInputBytes += bytes;
             }
+        }
+
+        /** Returns whether the output is well above its budget before the end of a round, and this account has over an equal share. */
+        boolean isAboveOutputShare() {
+            return totalOutputBytes - maxOutputBytes > maxOutputBytes / 4
+                    && admitted
+                    && outputBytes * admittedAccounts.size() > maxOutputBytes;
         }
 
         void close() {

@@ -17,6 +17,9 @@ final class FrameWriter {
     private @Nullable PooledBuffer current;
     private int position;
     private int nextPoolIndex;
+
+    /** The capacity of the buffers that were passed to the channel since it was last empty. */
+    private long passedCapacityBytes;
     /** Whether the socket did not accept the last flush. Frames then accumulate densely until it has. */
     private boolean blocked;
 
@@ -56,6 +59,16 @@ final class FrameWriter {
         return position + getChannelBytes();
     }
 
+    /** Returns the queued bytes, plus the unused parts of the buffers that a full socket retains. */
+    long getRetainedBytes() {
+        if (!blocked) {
+            return getQueuedBytes();
+        }
+        long maxUnusedBytes = 2L * pools.get(pools.size() - 1).getBufferLength();
+        return Math.min(passedCapacityBytes, getChannelBytes() + maxUnusedBytes)
+                + (current == null ? 0 : current.view.capacity());
+    }
+
     boolean isBlocked() {
         return blocked;
     }
@@ -69,10 +82,12 @@ final class FrameWriter {
         if (getChannelBytes() == 0) {
             channelEmpty = directSocket != null;
             nextPoolIndex = 0;
+            passedCapacityBytes = 0;
         } else {
             blocked = true;
             channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(result -> {
                 blocked = false;
+                passedCapacityBytes = getChannelBytes(); // Buffers that were passed meanwhile are full.
                 requestFlush.run();
             });
         }
@@ -129,6 +144,7 @@ final class FrameWriter {
         PooledBuffer buffer = current;
         if (buffer != null) {
             buffer.writerIndex(position);
+            passedCapacityBytes += buffer.view.capacity();
             current = null;
             position = 0;
             channelEmpty = false;

@@ -80,6 +80,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
                 account.addOutputBytes((long) length + payloadLength);
             }
             requestFlush();
+            closeIfAboveOutputShare();
         }
     }
 
@@ -98,7 +99,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             }
             writer.flush();
             if (account != null) {
-                account.setOutputBytes(writer.getQueuedBytes());
+                account.setOutputBytes(writer.getRetainedBytes());
             }
         }
     }
@@ -151,7 +152,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         tls = channel.pipeline().get(DirectTlsHandler.class);
         account = channel.parent() == null
                 ? null
-                : network.getBudget().openAccount(writer::getQueuedBytes, this::evictConnection);
+                : network.getBudget().openAccount(writer::getRetainedBytes, this::evictConnection);
         if (setup != null) {
             setup.onConnected();
             createHandlerAfterSetup();
@@ -297,6 +298,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         if (open && link != null && !link.onKeepaliveInterval(channel.config().isAutoRead())) {
             LOG.info("closing silent connection: remoteAddress={}", channel.remoteAddress());
             close();
+        }
+    }
+
+    /** One round can send more than the memory holds. The sender is running, so its handler learns of the close later. */
+    private void closeIfAboveOutputShare() {
+        ConnectionBudget.Account charged = account;
+        if (charged != null && charged.isAboveOutputShare()) {
+            flush();
+            if (charged.isAboveOutputShare()) {
+                close();
+                writer.discardBuffer();
+                charged.close();
+            }
         }
     }
 

@@ -7,7 +7,7 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.journal.JournalClient;
 import io.beacon.journal.JournalClientSettings;
 import io.beacon.matching.PageAllocator;
-import io.beacon.replay.JournalReplayer;
+import io.beacon.replay.ReplayBuffers;
 import io.beacon.replay.ReplayResources;
 import io.beacon.runtime.Environment;
 import io.beacon.snapshot.CheckpointClient;
@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The journal links and the replays of one thread of a feed process. */
 public final class FeedResources {
-    /** Above the 11/32 to which an owner limits a book. The outcome streams and market data each get this share, and sockets the rest. */
+    /** Above the 11/32 to which an owner limits a book. The outcome streams and market data each get this share, and buffers the rest. */
     private static final int REPLAY_MEMORY_PERCENT = 40;
+
+    private static final int OUTPUT_MEMORY_PERCENT = 4;
+    private static final long MAX_OUTPUT_BYTES = 512 << 20;
 
     final LossReporter losses;
     final ReplayResources replays;
@@ -36,8 +39,13 @@ public final class FeedResources {
                 new CheckpointClient(environment, catalogSource, allocator),
                 this::getJournal,
                 losses,
-                new JournalReplayer.Pools(),
+                new ReplayBuffers(environment.getDirectMemoryLimitBytes()),
                 environment.getDirectMemoryLimitBytes() / 100 * REPLAY_MEMORY_PERCENT);
+    }
+
+    /** Returns the limit on the unsent output of all subscribers of the environment's thread. */
+    public static long computeOutputBudgetBytes(Environment environment) {
+        return Math.min(MAX_OUTPUT_BYTES, environment.getDirectMemoryLimitBytes() / 100 * OUTPUT_MEMORY_PERCENT);
     }
 
     /** See {@link ReplayResources#canStartReplay}. */

@@ -13,6 +13,7 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
 import io.beacon.replay.JournalReplayer;
+import io.beacon.replay.ReplayBuffers;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import java.nio.ByteBuffer;
@@ -75,7 +76,7 @@ public final class ReplayCheck {
         replay = new JournalReplayer(
                 new JournalClient(environment, catalog, pair.journalGroup()),
                 new PairState(pair.pairId(), allocator),
-                new JournalReplayer.Pools(),
+                new ReplayBuffers(Long.MAX_VALUE),
                 environment.createWorker("replay-matcher"),
                 entry -> failure =
                         "the journal has lost entry sequence=" + entry.sequence() + ": pairId=" + pair.pairId());

@@ -39,9 +39,6 @@ final class SubscriberConnection implements ConnectionHandler {
     /** Only responses to requests can take the queue this far past SEND_LIMIT_BYTES. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
-    /** The unsent output of all subscribers. */
-    private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
-
     private static final int MAX_SUBSCRIPTION_COUNT = Catalog.MAX_PAIR_COUNT;
     private static final int MAX_PENDING_LIST_COUNT = 100;
     private static final int MAX_API_KEY_LENGTH = 256;
@@ -326,7 +323,7 @@ final class SubscriberConnection implements ConnectionHandler {
             return;
         }
         if ((claimed.readOnly() && !server.hasDropCopyCapacity())
-                || !getConnection().tryAdmit(OUTPUT_BUDGET_BYTES)) {
+                || !getConnection().tryAdmit(FeedResources.computeOutputBudgetBytes(server.environment))) {
             disconnect(DisconnectReason.UNAVAILABLE, true, "the feed has its maximum number of connections");
             return;
         }

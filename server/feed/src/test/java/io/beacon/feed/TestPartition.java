@@ -25,6 +25,7 @@ import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.protocol.codec.UnsubscribeDecoder;
 import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.OutcomeSink;
+import io.beacon.replay.ReplayBuffers;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
@@ -77,7 +78,7 @@ final class TestPartition implements LogWriter.Listener {
                 outcomes.add(Emitted.copyOutcome(member.index(), epoch, buffer, offset + i * OUTCOME_LENGTH));
             }
         };
-        replayer = new JournalReplayer(journal, state, new JournalReplayer.Pools(), null, entry -> {});
+        replayer = new JournalReplayer(journal, state, new ReplayBuffers(Long.MAX_VALUE), null, entry -> {});
         environment.addPoller(this::poll);
         environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(500), () -> {
             if (subscriptionId != 0) {

@@ -47,6 +47,11 @@ final class FixAcceptor {
         this.connectedSessionIds = connectedSessionIds;
     }
 
+    /** All FIX threads share a quarter of the direct memory. */
+    long getOutputShareBytes() {
+        return environment.getDirectMemoryLimitBytes() / 4 / Math.max(1, settings.threadCount());
+    }
+
     long getMonotonicNanos() {
         return environment.getMonotonicNanos();
     }

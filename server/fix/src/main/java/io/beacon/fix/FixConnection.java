@@ -37,7 +37,7 @@ final class FixConnection implements ConnectionHandler {
     private static final int SESSION_INPUT_BYTES = 66 << 10;
 
     /** The unsent output of a thread's connections, resent messages included. */
-    private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
+    private static final long MAX_OUTPUT_BYTES = 512 << 20;
 
     /** Whether the acceptor's queue of connections to poll contains this one. */
     boolean pollScheduled;
@@ -282,7 +282,7 @@ final class FixConnection implements ConnectionHandler {
         try {
             sessionId = acceptor.logonHandler.authenticateLogon(logon);
             LogonChecks.checkLogon(logon, acceptor.settings.compId());
-            if (!requireNonNull(connection).tryAdmit(OUTPUT_BUDGET_BYTES)) {
+            if (!requireNonNull(connection).tryAdmit(Math.min(MAX_OUTPUT_BYTES, acceptor.getOutputShareBytes()))) {
                 throw new LogonHandler.LogonException(
                         "UNAVAILABLE retryable=true: the gateway has its maximum number of connections", false);
             }

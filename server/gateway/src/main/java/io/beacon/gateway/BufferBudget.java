@@ -15,6 +15,7 @@ final class BufferBudget {
     private final SlotPool slotPool;
     private final SessionTable sessionTable;
     private final long maxBytes;
+    private final long outputShareBytes;
     private long unmeasuredBytes;
 
     BufferBudget(ShardResources resources, Router router) {
@@ -22,11 +23,15 @@ final class BufferBudget {
         slotPool = resources.slotPool();
         sessionTable = resources.sessionTable();
         maxBytes = resources.settings().maxShardBufferBytes();
+        // All shards share a quarter of the direct memory.
+        outputShareBytes = resources.environment().getDirectMemoryLimitBytes()
+                / 4
+                / resources.settings().shardCount();
     }
 
     /** The transport enforces this at once, and without a message to the client. */
     long getOutputBudgetBytes() {
-        return 2 * maxBytes;
+        return Math.min(2 * maxBytes, outputShareBytes);
     }
 
     /** Records session state that is not in a slot. */

@@ -1,6 +1,7 @@
 package io.beacon.websocket;
 
 import io.beacon.cluster.DecimalPair;
+import io.beacon.feed.FeedResources;
 import io.beacon.gateway.RateLimiter;
 import io.beacon.websocketprotocol.ErrorCode;
 import io.beacon.websocketprotocol.Field;
@@ -25,9 +26,6 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     /** Only answers to requests can take the queue this far past SEND_LIMIT_BYTES. */
     private static final int MAX_QUEUED_BYTES = 512 << 10;
 
-    /** The unsent output of all subscribers. */
-    private static final long OUTPUT_BUDGET_BYTES = 512 << 20;
-
     private static final long SUBSCRIPTION_FIELDS =
             Field.createSet(Field.TYPE, Field.SYMBOL, Field.CHANNEL, Field.AFTER_SEQUENCE);
 
@@ -37,7 +35,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     private final WebSocketStream stream;
     private final RateLimiter messageLimiter;
     private final RateLimiter pairListLimiter;
-    private final List<Subscription> subscriptions = new ArrayList<>();
+    private final ArrayList<Subscription> subscriptions = new ArrayList<>();
     private final StatusSubscriptions statuses;
     private int nextIndex;
     private int pendingResponseCount;
@@ -77,7 +75,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             onInvalidInput(
                     ErrorCode.UNAVAILABLE,
                     "the feed has max_subscriber_count=" + server.settings.maxSubscriberCount() + " connections");
-        } else if (!stream.tryAdmit(OUTPUT_BUDGET_BYTES)) {
+        } else if (!stream.tryAdmit(FeedResources.computeOutputBudgetBytes(server.environment))) {
             onInvalidInput(ErrorCode.UNAVAILABLE, "the feed has its maximum number of connections");
         }
     }
@@ -172,6 +170,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     }
 
     void onSecond() {
+        subscriptions.trimToSize(); // Only current subscriptions count toward max_subscription_count.
         int timeoutSeconds = server.settings.timeoutSeconds();
         boolean blocked = !sentInSecond && stream.getQueuedBytes() > 0;
         blockedSeconds = blocked ? blockedSeconds + 1 : 0;

@@ -10,6 +10,7 @@ import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.replay.JournalReplayer;
+import io.beacon.replay.ReplayBuffers;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.Worker;
@@ -101,7 +102,7 @@ final class JournalScanner implements AutoCloseable {
                     journalsByGroup.computeIfAbsent(
                             pair.journalGroup(), group -> new JournalClient(environment, catalog, group)),
                     state,
-                    new JournalReplayer.Pools(),
+                    new ReplayBuffers(Long.MAX_VALUE),
                     worker,
                     entry -> failScan("the journal has lost entry sequence=" + entry.sequence()));
         }

@@ -158,6 +158,20 @@ class MemoryLimitTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "an owner learns the limit from a subscription",
+            withExceptions = BrokenPromiseException.class)
+    void shouldLimitABookToWhatItsStoppedFeedCanReplay() {
+        restartWithLimit(run.cluster.catalog.getMembers(Role.FEED), LIMIT_BYTES);
+        run.injectFault(run.cluster.getMember(Role.FEED, 0), NodeFault.KILL, 100 * SECOND);
+        assertThat(run.waitUntilFinished(run.startMigration()).isCompleted()).isTrue();
+
+        fillBook();
+
+        checkPromise(run.trader.getRefusalCount() >= 5_000, "refusalCount=" + run.trader.getRefusalCount());
+    }
+
+    @Test
     void shouldRegenerateOutcomesWithoutAFeedIfASecondBookFits() {
         assertThat(measureLaggingGatewayLatencyMillis(16 * LIMIT_BYTES, false)).isLessThan(5_000);
     }

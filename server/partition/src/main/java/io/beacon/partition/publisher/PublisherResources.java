@@ -1,7 +1,7 @@
 package io.beacon.partition.publisher;
 
 import io.beacon.partition.context.PartitionContext;
-import io.beacon.replay.JournalReplayer;
+import io.beacon.replay.ReplayBuffers;
 import io.beacon.replay.ReplayResources;
 import io.beacon.runtime.Environment;
 import java.util.ArrayDeque;
@@ -30,7 +30,7 @@ public final class PublisherResources {
                 context.getCheckpoints(),
                 context::getJournal,
                 context.getLosses(),
-                new JournalReplayer.Pools(REPLAY_BATCH_COUNT, REPLAY_ENTRY_COUNT),
+                new ReplayBuffers(environment.getDirectMemoryLimitBytes(), REPLAY_BATCH_COUNT, REPLAY_ENTRY_COUNT),
                 Long.MAX_VALUE);
     }
 

@@ -1,0 +1,11 @@
+# Clients that did not read ended a feed or gateway
+
+- **Found by:** a model-run audit of allocations.
+- **Symptom:** 8,000 outcome subscribers ended a feed with 512 MiB of direct memory, and market data clients ended its other thread.
+  3,000 WebSocket sessions with unread pair lists ended a gateway with 128 MiB.
+- **Cause:** The output budgets were independent of the direct memory. They counted bytes, although a full socket retains partly used
+  buffers of 64 KiB, and they were enforced only after a read or a round.
+- **Fix:** Each budget is limited to a share of the direct memory, and counts those buffers. A quarter above it, a send closes its own
+  connection if that has over an equal share.
+- **Tests:** `UnsentOutputTest` covers the last two changes. The shares were checked only on real processes, with the three runs above.
+- **Cost:** A feed with under 12.5 GiB of direct memory closes slow subscribers earlier.

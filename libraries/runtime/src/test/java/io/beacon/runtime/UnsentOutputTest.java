@@ -1,0 +1,69 @@
+package io.beacon.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The memory of output to a client that does not read. */
+@Timeout(60)
+class UnsentOutputTest {
+    private static final long BUDGET_BYTES = 1 << 20;
+
+    private final UnsafeBuffer message = new UnsafeBuffer(new byte[4096]);
+
+    @Test
+    void shouldBoundTheOutputOfOneRound() throws IOException {
+        Address address = new Address(FreePorts.LOOPBACK_HOST, FreePorts.findRange(1));
+        CompletableFuture<Long> maxQueuedBytes = new CompletableFuture<>();
+        ConnectionHandler handler =
+                (connection, buffer, offset, length) -> maxQueuedBytes.complete(measureMaxQueuedBytes(connection));
+
+        try (NettyEnvironment environment = NettyEnvironment.start("server")) {
+            environment
+                    .call(() -> {
+                        environment.listen(address, ConnectionKind.CLIENT_STREAM, () -> handler);
+                        return address;
+                    })
+                    .join();
+            try (Socket socket = new Socket(address.host(), address.port())) {
+                socket.getOutputStream().write(1);
+
+                assertThat(maxQueuedBytes.join()).isBetween(BUDGET_BYTES, BUDGET_BYTES * 3 / 2);
+            }
+        }
+    }
+
+    @Test
+    void shouldChargeWholeBuffersWhileTheSocketIsFull() {
+        EmbeddedChannel channel = new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void flush(ChannelHandlerContext context) {}
+        });
+        FrameWriter writer = new FrameWriter(channel, List.of(new BufferPool(64 << 10, 0)), () -> {});
+
+        writer.writeBytes(message, 0, 1);
+        writer.flush();
+        writer.writeBytes(message, 0, 1);
+
+        assertThat(writer.getRetainedBytes()).isEqualTo(128 << 10);
+    }
+
+    private long measureMaxQueuedBytes(Connection connection) {
+        boolean admitted = connection.tryAdmit(BUDGET_BYTES);
+        long maxQueuedBytes = 0;
+        for (long sentBytes = 0; admitted && sentBytes < 64 * BUDGET_BYTES; sentBytes += message.capacity()) {
+            connection.send(message, message.capacity());
+            maxQueuedBytes = Math.max(maxQueuedBytes, connection.getQueuedBytes());
+        }
+        return maxQueuedBytes;
+    }
+}
