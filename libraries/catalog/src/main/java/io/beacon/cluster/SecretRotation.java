@@ -2,6 +2,7 @@ package io.beacon.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.beacon.runtime.ClusterSecrets;
 import io.beacon.runtime.Hmac;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
@@ -25,6 +26,13 @@ public final class SecretRotation {
     /** Returns 16 hexadecimal digits that identify secret without revealing it. */
     public static String computeFingerprint(byte[] secret) {
         return HexFormat.of().formatHex(Hmac.deriveKey(secret, "cluster fingerprint"), 0, Long.BYTES);
+    }
+
+    /** Returns whether a cluster that has only secrets would revoke unregistered keys of state. */
+    public static boolean isRangeSecretLost(KeyState state, ClusterSecrets secrets) {
+        return !applySecrets(state, secrets.listAccepted(), Stream.empty())
+                .unregisteredRanges()
+                .equals(state.unregisteredRanges());
     }
 
     /** Returns the state for secrets, the newest of which is first. It revokes the ranges whose secret is lost. */

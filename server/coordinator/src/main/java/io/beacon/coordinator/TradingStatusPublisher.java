@@ -7,6 +7,9 @@ import java.util.TreeMap;
 
 /** Copies the trading statuses that the owners report into the catalog, for pair lists and for a log that loses the entry. */
 final class TradingStatusPublisher {
+    /** For a status that an earlier release has set without a revision. It is below that of every request, also a pending one. */
+    private static final long LEGACY_REVISION = 1;
+
     private TradingStatusPublisher() {}
 
     static void publishStatuses(CoordinatorContext context, CatalogKeeper catalogs) {
@@ -22,12 +25,12 @@ final class TradingStatusPublisher {
             }
             if (owner.statusRevision < revision) {
                 context.instructions.sendTradingStatus(owner, catalog.getTradingStatus(pair.getId()), revision);
-            } else {
-                revisions.put(pair.getId(), owner.statusRevision);
+            } else if (owner.statusRevision > 0 || status != TradingStatus.OPEN) {
+                revisions.put(pair.getId(), Math.max(owner.statusRevision, LEGACY_REVISION));
                 statuses.put(pair.getId(), status);
-                // The catalog omits the default values.
-                revisions.remove(pair.getId(), 0L);
-                statuses.remove(pair.getId(), TradingStatus.OPEN);
+                statuses.remove(pair.getId(), TradingStatus.OPEN); // The catalog omits the default value.
+            } else if (statuses.containsKey(pair.getId())) {
+                revisions.put(pair.getId(), LEGACY_REVISION); // The log has lost the entry before the upgrade.
             }
         }
         if (!statuses.equals(catalog.tradingStatusesByPairId())

@@ -14,12 +14,14 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.catalog.ReleasedCatalogLog;
 import io.beacon.journal.JournalClient;
 import io.beacon.journal.LogWriter;
+import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.Environment;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -144,6 +146,25 @@ class RestoredCatalogTest {
 
         assertThat(cluster.gatewayShards.get(0).getCatalog().revokedSessionIds())
                 .containsExactly(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRepeatALostHaltOfAnEarlierRelease(boolean lostBeforeUpgrade) {
+        writeReleasedCatalog(createCatalog().withTradingStatuses(Map.of(1, TradingStatus.HALTED), Map.of()));
+        cluster.getLog(1).tradingStatus = lostBeforeUpgrade ? TradingStatus.OPEN : TradingStatus.HALTED;
+        startOtherMembers();
+        cluster.runMillis(1_000);
+        assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.HALTED);
+
+        cluster.getLog(1).tradingStatus = TradingStatus.OPEN;
+        cluster.getLog(1).statusRevision = 0;
+        cluster.runMillis(1_000);
+        assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.HALTED);
+
+        cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.OPEN));
+        cluster.runMillis(1_000);
+        assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.OPEN);
     }
 
     private void startOtherMembers() {

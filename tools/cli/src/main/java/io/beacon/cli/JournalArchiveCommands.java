@@ -4,6 +4,10 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.SecretFiles;
+import io.beacon.cluster.SecretRotation;
+import io.beacon.coordinator.catalog.CatalogDecoder;
+import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.journal.ArchiveDirectories;
 import io.beacon.journal.JournalBackup;
 import io.beacon.journal.JournalRestore;
@@ -129,6 +133,11 @@ final class JournalArchiveCommands {
         @Nullable
         OffloadOptions offload;
 
+        @Option(
+                names = "--revoke-unregistered-keys",
+                description = "Restore although the backup's secret is lost, which revokes the keys of release 0.1.0.")
+        boolean revokesUnregisteredKeys;
+
         @Mixin
         JsonOption json;
 
@@ -147,7 +156,7 @@ final class JournalArchiveCommands {
                                     + name);
                 }
             }
-            RestoredMembers.verifyMembers(backup, file);
+            verifyCatalog(backup, file);
             Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
             JournalRestore restore = new JournalRestore(
                     backup,
@@ -159,6 +168,28 @@ final class JournalArchiveCommands {
             json.printResult(
                     manifests, results -> formatLines(results, result -> "restored " + formatManifest(result)));
             return ExitCode.OK;
+        }
+
+        /** Has no effect on a machine that has only another group's part of the backup. */
+        private void verifyCatalog(JournalBackup backup, ClusterFile file) throws IOException {
+            List<Member> group = file.getCatalog().getJournalGroup(CatalogLog.JOURNAL_GROUP);
+            if (group.stream().map(Member::getName).noneMatch(backup.listMemberNames()::contains)) {
+                return;
+            }
+            CatalogDecoder decoder = new CatalogDecoder();
+            backup.readLog(group, CatalogLog.LOG_ID, decoder);
+            Catalog stored = decoder.getCatalog();
+            RestoredMembers.verifyMembers(stored, file);
+            if (!revokesUnregisteredKeys
+                    && !stored.keys().unregisteredRanges().isEmpty()
+                    && (!Files.exists(file.getSecretFile())
+                            || SecretRotation.isRangeSecretLost(stored.keys(), file.readSecrets()))) {
+                throw new IllegalArgumentException(
+                        "the backup's unregistered keys need the secret from the time of the backup,"
+                                + " and would be revoked with their orders; put that secret in " + file.getSecretFile()
+                                + " and any newer one in " + SecretFiles.getStagedFile(file.getSecretFile())
+                                + " on every machine, or add --revoke-unregistered-keys");
+            }
         }
     }
 

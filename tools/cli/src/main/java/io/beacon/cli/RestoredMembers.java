@@ -4,10 +4,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberNumbering;
-import io.beacon.coordinator.catalog.CatalogDecoder;
-import io.beacon.coordinator.catalog.CatalogLog;
-import io.beacon.journal.JournalBackup;
-import java.io.IOException;
+import io.beacon.cluster.Role;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -19,18 +16,8 @@ final class RestoredMembers {
 
     private RestoredMembers() {}
 
-    /**
-     * Throws IllegalArgumentException if the restored cluster would ignore a replica of file, and use the original's. Has no
-     * effect on a machine that has only another group's part of the backup.
-     */
-    static void verifyMembers(JournalBackup backup, ClusterFile file) throws IOException {
-        List<Member> group = file.getCatalog().getJournalGroup(CatalogLog.JOURNAL_GROUP);
-        if (group.stream().map(Member::getName).noneMatch(backup.listMemberNames()::contains)) {
-            return;
-        }
-        CatalogDecoder decoder = new CatalogDecoder();
-        backup.readLog(group, CatalogLog.LOG_ID, decoder);
-        Catalog stored = decoder.getCatalog();
+    /** Throws IllegalArgumentException if the restored cluster would ignore a replica of file, and use that of stored. */
+    static void verifyMembers(Catalog stored, ClusterFile file) {
         List<Member> keptMembers = MemberNumbering.resolveFile(file.getCatalog(), stored).members().stream()
                 .filter(member -> file.getDeclaredCatalog().members().stream().noneMatch(member::hasSameRoleAndAddress))
                 .toList();
@@ -44,11 +31,32 @@ final class RestoredMembers {
                     + "; to move these replicas, list them in restored_journals in every cluster file; for a separate copy,"
                     + " give every coordinator and replica an address that the original never had");
         }
+        List<Member> formerReplicas = listFormerReplicas(stored, file);
+        if (!formerReplicas.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "the restored cluster would use " + formatMembers(keptMembers)
+                            + " from the backup's catalog, in which member replace has retired "
+                            + formatMembers(formerReplicas)
+                            + "; list the backup's addresses in journals, or an unused port of the same machine in journals and restored_journals");
+        }
         if (!keptMembers.isEmpty()) {
             LOG.warn(
                     "the restored cluster also uses members that the cluster file omits: {}",
                     formatMembers(keptMembers));
         }
+    }
+
+    /** No cluster file moves a replica back to a former address, because an outdated file would then undo member replace. */
+    private static List<Member> listFormerReplicas(Catalog stored, ClusterFile file) {
+        return file.getCatalog().getMembers(Role.JOURNAL).stream()
+                .filter(replica -> stored.hasLogs(replica.index() / Catalog.JOURNAL_GROUP_SIZE)
+                        && stored.memberChanges().removed().stream().anyMatch(replica::hasSameRoleAndAddress)
+                        && stored.members().stream().noneMatch(replica::hasSameRoleAndAddress))
+                // This machine's copy of the catalog may have moved the replica back.
+                .filter(replica ->
+                        file.getDeclaredCatalog().memberChanges().added().contains(replica)
+                                || !file.getCatalog().memberChanges().added().contains(replica))
+                .toList();
     }
 
     private static String formatMembers(List<Member> members) {

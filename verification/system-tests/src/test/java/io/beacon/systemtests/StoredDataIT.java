@@ -8,6 +8,7 @@ import io.beacon.client.BeaconClient;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.SecretFiles;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.journal.JournalChecker;
 import io.beacon.runtime.FileDisk;
@@ -18,6 +19,7 @@ import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -150,6 +152,49 @@ class StoredDataIT {
                     .isZero();
             cluster.start();
             assertThat(cluster.admin.getCatalog().clusterId()).isEqualTo(clusterId);
+        }
+    }
+
+    @Test
+    void shouldRefuseARestoreThatWouldRevokeUnregisteredKeys() throws Exception {
+        Expected expected = extractFixture(Path.of("src/test/fixtures/0.1.0.zip"));
+        String backup = directory.resolve("backup").toString();
+        try (TestCluster cluster = createCluster()) {
+            cluster.start();
+            assertThat(TestCommands.runCommand(cluster.file, "journal", "backup", backup)
+                            .exitCode())
+                    .isZero();
+            cluster.processes.stop();
+            cluster.file
+                    .getCatalog()
+                    .members()
+                    .forEach(member ->
+                            IoUtil.delete(cluster.file.getDataDirectory(member).toFile(), false));
+            Path secretFile = cluster.file.getSecretFile();
+            byte[] backupSecret = Files.readAllBytes(secretFile);
+            SecretFiles.stageSecret(secretFile);
+            SecretFiles.commitSecret(secretFile);
+
+            CommandResult refusal = TestCommands.runCommand(cluster.file, "journal", "restore", backup);
+            assertThat(refusal.exitCode()).isNotZero();
+            assertThat(refusal.output()).contains("the secret from the time of the backup");
+            assertThat(TestCommands.runCommand(
+                                    cluster.file,
+                                    "journal",
+                                    "restore",
+                                    backup,
+                                    "journal-0",
+                                    "--revoke-unregistered-keys")
+                            .exitCode())
+                    .isZero();
+
+            Files.copy(secretFile, SecretFiles.getStagedFile(secretFile), StandardCopyOption.COPY_ATTRIBUTES);
+            Files.write(secretFile, backupSecret);
+            assertThat(TestCommands.runCommand(cluster.file, "journal", "restore", backup, "journal-1", "journal-2")
+                            .exitCode())
+                    .isZero();
+            cluster.start();
+            checkPairs(cluster, expected);
         }
     }
 
