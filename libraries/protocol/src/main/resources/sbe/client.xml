@@ -241,9 +241,10 @@
     <field name="firstUnresolvedRequestSequence" id="3" type="int64"/>
     <field name="unresolvedCount" id="4" type="int32"/>
     <!-- The block may end before these two. instanceId is random and positive, and the same in each login of one client, or 0.
-         A conditional login is refused unless the session's latest login has the same instanceId. -->
+         attemptNumber counts that client's logins from 1, or is 0 too. A login has no effect if the session's latest one has
+         the same instanceId and no lower attemptNumber. -->
     <field name="instanceId" id="9" type="int32"/>
-    <field name="conditional" id="10" type="BooleanType"/>
+    <field name="attemptNumber" id="10" type="int32"/>
     <!-- The block may also end before this one. It declares that cursors names the pair of every unresolved command. -->
     <field name="completeCursors" id="11" type="BooleanType"/>
     <group name="cursors" id="5">

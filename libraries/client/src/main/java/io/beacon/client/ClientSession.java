@@ -47,13 +47,10 @@ public final class ClientSession {
     private long replaySinceNanos;
     private boolean loggedIn;
 
-    /** Logins that were sent and not answered. A slow gateway can still complete one, which supersedes a later one. */
-    private int abandonedLoginCount;
-
     private int instanceId;
 
-    /** Whether the session was superseded, and may log in again only if one of its own abandoned logins did that. */
-    private boolean conditionalLogin;
+    /** Numbers the logins, so that the registry refuses one that a slow gateway forwards after its successor. */
+    private int attemptNumber;
 
     /** gateways has client addresses, tried in order and cyclically; the session prefers the first */
     public ClientSession(
@@ -234,13 +231,12 @@ public final class ClientSession {
                 .firstUnresolvedRequestSequence(unresolved.getFirstRequestSequence())
                 .unresolvedCount(unresolved.getCount())
                 .instanceId(instanceId)
-                .conditional(conditionalLogin ? BooleanType.TRUE : BooleanType.FALSE)
+                .attemptNumber(++attemptNumber)
                 .completeCursors(BooleanType.TRUE);
         LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
         cursors.forEach((pairId, sequence) -> group.next().pairId(pairId).sequence(sequence));
         login.apiKey(apiKey);
         link.sendMessage();
-        abandonedLoginCount++;
     }
 
     private void onLoginAccepted(LoginAcceptedDecoder login) {
@@ -256,8 +252,6 @@ public final class ClientSession {
         replaySinceNanos = 0;
         maxUnresolvedCount = login.maxUnresolvedCount();
         unresolved.restartAt(login.firstRequestSequence());
-        abandonedLoginCount--;
-        conditionalLogin = false;
         loggedIn = true;
         link.recordProgress();
         selector.onLogin();
@@ -335,13 +329,7 @@ public final class ClientSession {
 
         @Override
         public void onDisconnectMessage(DisconnectReason reason, boolean retryable, String text) {
-            if (!loggedIn && reason == DisconnectReason.SUPERSEDED) {
-                abandonedLoginCount--; // The current login was answered.
-            }
-            if (reason == DisconnectReason.SUPERSEDED && abandonedLoginCount > 0 && !conditionalLogin) {
-                conditionalLogin = true;
-                abandonedLoginCount--;
-            } else if (!retryable) {
+            if (!retryable) {
                 close();
                 listener.onTerminated(reason, text);
             }

@@ -145,17 +145,16 @@ class ClientSessionTest {
     }
 
     @Test
-    void shouldResumeWhenItsOwnAbandonedLoginSupersedesIt() {
+    void shouldNumberTheLoginAfterAnAbandonedOne() {
         first.sendDisconnect(DisconnectReason.UNAVAILABLE, true);
-        second.awaitMessage(new LoginDecoder(), 100);
+        LoginDecoder abandoned = second.awaitMessage(new LoginDecoder(), 100);
         second.process.pause();
-        first.awaitMessage(new LoginDecoder(), 1500);
-        acceptLogin(first, 2);
-        second.process.resume();
 
-        first.sendDisconnect(DisconnectReason.SUPERSEDED, false);
-        assertThat(second.awaitMessage(new LoginDecoder(), 100).previousGeneration())
-                .isEqualTo(2);
+        LoginDecoder next = first.awaitMessage(new LoginDecoder(), 1500);
+
+        assertThat(next.instanceId()).isPositive().isEqualTo(abandoned.instanceId());
+        assertThat(abandoned.attemptNumber()).isEqualTo(2);
+        assertThat(next.attemptNumber()).isEqualTo(3);
         assertThat(events).containsOnly("lost");
     }
 

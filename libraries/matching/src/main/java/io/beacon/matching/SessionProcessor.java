@@ -54,16 +54,17 @@ final class SessionProcessor {
     void applyLogin(long entry) {
         long session = sessions.getAddress(findOrAddSession(entry));
         long nonce = EntryRecord.getClientOrderId(entry);
-        if (SessionTable.hasLoginNonce(session, nonce)) {
+        // The client selects a numbered login's nonce, so a repetition can be another connection's, which needs a
+        // result.
+        boolean numbered = EntryRecord.getRelatedId(entry) != 0;
+        if (!numbered && SessionTable.hasLoginNonce(session, nonce)) {
             return;
         }
         if (SessionTable.getAccountId(session) != EntryRecord.getAccountId(entry)) {
             outcomes.appendControl(entry, OutcomeReason.ACCOUNT_MISMATCH);
             return;
         }
-        boolean conditional = EntryRecord.getRelatedId(entry) != 0;
-        if (SessionTable.hasLaterLogin(session, nonce)
-                || (conditional && !SessionTable.hasLoginOfInstance(session, nonce))) {
+        if (SessionTable.hasLaterLogin(session, nonce) || (numbered && SessionTable.isStaleAttempt(session, nonce))) {
             outcomes.appendControl(entry, OutcomeReason.DISCONNECTED);
             return;
         }

@@ -177,9 +177,10 @@ final class SessionTable extends RecordPool {
         return lastNonce < 0 && nonce < lastNonce;
     }
 
-    /** The upper half of a nonce identifies a client instance. */
-    static boolean hasLoginOfInstance(long session, long nonce) {
-        return getLastNonce(session) >>> Integer.SIZE == nonce >>> Integer.SIZE;
+    /** The upper half of a numbered login's nonce identifies a client instance, and the lower half counts its attempts. */
+    static boolean isStaleAttempt(long session, long nonce) {
+        long lastNonce = getLastNonce(session);
+        return lastNonce >>> Integer.SIZE == nonce >>> Integer.SIZE && nonce <= lastNonce;
     }
 
     static boolean isRevoked(long session) {

@@ -67,7 +67,7 @@ public enum Field {
     PAIR_COUNT,
     REPLAY_SINCE_NANOS,
     INSTANCE_ID,
-    CONDITIONAL,
+    ATTEMPT_NUMBER,
     COMPLETE_CURSORS;
 
     public final String label = name().toLowerCase(Locale.ROOT);

@@ -161,7 +161,7 @@ final class BinaryDecoder {
                 cursors,
                 0,
                 hasInstanceId ? login.instanceId() : 0,
-                hasInstanceId && login.conditionalRaw() != 0,
+                hasInstanceId ? login.attemptNumber() : 0,
                 header.blockLength() >= LoginDecoder.BLOCK_LENGTH && login.completeCursorsRaw() == 1);
     }
 

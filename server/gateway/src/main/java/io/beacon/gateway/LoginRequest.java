@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replaySinceNanos unless it is 0, the outcomes since this time are replayed on each pair without a cursor
  * @param instanceId identifies the logins of one client, or is 0
- * @param conditional whether the session's latest login must have the same instanceId
+ * @param attemptNumber orders the logins of instanceId, and is 0 without one
  * @param completeCursors whether the client declares that cursors names the pair of every unresolved command
  */
 public record LoginRequest(
@@ -22,7 +22,7 @@ public record LoginRequest(
         List<PairCursor> cursors,
         long replaySinceNanos,
         int instanceId,
-        boolean conditional,
+        int attemptNumber,
         boolean completeCursors) {
     static final int MAX_UNRESOLVED_COUNT = 1 << 24;
 
@@ -43,7 +43,7 @@ public record LoginRequest(
                 cursors,
                 replaySinceNanos,
                 0,
-                false,
+                0,
                 false);
     }
 
@@ -57,7 +57,7 @@ public record LoginRequest(
                 cursors,
                 timestampNanos,
                 instanceId,
-                conditional,
+                attemptNumber,
                 completeCursors);
     }
 
@@ -77,8 +77,9 @@ public record LoginRequest(
             return "firstUnresolvedRequestSequence=" + firstUnresolvedRequestSequence + " and unresolvedCount="
                     + unresolvedCount + " are not commands of previousGeneration=" + previousGeneration;
         }
-        if (instanceId < 0 || (conditional && instanceId == 0)) {
-            return "instanceId=" + instanceId + " must be positive, or 0 in a login that is not conditional";
+        if (instanceId < 0 || attemptNumber < 0 || (instanceId == 0) != (attemptNumber == 0)) {
+            return "instanceId=" + instanceId + " and attemptNumber=" + attemptNumber
+                    + " must both be positive or both be 0";
         }
         IntHashSet pairIds = new IntHashSet();
         for (PairCursor cursor : cursors) {

@@ -360,7 +360,8 @@ final class PairChannel implements PairSubscription.Listener {
         }
         if (pairId == Records.SESSION_REGISTRY_PAIR_ID) {
             long nonce = slot.record.getLong(EntryDecoder.clientOrderIdEncodingOffset(), LITTLE_ENDIAN);
-            return nonce == outcome.clientOrderId();
+            // A client can send the same nonce to two gateways, which must not share a generation.
+            return nonce == outcome.clientOrderId() && outcome.gatewayId() == resources.gatewayId();
         }
         return slot.requestSequence == outcome.requestSequence();
     }

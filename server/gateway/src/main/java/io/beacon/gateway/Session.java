@@ -300,12 +300,7 @@ public final class Session {
     }
 
     void supersede(int newGeneration) {
-        // To a conditional login, SUPERSEDED means that the later login is another client's, which only the registry
-        // knows.
-        boolean conditional = login != null && login.isConditional();
-        disconnect(
-                conditional ? DisconnectReason.UNAVAILABLE : DisconnectReason.SUPERSEDED,
-                "the session has a later login: generation=" + newGeneration);
+        disconnect(DisconnectReason.SUPERSEDED, "the session has a later login: generation=" + newGeneration);
     }
 
     /** Ends a cancel-on-disconnect login that uses a pair whose owner may have cancelled its orders. */

@@ -58,10 +58,6 @@ final class SessionLogin {
         return request.cursors().size() + unnamedCursors.size();
     }
 
-    boolean isConditional() {
-        return request.conditional();
-    }
-
     boolean isAbandoned() {
         return session.isClosed();
     }
@@ -71,10 +67,10 @@ final class SessionLogin {
         CommandFields fields = manager.getControlFields().reset(EntryType.SESSION_LOGIN, 0, registry.getPairId());
         long nonce = resources.environment().getRandom().nextLong(1, Long.MAX_VALUE);
         if (request.instanceId() > 0) {
-            nonce = ((long) request.instanceId() << Integer.SIZE) | Integer.toUnsignedLong((int) nonce);
+            nonce = ((long) request.instanceId() << Integer.SIZE) | request.attemptNumber();
+            fields.relatedId = 1;
         }
         fields.clientOrderId = session.getTransport().selectLoginNonce(nonce);
-        fields.relatedId = request.conditional() ? 1 : 0;
         session.submitControlEntry(registry, fields);
     }
 

@@ -8,6 +8,7 @@ import io.beacon.client.ClientSettings;
 import io.beacon.client.SessionListener;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.LoginEncoder;
 import io.beacon.protocol.codec.RefusalDecoder;
@@ -42,7 +43,7 @@ class SupersededClientTest {
     }
 
     @Test
-    void shouldResumeAfterItsOwnAbandonedLoginHasTakenEffect() {
+    void shouldKeepItsLoginWhenItsAbandonedLoginArrivesLater() {
         cluster.world.getNetwork().cut("gateway-0", "partition-0");
         cluster.clientProcess.execute(() -> createSession("only"));
         cluster.runForMillis(100);
@@ -55,7 +56,26 @@ class SupersededClientTest {
         cluster.runForMillis(3000);
 
         assertThat(terminations).isEmpty();
-        assertThat(session.getGeneration()).isEqualTo(3);
+        assertThat(session.getGeneration()).isEqualTo(1);
+        assertThat(session.isLoggedIn()).isTrue();
+    }
+
+    @Test
+    void shouldKeepALoginThatItsGatewayResendsAfterARegistryTakeover() {
+        ScriptedPair registry = cluster.getPair(0);
+        registry.publishing = false;
+        cluster.clientProcess.execute(() -> createSession("only"));
+        cluster.waitUntil(() -> registry.countEntries(EntryType.SESSION_LOGIN) == 1);
+        cluster.partitions.get(0).process.kill();
+
+        registry.publishing = true;
+        cluster.takeOverPair(0, ScriptedCluster.SPARE_PARTITION_ID);
+        cluster.runForMillis(500);
+
+        assertThat(registry.countEntries(EntryType.SESSION_LOGIN)).isEqualTo(2);
+        assertThat(terminations).isEmpty();
+        assertThat(sessions.get(0).isLoggedIn()).isTrue();
+        assertThat(sessions.get(0).getGeneration()).isEqualTo(1);
     }
 
     @Test

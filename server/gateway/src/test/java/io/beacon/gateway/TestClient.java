@@ -89,7 +89,7 @@ final class TestClient implements ConnectionHandler {
                 .firstUnresolvedRequestSequence(firstUnresolvedRequestSequence)
                 .unresolvedCount(getUnresolvedCount())
                 .instanceId(0)
-                .conditional(BooleanType.FALSE)
+                .attemptNumber(0)
                 .completeCursors(completeCursors ? BooleanType.TRUE : BooleanType.FALSE);
         LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
         cursors.forEach((pairId, sequence) -> group.next().pairId(pairId).sequence(sequence));

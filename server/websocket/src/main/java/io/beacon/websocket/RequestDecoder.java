@@ -56,7 +56,7 @@ final class RequestDecoder {
             CURSORS,
             Field.REPLAY_SINCE_NANOS,
             Field.INSTANCE_ID,
-            Field.CONDITIONAL,
+            Field.ATTEMPT_NUMBER,
             Field.COMPLETE_CURSORS);
 
     private final JsonInput input;
@@ -90,7 +90,7 @@ final class RequestDecoder {
                 cursors,
                 input.getOptionalIdentifier(Field.REPLAY_SINCE_NANOS),
                 (int) input.getOptionalInteger(Field.INSTANCE_ID, Integer.MAX_VALUE),
-                input.getOptionalBoolean(Field.CONDITIONAL),
+                (int) input.getOptionalInteger(Field.ATTEMPT_NUMBER, Integer.MAX_VALUE),
                 input.getOptionalBoolean(Field.COMPLETE_CURSORS));
     }
 

@@ -36,22 +36,6 @@ class TraderFeaturesTest {
     }
 
     @Test
-    void shouldAcceptAConditionalLoginOnlyAfterALoginOfTheSameInstance() {
-        String prefix = "{'type':'login','api_key':'" + venue.createKey(1) + "','complete_cursors':true,";
-        JsonClient abandoned = venue.connectClient(Role.GATEWAY, 0);
-        abandoned.sendText(prefix + "'instance_id':7}");
-        abandoned.expectMessage("{'type':'login_accepted'}");
-
-        JsonClient otherInstance = venue.connectClient(Role.GATEWAY, 1);
-        otherInstance.sendText(prefix + "'instance_id':8,'conditional':true}");
-        otherInstance.expectDisconnect("superseded", false);
-
-        JsonClient sameInstance = venue.connectClient(Role.GATEWAY, 1);
-        sameInstance.sendText(prefix + "'instance_id':7,'conditional':true}");
-        sameInstance.expectMessage("{'type':'login_accepted','generation':2}");
-    }
-
-    @Test
     void shouldListAndCancelOnAllPairs() {
         JsonClient client = venue.logIn(1);
         placeOrder(client, "WIDE-USD", "buy", 1);

@@ -118,7 +118,8 @@ public final class ReferenceMatcher {
 
     private void applySessionLogin() {
         Session session = getOrCreateSession();
-        if (session.lastLoginNonce != null && session.lastLoginNonce == entry.clientOrderId()) {
+        boolean numbered = entry.relatedId() != 0;
+        if (!numbered && session.lastLoginNonce != null && session.lastLoginNonce == entry.clientOrderId()) {
             return;
         }
         if (session.accountId != entry.accountId()) {
@@ -131,8 +132,9 @@ public final class ReferenceMatcher {
             publishControl(OutcomeReason.DISCONNECTED);
             return;
         }
-        long lastInstanceId = session.lastLoginNonce == null ? 0 : session.lastLoginNonce >>> Integer.SIZE;
-        if (entry.relatedId() != 0 && entry.clientOrderId() >>> Integer.SIZE != lastInstanceId) {
+        long lastNonce = session.lastLoginNonce == null ? 0 : session.lastLoginNonce;
+        boolean sameInstance = entry.clientOrderId() >>> Integer.SIZE == lastNonce >>> Integer.SIZE;
+        if (numbered && sameInstance && entry.clientOrderId() <= lastNonce) {
             publishControl(OutcomeReason.DISCONNECTED);
             return;
         }
