@@ -136,7 +136,7 @@ public final class FixGateway {
                 LOG.info("refusing a Logon: sessionId={}: {}", identity.sessionId(), text);
                 throw new LogonException(text, false);
             }
-            if (access.revokedSessionIds().contains(identity.sessionId())) {
+            if (access.isRevoked(identity.sessionId())) {
                 throw new LogonException("KEY_REVOKED retryable=false: sessionId=" + identity.sessionId(), true);
             }
             for (int tag : new int[] {CustomTags.CANCEL_ON_DISCONNECT, CustomTags.INCLUDE_OUTCOMES}) {

@@ -175,6 +175,18 @@ class OrderEntryTest extends VenueTest {
     }
 
     @Test
+    void shouldRefuseTheLogonOfAKeyInARevokedRange() {
+        assertThat(venue.<Boolean>callAdmin(
+                        admin -> admin.revokeUnregisteredKeys().isCompletedExceptionally()))
+                .isFalse();
+        client.expectMessage("35=5|34=2|58=KEY_REVOKED retryable=false...");
+        client.expectClose();
+        venue.runForMillis(1000);
+
+        sendLogon(1, venue.createKey(1, 1), 2, "").expectMessage("35=5|34=0|58=KEY_REVOKED retryable=false...");
+    }
+
+    @Test
     void shouldEndAndRefuseTheSessionOfARevokedKey() {
         assertThat(venue.<Boolean>callAdmin(admin -> admin.revokeKey(1).isCompletedExceptionally()))
                 .isFalse();
