@@ -188,6 +188,10 @@ public final class PartitionLinks {
         }
     }
 
+    public boolean isEveryPartitionConnected() {
+        return linksByPartitionId.values().stream().allMatch(partition -> partition.link.getConnection() != null);
+    }
+
     public void pingAllPartitions() {
         linksByPartitionId.values().forEach(PartitionLink::sendPing);
     }

@@ -24,6 +24,8 @@ final class OwnerContact {
     long detachedTickCount;
 
     long localFaultTickCount;
+    private long lastCursor;
+    private long idleTickCount;
 
     OwnerContact(PartitionLinks links, PairSubscription subscription, RunClock clock, long nowNanos) {
         this.links = links;
@@ -47,6 +49,13 @@ final class OwnerContact {
 
     boolean isConnected() {
         return subscription.isOwnerConnected();
+    }
+
+    /** Counts one tick, and returns the successive ticks without a new outcome. */
+    long advanceIdleTicks() {
+        idleTickCount = subscription.getCursor() == lastCursor ? idleTickCount + 1 : 0;
+        lastCursor = subscription.getCursor();
+        return idleTickCount;
     }
 
     /** Returns whether the pair has no subscription, and none is pending or catching up. */

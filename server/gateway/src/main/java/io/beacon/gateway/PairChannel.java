@@ -49,6 +49,7 @@ final class PairChannel implements PairSubscription.Listener {
     private int offeredCount;
 
     private boolean cutOff;
+    private boolean reportsWithheld;
     private @Nullable Slot firstUnsent;
     private final GapRecovery gapRecovery;
 
@@ -106,6 +107,16 @@ final class PairChannel implements PairSubscription.Listener {
         if (cutOff) {
             disconnectWaitingSessions();
         }
+    }
+
+    /** Ends the sessions whose orders may trade unseen. Those that come later wait or are refused, so {@link #setCutOff} covers them. */
+    void setReportsWithheld(boolean withheld) {
+        if (withheld && !reportsWithheld) {
+            resources.sessionTable().copySessions().stream()
+                    .filter(session -> session.usesPair(pairId))
+                    .forEach(this::disconnectSession);
+        }
+        reportsWithheld = withheld;
     }
 
     boolean isCutOff() {

@@ -54,6 +54,9 @@ final class PeerGateways {
     private long tickCount;
     private long quorumExpiryTickCount;
 
+    /** The successive ticks at which some partition was not connected. */
+    private long missingLinkTickCount;
+
     PeerGateways(Environment environment, Router router, Member self, Catalog catalog) {
         this.environment = environment;
         this.router = router;
@@ -85,6 +88,7 @@ final class PeerGateways {
     /** Runs every {@link SessionManager#TICK_MILLIS}. */
     void onTick() {
         tickCount++;
+        missingLinkTickCount = router.getPartitionLinks().isEveryPartitionConnected() ? 0 : missingLinkTickCount + 1;
         boolean needsAnswers = checkChannel(router.getRegistryChannel());
         for (PairChannel channel : router.getTradingChannels()) {
             needsAnswers |= checkChannel(channel);
@@ -102,12 +106,16 @@ final class PeerGateways {
         }
     }
 
-    /** Returns whether the channel has been without a subscription, or an entry without an outcome, for the timeout. */
+    /** Returns whether the channel has been without a subscription, or an entry without an outcome, for the timeout, or may have another owner. */
     private boolean checkChannel(PairChannel channel) {
         OwnerContact contact = channel.ownerContact;
         contact.detachedTickCount = contact.isDetached() ? contact.detachedTickCount + 1 : 0;
         boolean detached = contact.detachedTickCount >= TIMEOUT_TICK_COUNT;
-        boolean overdue = detached || (contact.isActive() && channel.getWaitingNanos() >= TIMEOUT_NANOS);
+        boolean linkMissing = missingLinkTickCount >= TIMEOUT_TICK_COUNT;
+        // An idle pair looks like one that a partition without a link has taken over.
+        boolean mayHaveMoved = contact.advanceIdleTicks() >= TIMEOUT_TICK_COUNT && linkMissing;
+        boolean overdue =
+                detached || (contact.isActive() && (mayHaveMoved || channel.getWaitingNanos() >= TIMEOUT_NANOS));
         boolean localFault = overdue
                 && (isActiveOnPeer(channel.getPairId(), detached ? Epochs.NONE : contact.getEpoch())
                         || (!reachesMajority() && tickCount >= quorumExpiryTickCount));
@@ -115,6 +123,7 @@ final class PeerGateways {
         boolean cutOff = contact.localFaultTickCount >= CONFIRMATION_TICK_COUNT;
         channel.setCutOff(
                 cutOff || (channel.isBlocked() && router.getRegistryChannel().isCutOff()));
+        channel.setReportsWithheld(cutOff && (detached || linkMissing));
         return overdue;
     }
 

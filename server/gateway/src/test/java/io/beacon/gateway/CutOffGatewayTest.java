@@ -2,9 +2,13 @@ package io.beacon.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.protocol.codec.Side;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Times are simulated. A link that is cut closes after 3 s. */
 class CutOffGatewayTest {
@@ -20,7 +24,7 @@ class CutOffGatewayTest {
     @Test
     void shouldDisconnectOnlyTheSessionThatWaitsForTheUnreachableOwner() {
         TestClient otherClient = TestClient.createLoggedIn(cluster, 2, 0);
-        otherClient.sendOrders(1, 1);
+        otherClient.sendOrders(2, 1);
         otherClient.waitForResults();
         cluster.world.getNetwork().cut("gateway-0", "partition-1");
         client.sendCancel(1, 1);
@@ -32,6 +36,63 @@ class CutOffGatewayTest {
         assertThat(otherClient.waitForResults()).containsExactly("ACCEPTED 2");
         client.logIn(1);
         assertThat(client.takeEvents()).containsExactly("NOT_SEQUENCED 1 retryable", "LOGIN 2");
+    }
+
+    @Test
+    void shouldDeliverAnIdleMakersFillThroughAnotherGateway() {
+        placeBid();
+        cluster.world.getNetwork().cut("gateway-0", "partition-1");
+
+        assertFillArrivesAfterDisconnect();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldDisconnectAnIdleMakerOnAReplacedOwner(boolean inMinority) {
+        placeBid();
+        cluster.world.getNetwork().cut("gateway-0", "partition-" + ScriptedCluster.SPARE_PARTITION_ID);
+        cluster.takeOverPair(1, ScriptedCluster.SPARE_PARTITION_ID);
+        if (inMinority) {
+            cluster.world.getNetwork().cut("gateway-0", "gateway-1");
+            cluster.takeOverPair(0, ScriptedCluster.SPARE_PARTITION_ID);
+            cluster.takeOverPair(2, ScriptedCluster.SPARE_PARTITION_ID);
+        }
+
+        assertFillArrivesAfterDisconnect();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void shouldKeepAnIdleMakerWhileAPartitionIsDown(boolean ownerDown, boolean otherGatewayDown) {
+        placeBid();
+        cluster.partitions
+                .get(ownerDown ? 1 : ScriptedCluster.SPARE_PARTITION_ID)
+                .process
+                .kill();
+        if (otherGatewayDown) {
+            cluster.gatewayProcesses[1].kill();
+        }
+
+        cluster.runForMillis(8000);
+
+        assertThat(client.takeEvents()).isEmpty();
+    }
+
+    private void placeBid() {
+        client.sendOrder(1, Side.BUY, 100, 1);
+        client.waitForResults();
+        cluster.runForMillis(10);
+        client.takeEvents();
+    }
+
+    private void assertFillArrivesAfterDisconnect() {
+        TestClient taker = TestClient.createLoggedIn(cluster, 2, 1);
+        taker.sendOrder(1, Side.SELL, 100, 1);
+        cluster.runForMillis(7000);
+
+        assertThat(client.takeEvents()).containsExactly(DISCONNECT);
+        client.logIn(1);
+        assertThat(client.takeEvents()).anyMatch(event -> event.startsWith("FILL"));
     }
 
     @Test
