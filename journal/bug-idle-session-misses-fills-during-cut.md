@@ -1,6 +1,6 @@
 # An idle session got no fills while its gateway was cut off from the owner
 
-- **Found by:** independent model-run check, core5-3.
+- **Found by:** independent model-run checks, core5-3, core5-4 and protocols5-2.
 - **Symptom:** A maker that sent only heartbeats stayed connected for the whole cut, and did not learn that its order had traded. On a gateway that
   still reached a replaced owner, it also did not learn that cancel-on-disconnect had applied.
 - **Cause:** The gateway [ended only sessions with a waiting command](bug-sessions-stay-on-cut-off-gateway.md), and only such a command made it check for a replaced owner.

@@ -242,7 +242,7 @@
     <field name="unresolvedCount" id="4" type="int32"/>
     <!-- The block may end before these two. instanceId is random and positive, and the same in each login of one client, or 0.
          attemptNumber counts that client's logins from 1, or is 0 too. A login has no effect if the session's latest one has
-         the same instanceId and no lower attemptNumber. -->
+         the same instanceId and no lower attemptNumber, or another instanceId and a generation above a positive previousGeneration. -->
     <field name="instanceId" id="9" type="int32"/>
     <field name="attemptNumber" id="10" type="int32"/>
     <!-- The block may also end before this one. It declares that cursors names the pair of every unresolved command. -->

@@ -64,7 +64,7 @@ final class SessionProcessor {
             outcomes.appendControl(entry, OutcomeReason.ACCOUNT_MISMATCH);
             return;
         }
-        if (SessionTable.hasLaterLogin(session, nonce) || (numbered && SessionTable.isStaleAttempt(session, nonce))) {
+        if (SessionTable.hasLaterLogin(session, nonce) || (numbered && isStaleNumberedLogin(entry, session))) {
             outcomes.appendControl(entry, OutcomeReason.DISCONNECTED);
             return;
         }
@@ -142,6 +142,18 @@ final class SessionProcessor {
                     OutcomeReason.DISCONNECTED);
         }
         return false;
+    }
+
+    /** relatedId is the client's previous generation plus 1. A resume must not end the login that has superseded its client. */
+    private static boolean isStaleNumberedLogin(long entry, long session) {
+        long nonce = EntryRecord.getClientOrderId(entry);
+        long lastNonce = SessionTable.getLastNonce(session);
+        if (nonce >>> Integer.SIZE == lastNonce >>> Integer.SIZE) {
+            return nonce <= lastNonce; // The upper half identifies a client instance, and the lower half counts its
+            // attempts.
+        }
+        long nextGeneration = EntryRecord.getRelatedId(entry);
+        return nextGeneration > 1 && getGeneration(SessionTable.getRequestSequence(session)) >= nextGeneration;
     }
 
     /** A session whose chain is empty has no order here, so its login continues. */

@@ -167,7 +167,7 @@ final class SessionTable extends RecordPool {
         return (getInt(session + FLAGS) & FLAG_HAS_NONCE) != 0;
     }
 
-    private static long getLastNonce(long session) {
+    static long getLastNonce(long session) {
         return hasNonce(session) ? getLong(session + LOGIN_NONCE) : 0;
     }
 
@@ -175,12 +175,6 @@ final class SessionTable extends RecordPool {
     static boolean hasLaterLogin(long session, long nonce) {
         long lastNonce = getLastNonce(session);
         return lastNonce < 0 && nonce < lastNonce;
-    }
-
-    /** The upper half of a numbered login's nonce identifies a client instance, and the lower half counts its attempts. */
-    static boolean isStaleAttempt(long session, long nonce) {
-        long lastNonce = getLastNonce(session);
-        return lastNonce >>> Integer.SIZE == nonce >>> Integer.SIZE && nonce <= lastNonce;
     }
 
     static boolean isRevoked(long session) {

@@ -68,7 +68,7 @@ final class SessionLogin {
         long nonce = resources.environment().getRandom().nextLong(1, Long.MAX_VALUE);
         if (request.instanceId() > 0) {
             nonce = ((long) request.instanceId() << Integer.SIZE) | request.attemptNumber();
-            fields.relatedId = 1;
+            fields.relatedId = request.previousGeneration() + 1L;
         }
         fields.clientOrderId = session.getTransport().selectLoginNonce(nonce);
         session.submitControlEntry(registry, fields);

@@ -99,6 +99,25 @@ class ResumeTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "LoginAccepted needs the cursor of every pair",
+            withExceptions = BrokenPromiseException.class)
+    void shouldAcceptALoginWithoutStateWhileAnUnusedPairIsUnavailable() {
+        cluster.getPair(2).committing = false;
+        client.close();
+
+        TestClient restarted = new TestClient(cluster, 1);
+        restarted.connect(1);
+        restarted.sendLogin();
+        cluster.runForMillis(1000);
+        List<String> events = List.copyOf(restarted.takeEvents());
+        cluster.takeOverPair(2, SPARE_PARTITION_ID);
+        restarted.waitForLogin();
+
+        BrokenPromiseException.checkPromise(events.equals(List.of("LOGIN 2")), "events=" + events);
+    }
+
+    @Test
     void shouldNotWaitForAnUnusedPairIfTheClientDeclaresCompleteCursors() {
         cluster.getPair(2).committing = false;
         cluster.gatewayProcesses[0].kill();

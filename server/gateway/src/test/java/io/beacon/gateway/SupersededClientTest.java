@@ -61,6 +61,22 @@ class SupersededClientTest {
     }
 
     @Test
+    void shouldNotEndItsReplacementAfterMissingItsDisconnect() {
+        startSession("earlier");
+        ClientSession earlier = sessions.get(0);
+        cluster.clientProcess.execute(() -> earlier.setReadPaused(true));
+        startSession("later");
+        assertThat(terminations).isEmpty();
+
+        cluster.clientProcess.execute(earlier::reconnect);
+        cluster.runForMillis(2000);
+
+        assertThat(terminations).containsExactly("earlier SUPERSEDED");
+        assertThat(sessions.get(1).isLoggedIn()).isTrue();
+        assertThat(sessions.get(1).getGeneration()).isEqualTo(2);
+    }
+
+    @Test
     void shouldKeepALoginThatItsGatewayResendsAfterARegistryTakeover() {
         ScriptedPair registry = cluster.getPair(0);
         registry.publishing = false;

@@ -134,7 +134,9 @@ public final class ReferenceMatcher {
         }
         long lastNonce = session.lastLoginNonce == null ? 0 : session.lastLoginNonce;
         boolean sameInstance = entry.clientOrderId() >>> Integer.SIZE == lastNonce >>> Integer.SIZE;
-        if (numbered && sameInstance && entry.clientOrderId() <= lastNonce) {
+        boolean late = numbered && sameInstance && entry.clientOrderId() <= lastNonce;
+        boolean replaced = entry.relatedId() > 1 && !sameInstance && session.getGeneration() >= entry.relatedId();
+        if (late || replaced) {
             publishControl(OutcomeReason.DISCONNECTED);
             return;
         }
