@@ -173,6 +173,8 @@
     <field name="cancelCreditLimit" id="21" type="int32"/>
     <!-- From forwarding a command to its result while the pair is saturated or rate limited; otherwise 0. -->
     <field name="expectedDelayMicros" id="20" type="int32"/>
+    <!-- 1 if the entry may have outcomes after cursor. Only a feed reads it. -->
+    <field name="entryIncomplete" id="72" type="int8"/>
   </sbe:message>
 
   <!-- Partition to consumer: the subscription has ended. partitionId and epoch are the newest route known to the

@@ -80,6 +80,7 @@ public final class PairSubscription {
     private State state = State.DETACHED;
     private long cursor;
     private EntryMark cursorEntry = EntryMark.NONE;
+    private boolean cursorEntryIncomplete;
     private long firstRetainedSequence;
     private @Nullable Connection connection;
     private int subscriptionId;
@@ -112,6 +113,11 @@ public final class PairSubscription {
     /** Returns the entry that caused the outcome at the cursor, or a later committed one, or NONE. */
     public EntryMark getCursorEntry() {
         return cursorEntry;
+    }
+
+    /** Returns whether the last batch's entry may have further outcomes. */
+    public boolean isCursorEntryIncomplete() {
+        return cursorEntryIncomplete;
     }
 
     /** Identifies the history of an initial cursor, so that an owner with another history rejects it. */
@@ -383,6 +389,7 @@ public final class PairSubscription {
             outcomeOffset += OUTCOME_LENGTH;
         }
         cursor = Math.max(cursor, batch.cursor());
+        cursorEntryIncomplete = batch.entryIncomplete() != 0;
         if (batch.entrySequence() > cursorEntry.sequence()) {
             cursorEntry = new EntryMark(batch.entrySequence(), batch.entryTimestampNanos());
         }

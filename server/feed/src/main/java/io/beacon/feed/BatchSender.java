@@ -19,6 +19,7 @@ final class BatchSender {
                 .epoch(batch.epoch())
                 .previousCursor(batch.previousCursor())
                 .cursor(batch.cursor())
+                .entryIncomplete((byte) (batch.entryIncomplete() ? 1 : 0))
                 .entrySequence(batch.entry().sequence())
                 .entryTimestampNanos(batch.entry().timestampNanos())
                 .creditLimit(0);

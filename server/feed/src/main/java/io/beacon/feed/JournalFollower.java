@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Continues a stream from the journal while its feed hears no owner. It loads the book only once the journal has an entry
- * after the stream's last one, so a pair without an owner costs no memory. Used on the environment's thread.
+ * after the stream's last complete one, so a pair without an owner costs no memory.
+ * Used on the environment's thread.
  */
 final class JournalFollower implements OutcomeSink {
     private final PairDefinition pair;
@@ -38,6 +39,7 @@ final class JournalFollower implements OutcomeSink {
             PairDefinition pair,
             StreamServices services,
             EntryMark lastEntry,
+            boolean lastEntryIncomplete,
             BooleanSupplier isReplayDeferred,
             Consumer<StreamBatch> listener) {
         this.isReplayDeferred = isReplayDeferred;
@@ -48,6 +50,9 @@ final class JournalFollower implements OutcomeSink {
         probe = resources
                 .getJournal(pair)
                 .read(pair.pairId(), lastEntry, (sequence, entries, offset, count) -> recordLaterEntry());
+        if (lastEntryIncomplete) {
+            recordLaterEntry();
+        }
         poller = services.environment().addPoller(this::poll);
     }
 
@@ -87,7 +92,8 @@ final class JournalFollower implements OutcomeSink {
                 entry,
                 buffer,
                 offset,
-                outcomeCount));
+                outcomeCount,
+                true));
     }
 
     private void recordLaterEntry() {

@@ -50,6 +50,7 @@ final class LiveSource implements PairSubscription.Listener {
     private @Nullable JournalFollower follower;
     private long cursor;
     private EntryMark lastEntry;
+    private boolean lastEntryIncomplete;
     private boolean cursorRejected;
     private boolean hasHeardOwner;
     private long deliveryNanos;
@@ -117,7 +118,8 @@ final class LiveSource implements PairSubscription.Listener {
             closeFollower();
         }
         if (follower == null && isOwnerSilent() && services.resources().canStartReplay(pair.pairId())) {
-            follower = new JournalFollower(pair, services, lastEntry, this::isSuccessorReplaying, this::onJournalBatch);
+            follower = new JournalFollower(
+                    pair, services, lastEntry, lastEntryIncomplete, this::isSuccessorReplaying, this::onJournalBatch);
         }
     }
 
@@ -166,7 +168,8 @@ final class LiveSource implements PairSubscription.Listener {
                 current.getCursorEntry(),
                 buffer,
                 offset,
-                outcomeCount);
+                outcomeCount,
+                current.isCursorEntryIncomplete());
         deliverBatch(batch);
         listener.onOwnerBatch(batch);
     }
@@ -215,6 +218,7 @@ final class LiveSource implements PairSubscription.Listener {
         deliveryNanos = batch.outcomeCount() == 0
                 ? 0
                 : Math.max(0, services.clock().getEpochNanos() - batch.entry().timestampNanos());
+        lastEntryIncomplete = batch.cursor() >= cursor ? batch.entryIncomplete() : lastEntryIncomplete;
         cursor = Math.max(cursor, batch.cursor());
         lastEntry = batch.entry().sequence() > lastEntry.sequence() ? batch.entry() : lastEntry;
         listener.onBatch(batch);

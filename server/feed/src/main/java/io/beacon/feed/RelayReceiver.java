@@ -87,7 +87,8 @@ final class RelayReceiver implements ConnectionHandler {
                     new EntryMark(batch.entrySequence(), batch.entryTimestampNanos()),
                     payload.getOutcomes(),
                     0,
-                    outcomeCount));
+                    outcomeCount,
+                    batch.entryIncomplete() != 0));
         }
     }
 }

@@ -7,6 +7,7 @@ import org.agrona.DirectBuffer;
  * The selected outcomes in (previousCursor, cursor] of a pair, which are at offset in outcomes.
  *
  * @param entry the entry that caused outcome cursor, or a later one
+ * @param entryIncomplete whether entry may have outcomes after cursor
  */
 record StreamBatch(
         int pairId,
@@ -17,4 +18,19 @@ record StreamBatch(
         EntryMark entry,
         DirectBuffer outcomes,
         int offset,
-        int outcomeCount) {}
+        int outcomeCount,
+        boolean entryIncomplete) {
+    /** Creates a batch that ends with the last outcome of entry, or whose receiver does not need to know. */
+    StreamBatch(
+            int pairId,
+            int partitionId,
+            long epoch,
+            long previousCursor,
+            long cursor,
+            EntryMark entry,
+            DirectBuffer outcomes,
+            int offset,
+            int outcomeCount) {
+        this(pairId, partitionId, epoch, previousCursor, cursor, entry, outcomes, offset, outcomeCount, false);
+    }
+}

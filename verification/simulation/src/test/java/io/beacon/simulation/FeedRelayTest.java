@@ -11,7 +11,12 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two feeds store the pair. Its first feed relays the owner's outcomes to the second. */
 class FeedRelayTest {
@@ -92,6 +98,53 @@ class FeedRelayTest {
         assertOutcomesArriveWithin(1500 * MILLISECOND);
         assertOutcomesArriveWithin(100 * MILLISECOND);
         run.verifyRecovery();
+    }
+
+    @Test
+    void shouldCompleteAnEntryFromJournalAfterACutInsideIt() {
+        cutFeedsInsideSweep();
+
+        run.world.runFor(3 * SECOND);
+
+        assertThat(receivedSequence).isEqualTo(run.simulation.monitor.getLastOutcomeSequence(PAIR_ID));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a stored stream does not say whether its last entry is complete",
+            withExceptions = BrokenPromiseException.class)
+    void shouldCompleteAnEntryFromJournalAfterARestartInsideIt() {
+        cutFeedsInsideSweep();
+        run.world.runFor(500 * MILLISECOND);
+        run.injectFault(firstFeed, NodeFault.KILL, SECOND);
+        run.injectFault(secondFeed, NodeFault.KILL, SECOND);
+
+        run.world.runFor(8 * SECOND);
+
+        long missingCount = run.simulation.monitor.getLastOutcomeSequence(PAIR_ID) - receivedSequence;
+        BrokenPromiseException.checkPromise(missingCount == 0, "missingCount=" + missingCount);
+    }
+
+    private void cutFeedsInsideSweep() {
+        for (int batch = 0; batch < 50; batch++) {
+            run.sendOrders(100);
+            run.world.runFor(10 * MILLISECOND);
+        }
+        long cutSequence = receivedSequence + 1_500;
+        run.cluster.getProcess(run.source).setRoundDelayNanos(MILLISECOND);
+        run.trader.sendCommand(new Trader.Command(
+                PAIR_ID,
+                EntryType.NEW_ORDER,
+                Side.SELL,
+                OrderType.MARKET,
+                SelfTradePrevention.CANCEL_MAKER,
+                2_000_000,
+                0,
+                1_000_000,
+                0));
+        assertThat(run.world.runUntil(() -> receivedSequence >= cutSequence, SECOND))
+                .isTrue();
+        run.injectFault(run.source, NodeFault.CUT, 20 * SECOND, List.of(firstFeed, secondFeed));
     }
 
     private void assertOutcomesArriveWithin(long delayNanos) {

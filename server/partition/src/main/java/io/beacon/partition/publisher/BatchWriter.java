@@ -5,9 +5,11 @@ import io.beacon.partition.context.PartitionContext;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchEncoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and sends the OutcomeBatch frames of one pair in one epoch. */
@@ -22,6 +24,7 @@ final class BatchWriter {
     private final PairAdmission admission;
     private final int maxFrameOutcomeCount;
     private final OutcomeBatchEncoder batchEncoder = new OutcomeBatchEncoder();
+    private LongSupplier appliedSequence = () -> 0;
 
     BatchWriter(
             PartitionContext context,
@@ -37,6 +40,10 @@ final class BatchWriter {
         this.epoch = epoch;
         this.admission = admission;
         maxFrameOutcomeCount = 1 << context.getSettings().queueChunkShift();
+    }
+
+    void setAppliedSequenceSource(LongSupplier source) {
+        appliedSequence = source;
     }
 
     boolean canSend(Subscription subscription) {
@@ -100,7 +107,12 @@ final class BatchWriter {
                 .entryTimestampNanos(entry.timestampNanos())
                 .creditLimit(admission.getOrderCreditLimit())
                 .cancelCreditLimit(admission.getCancelCreditLimit())
-                .expectedDelayMicros(admission.getExpectedDelayMicros());
+                .expectedDelayMicros(admission.getExpectedDelayMicros())
+                .entryIncomplete((byte)
+                        (subscription.gatewayId == Records.NO_GATEWAY_ID
+                                        && isEntryIncomplete(entry, subscription.scannedCursor)
+                                ? 1
+                                : 0));
         subscription.connection.setUnsolicited(!hasResult);
         if (payload == null) {
             context.sendMessage(subscription.connection);
@@ -110,6 +122,14 @@ final class BatchWriter {
         subscription.connection.setUnsolicited(false);
         subscription.sentCursor = subscription.scannedCursor;
         subscription.answered = true;
+    }
+
+    private boolean isEntryIncomplete(EntryMark entry, long cursor) {
+        long sequence = Math.max(cursor + 1, outcomes.getFirstSequence());
+        return sequence < outcomes.getNextSequence()
+                ? EntryMark.readOutcomeMark(outcomes.getBuffer(sequence), outcomes.getOffset(sequence))
+                        .equals(entry)
+                : entry.sequence() > appliedSequence.getAsLong();
     }
 
     private boolean containsResult(long firstSequence, int outcomeCount) {

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,11 @@ public final class Publisher {
         this.outcomes = outcomes;
         this.pairId = pairId;
         writer = new BatchWriter(context, resources, pairId, outcomes, epoch, admission);
+    }
+
+    /** source returns the last entry whose outcomes have all been queued. */
+    void setAppliedSequenceSource(LongSupplier source) {
+        writer.setAppliedSequenceSource(source);
     }
 
     /**

@@ -30,6 +30,7 @@ public final class PublisherSchedule {
         this.replica = replica;
         this.publisher = publisher;
         this.regeneration = regeneration;
+        publisher.setAppliedSequenceSource(replica::getAppliedSequence);
         startNanos = context.getNanos();
     }
 

@@ -82,7 +82,7 @@ public final class RouteAnnouncer {
         consumers.removeIf(consumer -> consumer.connection() == connection);
     }
 
-    int getConsumerCount() {
+    public int getConsumerCount() {
         return consumers.size();
     }
 

@@ -218,7 +218,8 @@ public final class SessionRegeneration {
                 .previousCursor(read.sentCursor)
                 .cursor(cursor)
                 .entrySequence(0)
-                .entryTimestampNanos(0);
+                .entryTimestampNanos(0)
+                .entryIncomplete((byte) 0);
         context.sendMessage(read.key.connection(), payload.getBuffer(), 0, payload.getLength());
         read.sentCursor = cursor;
         read.idleTickCount = 0;
