@@ -81,6 +81,12 @@ class MemoryShareTest {
         assertThat(coordinator.takeRoles(OWNER_ID)).endsWith("OWNER");
     }
 
+    @Test
+    void shouldLimitTheSendQueuesToAQuarterOfTheHeap() {
+        assertThat(MemoryBudget.divideLimit(64L << 30, 256 << 20).sendQueueBytes())
+                .isEqualTo(64 << 20);
+    }
+
     private void subscribeWithoutReading() {
         ConnectionHandler subscriber = new ConnectionHandler() {
             @Override

@@ -39,6 +39,8 @@ public final class PairAdmission {
     private int cancelCreditLimit = MAX_CREDIT_LIMIT;
     private long expectedDelayNanos;
     private boolean refusingOrders;
+    private int maxOrderCredits = MAX_CREDIT_LIMIT;
+    private boolean maxOrderCreditsChanged;
 
     public WorkMeter getWorkMeter() {
         return workMeter;
@@ -74,6 +76,19 @@ public final class PairAdmission {
         updateCredits();
     }
 
+    /** Limits each shard's order credits, whatever the drain rate. */
+    public void setMaxOrderCredits(long creditCount) {
+        maxOrderCreditsChanged |= Math.min(creditCount, MAX_CREDIT_LIMIT) != maxOrderCredits;
+        maxOrderCredits = (int) Math.min(creditCount, MAX_CREDIT_LIMIT);
+    }
+
+    /** Returns whether that limit has changed since the last call. */
+    public boolean takeMaxOrderCreditsChanged() {
+        boolean changed = maxOrderCreditsChanged;
+        maxOrderCreditsChanged = false;
+        return changed;
+    }
+
     /** Makes gateways refuse every order on arrival, or ends that. Returns true if it is a change. */
     public boolean setRefusingOrders(boolean refusing) {
         boolean changed = refusing != refusingOrders;
@@ -98,7 +113,7 @@ public final class PairAdmission {
 
     /** Returns how many orders each shard may have forwarded without a result, or 0 if it must refuse all. */
     public int getOrderCreditLimit() {
-        return refusingOrders ? 0 : orderCreditLimit;
+        return refusingOrders ? 0 : Math.min(orderCreditLimit, maxOrderCredits);
     }
 
     public int getCancelCreditLimit() {

@@ -33,7 +33,7 @@ final class CreditUpdater {
     }
 
     boolean isOutOfMemory() {
-        return growthLimit.isReached();
+        return growthLimit.isReached() || admission.getOrderCreditLimit() == 0;
     }
 
     /** Call in each round. Returns true if the gateways must be sent their credits without waiting for an outcome. */
@@ -44,6 +44,7 @@ final class CreditUpdater {
                 replica.getUnusedOrderBytes(),
                 replica.getUnusedLevelBytes(),
                 Math.min(sizeLimitBytes, feedLimitBytes));
-        return admission.setRefusingOrders(growthLimit.isReached());
+        boolean changed = admission.takeMaxOrderCreditsChanged();
+        return admission.setRefusingOrders(growthLimit.isReached()) || changed;
     }
 }

@@ -10,6 +10,7 @@ import org.slf4j.LoggerFactory;
 public final class PageAccounting {
     private static final Logger LOG = LoggerFactory.getLogger(PageAccounting.class);
 
+    private final MemoryBudget budget;
     private final long budgetBytes;
     private final PageAllocator allocator;
     private final PairTable pairs;
@@ -17,6 +18,7 @@ public final class PageAccounting {
     private long checkedUsedBytes;
 
     public PageAccounting(MemoryBudget budget, PageAllocator allocator, PairTable pairs) {
+        this.budget = budget;
         budgetBytes = budget.pageBytes();
         this.allocator = allocator;
         this.pairs = pairs;
@@ -62,6 +64,7 @@ public final class PageAccounting {
     public void enforceBudget() {
         checkedUsedBytes = allocator.getUsedBytes();
         long servingBytes = 0;
+        int ownedCount = 0;
         PairLifecycle standby = null;
         PairLifecycle incoming = null;
         PairLifecycle owned = null;
@@ -73,11 +76,12 @@ public final class PageAccounting {
             servingBytes += pair.getChargedBytes();
             if (pair.getState() instanceof OwnedPair) {
                 owned = selectLarger(owned, pair);
+                ownedCount++;
             } else {
                 incoming = selectLarger(incoming, pair);
             }
         }
-        limitGrowth(servingBytes);
+        limitGrowth(servingBytes, ownedCount);
         PairLifecycle excess = incoming != null ? incoming : owned;
         if (standby != null && getAvailableBytes() < 0) {
             LOG.warn(
@@ -93,11 +97,11 @@ public final class PageAccounting {
         }
     }
 
-    private void limitGrowth(long servingBytes) {
+    private void limitGrowth(long servingBytes, int ownedCount) {
         for (PairLifecycle pair : pairs.getPairs()) {
             if (pair.getState() instanceof OwnedPair owned) {
-                owned.setSizeLimitBytes(
-                        MemoryBudget.computeConsumerLimit(budgetBytes, servingBytes, pair.getChargedBytes()));
+                owned.setSizeLimitBytes(budget.computeBookLimitBytes(servingBytes, pair.getChargedBytes()));
+                pair.limitOrderCredits(servingBytes, ownedCount);
             }
         }
     }

@@ -182,6 +182,13 @@ public final class PairLifecycle {
         }
     }
 
+    /** A forwarded order cannot be refused, so those of all consumers and owned pairs must fit in the free memory. */
+    void limitOrderCredits(long totalBytes, int ownedPairCount) {
+        long streamCount =
+                (long) ownedPairCount * services.publishing().getRoutes().getConsumerCount();
+        admission.setMaxOrderCredits(services.context().getBudget().computeMaxOrderCredits(totalBytes, streamCount));
+    }
+
     /** Drops a copy that cannot continue here, and tells the coordinators. The other pairs are unaffected. */
     void failPair(String cause) {
         LOG.error("dropped a pair: pairId={}, role={}, cause={}", definition.pairId(), role, cause);

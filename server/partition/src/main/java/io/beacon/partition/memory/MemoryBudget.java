@@ -17,10 +17,24 @@ import io.beacon.protocol.Records;
 public record MemoryBudget(long pageBytes, long entryCount, long outcomeCount, long sendQueueBytes) {
     private static final int COPY_ON_WRITE_DIVISOR = 4;
 
+    /** This part of pageBytes is left for growth that cannot be refused, such as new sessions. */
+    private static final int RESERVE_DIVISOR = 16;
+
+    /** An order with its own price level. */
+    private static final int MAX_ORDER_BYTES = 256;
+
     public static MemoryBudget divideLimit(long limitBytes) {
+        return divideLimit(limitBytes, Runtime.getRuntime().maxMemory());
+    }
+
+    /** Frames that wait for a gateway thread's window are on the heap. */
+    public static MemoryBudget divideLimit(long limitBytes, long heapBytes) {
         long unitBytes = limitBytes / 32;
         return new MemoryBudget(
-                22 * unitBytes, unitBytes / Records.ENTRY_LENGTH, 3 * unitBytes / Records.OUTCOME_LENGTH, unitBytes);
+                22 * unitBytes,
+                unitBytes / Records.ENTRY_LENGTH,
+                3 * unitBytes / Records.OUTCOME_LENGTH,
+                Math.min(unitBytes, heapBytes / 4));
     }
 
     /** Returns the pages that a copy keeps free for the copy-on-write of its snapshots. */
@@ -31,6 +45,21 @@ public record MemoryBudget(long pageBytes, long entryCount, long outcomeCount, l
     /** Returns the available memory that a partition needs to accept a copy of sizeBytes. */
     public static long computeRequiredBytes(long sizeBytes) {
         return sizeBytes + computeHeadroomBytes(sizeBytes);
+    }
+
+    /** Returns the size at which a book's orders are refused. totalBytes includes its ownBytes. */
+    public long computeBookLimitBytes(long totalBytes, long ownBytes) {
+        long remainingBytes = pageBytes - pageBytes / RESERVE_DIVISOR - (totalBytes - ownBytes);
+        return Math.min(computeConsumerLimit(pageBytes, totalBytes, ownBytes), Math.max(0, remainingBytes));
+    }
+
+    /** Returns the orders that each of streamCount command streams may have in flight. It is a power of two, so it rarely changes.
+     * It is 0 once half of the reserve is used, because small books still add pages above their limits. */
+    public long computeMaxOrderCredits(long totalBytes, long streamCount) {
+        if (pageBytes - totalBytes < pageBytes / RESERVE_DIVISOR / 2) {
+            return 0;
+        }
+        return Long.highestOneBit(Math.max(1, (pageBytes - totalBytes) / MAX_ORDER_BYTES / Math.max(1, streamCount)));
     }
 
     /** Returns how large one consumer of a share may become. totalUsage includes its ownUsage. */

@@ -1,0 +1,76 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static io.beacon.simulation.Choices.SECOND;
+import static io.beacon.simulation.ScriptedRun.PAIR_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Bursts fill the books of one partition in turn. */
+class FullPartitionTest {
+    private static final int PAIR_COUNT = 8;
+    private static final int BURST_ORDER_COUNT = 4_000;
+
+    private final ScriptedRun run = new ScriptedRun(1, createPlan());
+
+    @Test
+    void shouldKeepEveryPairWhenEachBookReachesItsLimit() {
+        for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
+            run.world.getHost(partition.host()).setDirectMemoryLimitBytes(6 << 20);
+            run.cluster.getProcess(partition).kill();
+            run.cluster.startMember(partition);
+        }
+        run.world.runFor(3 * SECOND);
+        run.simulation.waitUntilReady();
+        run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
+        Member owner = run.cluster.findOwner(PAIR_ID);
+
+        for (int pairId = 1; pairId <= PAIR_COUNT; pairId++) {
+            fillBook(pairId);
+        }
+
+        for (int pairId = 1; pairId <= PAIR_COUNT; pairId++) {
+            assertThat(run.cluster.findOwner(pairId)).as("pairId=%d", pairId).isEqualTo(owner);
+        }
+    }
+
+    private void fillBook(int pairId) {
+        long refusalCount = run.trader.getRefusalCount();
+        for (int index = 1; index <= 5 * BURST_ORDER_COUNT && run.trader.getRefusalCount() == refusalCount; index++) {
+            run.trader.sendCommand(new Trader.Command(
+                    pairId,
+                    EntryType.NEW_ORDER,
+                    Side.SELL,
+                    OrderType.GOOD_TILL_CANCELLED,
+                    SelfTradePrevention.CANCEL_TAKER,
+                    5_000_000 + index,
+                    1_000 + index,
+                    1,
+                    0));
+            if (index % BURST_ORDER_COUNT == 0) {
+                run.world.runFor(200 * MILLISECOND);
+            }
+        }
+        assertThat(run.trader.getRefusalCount()).isGreaterThan(refusalCount);
+    }
+
+    private static ClusterPlan createPlan() {
+        Catalog fixed = ClusterPlan.createFixed().catalog();
+        List<PairDefinition> pairs = new ArrayList<>(fixed.pairs());
+        for (int pairId = 2; pairId <= PAIR_COUNT; pairId++) {
+            pairs.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0));
+        }
+        return TestPlans.createPlan(new Catalog(0, fixed.members(), pairs, 1, List.of(), List.of()), "{}");
+    }
+}
