@@ -19,3 +19,13 @@ limit completes the queued scans, lists included, until one frees an order.
 **Open:** Such an order leaves the book unchanged, so an account can repeat it and keep delaying its pair.
 `LargeCommandTest.shouldRespondWithinBoundToAnOrderBehindARepeatedFillOrKillOrder` is expected to fail. It uses 20,000 own orders on a
 slowed partition; the case of cancelled orders has no test.
+
+**Attempts:** `CommandCostTest.shouldKillLargeAccountsOrderWithinTheWorkBudget` is expected to fail for the same reason. The result depends on
+the account's own quantity within the order's limit. That sum is either computed by a visit or maintained by price, and
+[each variant was built](bounded-commands.md) before this fix.
+
+| Variant | Result |
+|---|---|
+| A tree of own levels for each large account | Every command took 888 ns instead of 235 |
+| That tree, built by the first check that needs it | That check took 60 to 200 ms |
+| A limit of 4,096 visited orders | The wrong result above |

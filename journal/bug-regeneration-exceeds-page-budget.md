@@ -10,6 +10,7 @@
   of each resume shows whether that session has missed a report. The others trade again.
 - **Test:** `MemoryLimitTest.shouldRegenerateOutcomesWithoutAFeedOnAFullPartition`.
 - **Still open:** A missed report can come only from a feed or a second book. A pair grows to half of what the others leave, and the
-  others may then use the other half. Reserving that half would refuse every other pair's orders once one book is full, and a limit of
-  a third would put existing books beyond theirs. Neither was implemented. `MemoryLimitTest.shouldDeliverAMissedAckWithoutAFeedOnAFullPartition`
-  is expected to fail.
+  others may then use the other half. `MemoryLimitTest.shouldDeliverAMissedAckWithoutAFeedOnAFullPartition` is expected to fail.
+- **Attempt:** A book was limited to a third of what the others leave, with room for a second copy of the largest. That test then passed,
+  and two others failed, because an emptied book refused orders too early. It was not kept: every book loses a third of its capacity, and
+  existing ones would refuse orders without any fault, to shorten a wait that needs all feeds of the pair to be down.

@@ -15,6 +15,9 @@
 | Delete the logs of revoked keys | A replica that forgets a promise can admit a fenced writer, and a peer or an archive repair restores the log. It needs a replicated tombstone in the archive, recovery and backup formats. |
 | Evict idle logs, and read them from the archive's index on demand | A start, `Recovery` and each new `ChangedLogs` still hold all logs at once, so the heap's peak stays. All three would have to be paged, and they decide whether a replica may vote. |
 
+A valid key may log on at any time, and must then find its sequence numbers. So its log must stay, and storage that grows with the keys has a
+limit on any machine. Eviction would raise that limit but not remove it. At the limit no node ends, and every existing session still works.
+
 ## 600,000 logs in 512 MiB
 
 Two replicas once stopped with those values. In two runs of `JournalScaleBenchmark` with 512 MiB of direct memory, and 3M and 20M

@@ -7,6 +7,7 @@ Settled by a model's reading of the code, unless a row names a test.
 | `NettyConnection.handleException` swallows an exception after a partial change | It logs the exception and closes that client, whose `onClose` ends the session; an `Error`, or any exception on a link between nodes, ends the node. The owner fences and deduplicates commands, so a gateway's state decides no outcome. The simulator fails every run with such an exception, and no input is known that causes one. Ending the node instead would let one client end all gateways. |
 | A market data subscription had only heartbeats for 4.9 s | `PublishedBook.checkStale` ends it 2 s after the book last matched a journal quorum. Longer silence means that the pair committed nothing, as during a takeover, or that the book was still loading, for which the docs allow `timeout_seconds`. The original run was not repeated. |
 | A restarted partition dropped a full book while loading it | A loading standby is charged its whole size from its first chunk, and is dropped if 1.25 times that does not fit beside the other copies. Alone on an equal partition, that needs a book far above its limit, which was [a bug](bug-price-levels-exceed-memory-limit.md). `MemoryLimitTest.shouldTakeAFullPairOverOnAPartitionWithTheSameLimit` loads one at its limit. |
+| `hasMemoryForCopy` uses the current size, but loads an older checkpoint | A `PageTable` returns pages only when its state closes, and a snapshot keeps all of them, so an older state is not larger. The check only avoids futile work: `PageAccounting` ends a replay in the round in which the used pages exceed the budget. |
 | `Snapshot.copyPagesAhead` enlarges the page pool | It takes only free pages. The growth came from [the reserve](bug-page-reserve-exceeds-budget.md). |
 | `PairReplica.canQueueEntries` has no budget with many copies | An empty queue returns its chunk, and a budget of 0 still admits one batch whenever all entries are applied. |
 | `StorageLoader.loadNewestArchive` retries without a limit | A read error counts as damage after 20 attempts. A file that cannot be opened is retried and reported, because a wrong permission on all replicas must not discard their files. |
@@ -21,4 +22,22 @@ Settled by a model's reading of the code, unless a row names a test.
 
 One run had 4,000 pairs on four partitions, 15,000 binary sessions on one gateway, and default heaps. It was stopped after the logins and a few
 seconds of load, without a history check. No node ran out of memory. After its last collection, a partition held at most 100 MiB, a feed 376,
-the gateway 109, the coordinator 81 and a replica 48. One replica had allocation stalls. WebSocket and FIX connections were not part of the run.
+the gateway 109, the coordinator 81 and a replica 48. One replica had allocation stalls.
+
+## WebSocket, FIX and feed connections
+
+One run each on real processes, with one gateway shard or one feed, 400 pairs, no TLS and no history check. The open-file limit was 20,000, so
+ten times a gateway's 3,000 sessions was not reached. The heap is the live total of `jcmd GC.class_histogram`.
+
+| Load | Heap limit, MiB | Result |
+|---|---|---|
+| 17,000 WebSocket sessions, which then cancel on all pairs at once | 960 | 97 MB, then 195 MB; 16,475 were closed |
+| 4,000 FIX logons. The 2,048 admitted cancel on all pairs, place 400 orders, and leave lists and resends unread | 960 | At most 488 MB; 346 were closed |
+| The same with 2,200 logons | 256 | At most 163 MB; 1,459 were closed |
+| The same on 4,000 pairs | 960 | 352 MB during the mass cancels; the run timed out before the orders were complete |
+| 8,000 drop copies of all pairs, which subscribe repeatedly while the owner is paused | 1,024 | 81 MB |
+| One subscriber to 400 books, with 128 MiB of direct memory | 256 | 105 MB |
+| Market data clients that leave lists of 4,000 pairs unread | 1,024 | The feed ran for 6 minutes at its output budget, until the run timed out |
+
+Other runs found three bugs: [replay buffers](bug-replay-buffers-exceed-memory.md), [unsent output](bug-unsent-output-exceeds-memory.md) and
+[queues](bug-session-queues-keep-capacity.md).
