@@ -7,6 +7,7 @@
 - **Fix:** Each order names the group's newest entry, and each grant of a fence has the end of that log. This adds no round trip. A lookup by the
   partition would wait for the commit of that log, and so for another takeover.
 - **Test:** `LostEntriesTest.shouldAppendToNoLogIfDisksAreExchangedUnderRunningCoordinators`.
-- **Open:** an owner that runs through the exchange needs no takeover, and may know no log that has lost entries
-  (`shouldAppendToNoLogIfDisksAreExchangedUnderRunningPartitions`, expected to fail). It cannot tell the exchange from a restart of the group. It would have
-  to wait for a coordinator after each such restart, although trading must not depend on one.
+- **Running partitions:** an owner that ran through the exchange needed no takeover, and knew no log that had lost entries. The leader now sends each group's newest
+  entry to every partition every 200 ms. The status probe of a new connection asks for it, and a commit needs one replica that has shown it
+  (`shouldAppendToNoLogIfDisksAreExchangedUnderRunningPartitions`). Every quorum of intact disks has one, so a restart still needs no coordinator.
+- **Cost and limit:** the first commit after two replicas reconnect can wait for a further probe. A partition cannot check entries that no leader has told it of.

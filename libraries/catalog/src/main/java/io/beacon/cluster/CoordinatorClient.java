@@ -155,6 +155,10 @@ public final class CoordinatorClient {
                 if (received != null && received.supersedes(catalog) && received.lacksChangesOf(getOwnCopy())) {
                     // This may be the only copy of changes that the journal has lost. The leader merges it.
                     new CatalogFrames(getOwnCopy()).sendTo(connection);
+                    if (self.role() == Role.JOURNAL) {
+                        // The merge needs a quorum, and replicas recover only if they agree on their group's members.
+                        catalog = MemberNumbering.moveRestoredReplicas(received, catalog);
+                    }
                 } else if (received != null) {
                     onCatalogUpdate(connection, received);
                 }

@@ -6,6 +6,7 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AbortMigrationEncoder;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.CommittedEntryEncoder;
 import io.beacon.protocol.codec.DelegateCheckpointsEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FollowPairEncoder;
@@ -41,6 +42,14 @@ final class Instructions {
                 .expiryMonotonicNanos(partition.sampledMonotonicNanos + validityNanos);
         byte[] payload = pair.lastOwner == null ? null : pair.lastOwner.disconnectedGateways;
         sendMessage(partition, payload == null ? NO_PAYLOAD : new UnsafeBuffer(payload));
+    }
+
+    void sendRequiredEntry(PartitionView partition, JournalLosses.LogEntry required) {
+        message.beginMessage(new CommittedEntryEncoder())
+                .pairId(required.logId())
+                .sequence(required.entry().sequence())
+                .timestampNanos(required.entry().timestampNanos());
+        sendMessage(partition, NO_PAYLOAD);
     }
 
     void sendFollow(PartitionView partition, PairView pair) {

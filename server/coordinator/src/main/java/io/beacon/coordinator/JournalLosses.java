@@ -156,6 +156,13 @@ final class JournalLosses {
         return new LogEntry(newest.getId(), newest.newestEntry);
     }
 
+    /** Returns the newest reported entry of each journal group. An acceptance resets it to NONE. */
+    List<LogEntry> listNewestGroupEntries() {
+        return newestPairsByGroup.values().stream()
+                .map(this::getNewestGroupEntry)
+                .toList();
+    }
+
     boolean hasEvidence(int group) {
         return evidenceByLogId.keySet().stream().anyMatch(logId -> getGroup(logId) == group);
     }

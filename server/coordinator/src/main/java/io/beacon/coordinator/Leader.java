@@ -83,6 +83,7 @@ final class Leader {
             reserveSpareMemory();
             placements.updatePlacements();
             newestEntries.updateRecord();
+            newestEntries.sendRequiredEntries();
             lossAcceptances.updateRecord();
             requests.expireRequests();
             keys.updateSessionIdLimit();

@@ -103,6 +103,13 @@ final class NewestEntries {
         }
     }
 
+    /** Lets a running owner detect that its group's disks were exchanged, even if its own log has lost nothing. */
+    void sendRequiredEntries() {
+        for (LogEntry entry : context.losses.listNewestGroupEntries()) {
+            context.view.partitions.forEach(partition -> context.instructions.sendRequiredEntry(partition, entry));
+        }
+    }
+
     void cancelVerifications() {
         verificationsByGroup.values().forEach(verification -> verification.operation.cancel());
     }

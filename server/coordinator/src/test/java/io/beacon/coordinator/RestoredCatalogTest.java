@@ -13,8 +13,11 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.catalog.ReleasedCatalogLog;
 import io.beacon.journal.JournalClient;
+import io.beacon.journal.JournalNode;
+import io.beacon.journal.JournalSettings;
 import io.beacon.journal.LogWriter;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.Address;
 import io.beacon.runtime.ClusterIdentity;
 import io.beacon.runtime.Environment;
 import io.beacon.simulatedruntime.SimulatedDisk;
@@ -165,6 +168,42 @@ class RestoredCatalogTest {
         cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.OPEN));
         cluster.runMillis(1_000);
         assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.OPEN);
+    }
+
+    /** Two replicas return with their newer directories. The third was replaced on the restored cluster, and is emptied. */
+    @Test
+    void shouldMergeAfterAReplicaOfTheRestoredClusterWasReplaced() {
+        writeReleasedCatalog(createCatalog());
+        List<SimulatedDisk.Image> backups = copyImages();
+        startOtherMembers();
+        cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, true));
+        Catalog newerCatalog = cluster.callAdmin(AdminService::getCatalog);
+        List<SimulatedDisk.Image> newerImages = copyImages();
+        cluster.fileCatalog.members().forEach(member -> cluster.getProcess(member.getName())
+                .kill());
+        restartReplicas(backups);
+        startOtherMembers();
+        cluster.runMillis(3_000);
+        Member replacement = cluster.completeRequest(
+                        admin -> admin.replaceMember("journal-1", new Address("replacement", 9_000)))
+                .members()
+                .get(0);
+
+        replicas.forEach(replica -> cluster.getProcess(replica.getName()).kill());
+        cluster.restartMembers(Role.COORDINATOR);
+        for (Member replica : List.of(replicas.get(0), replicas.get(2))) {
+            getDisk(replica).restoreImage(newerImages.get(replica.index()));
+            cluster.world.startProcess(replica.host(), environment -> new JournalNode(
+                            environment, newerCatalog, replica, JournalSettings.createSmall())
+                    .start());
+        }
+        cluster.startMember(replacement);
+        cluster.waitUntilReady();
+        cluster.runMillis(2_000);
+
+        Catalog merged = cluster.gatewayShards.get(0).getCatalog();
+        assertThat(merged.disabledAccountIds()).containsExactly(ACCOUNT_ID);
+        assertThat(merged.members()).contains(replacement);
     }
 
     private void startOtherMembers() {

@@ -10,6 +10,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.CommittedEntryDecoder;
 import io.beacon.protocol.codec.DelegateCheckpointsDecoder;
 import io.beacon.protocol.codec.FollowPairDecoder;
 import io.beacon.protocol.codec.MigratePairDecoder;
@@ -150,6 +151,7 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                 reservedBytes = Messages.wrapMessage(new ReserveMemoryDecoder(), buffer, offset)
                         .sizeBytes();
             case DelegateCheckpointsDecoder.TEMPLATE_ID -> {} // Scripted pairs store no checkpoints.
+            case CommittedEntryDecoder.TEMPLATE_ID -> {} // A scripted partition has no journal to check.
             default -> throw new AssertionError("unexpected templateId=" + Messages.getTemplateId(buffer, offset));
         }
     }

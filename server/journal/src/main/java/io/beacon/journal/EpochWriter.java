@@ -201,7 +201,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         if (!follower.streaming && streamId == follower.streamId && matchSequence + 1 >= entries.getFirstSequence()) {
             startStream(replicaIndex, matchSequence);
         }
-        long sequence = findQuorumMatch(follower);
+        long sequence = findQuorumMatch(replicaIndex);
         // An entry of an earlier epoch can be replaced even on a quorum, until an entry of this epoch follows it.
         if (sequence > committedSequence && sequence >= epochStartSequence) {
             commitEntries(sequence);
@@ -289,11 +289,13 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         return Math.max(baseSequence, committedSequence);
     }
 
-    /** Returns the last entry that is durable on follower and on one other replica. */
-    private long findQuorumMatch(Follower follower) {
+    /** Returns the last entry that is durable on replicaIndex and on one other replica. */
+    private long findQuorumMatch(int replicaIndex) {
+        Follower follower = followers[replicaIndex];
         long sequence = 0;
-        for (Follower other : followers) {
-            if (other != follower
+        for (int index = 0; index < followers.length; index++) {
+            Follower other = followers[index];
+            if (other != follower && channel.isQuorumVerified(replicaIndex, index)
                     && IncarnationVectors.canFormQuorum(follower.incarnationVector, other.incarnationVector)) {
                 sequence = Math.max(sequence, Math.min(follower.matchSequence, other.matchSequence));
             }

@@ -144,7 +144,10 @@ public final class JournalClient implements EntrySource {
         return readers.openReader(pairId, predecessor.sequence() + 1, predecessor, Integer.MAX_VALUE, listener);
     }
 
-    /** No takeover of this client appends to disks that lack entry. It replaces the previous one from each takeover's next term on. */
+    /**
+     * No takeover of this client appends to disks that lack entry, and no writer commits on them after reconnecting. It replaces
+     * the previous one from each takeover's next term on.
+     */
     public void setRequiredEntry(RequiredEntry entry) {
         writers.requiredEntry = entry;
     }

@@ -77,6 +77,8 @@ final class WriterChannel implements ReplicaLinks.Listener {
 
     /** Whether the process at each connection is known to vote, which it then does until it ends. */
     private final boolean[] voting = new boolean[Catalog.JOURNAL_GROUP_SIZE];
+    /** Whether the process at each connection may have an older disk, because it has not shown a required entry. */
+    private final boolean[] unverified = new boolean[Catalog.JOURNAL_GROUP_SIZE];
     /** For each replica, the pairs whose last append probe on the current connection it answered positively. */
     private final List<IntHashSet> acceptedPairIds = new ArrayList<>();
 
@@ -133,7 +135,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
 
     private void onTimer() {
         for (int index = 0; index < voting.length; index++) {
-            if (!voting[index] && !awaitingResponse[index]) {
+            if ((!voting[index] || unverified[index]) && !awaitingResponse[index]) {
                 probeLink(index);
             }
         }
@@ -144,9 +146,9 @@ final class WriterChannel implements ReplicaLinks.Listener {
         awaitingResponse[index] = true;
         message.beginMessage(new JournalReadEncoder())
                 .requestId(PeerRelay.PROBE_REQUEST_ID)
-                .pairId(Records.SESSION_REGISTRY_PAIR_ID)
+                .pairId(requiredEntry.logId())
                 .maxEntryCount(0)
-                .firstSequence(1)
+                .firstSequence(requiredEntry.sequence() + 1)
                 .targetSequence(0)
                 .targetEpoch(0);
         links.sendMessage(index, message);
@@ -172,6 +174,11 @@ final class WriterChannel implements ReplicaLinks.Listener {
             connectedCount += voting[index] && !awaitingResponse[index] ? 1 : 0;
         }
         return connectedCount > Catalog.JOURNAL_GROUP_SIZE / 2;
+    }
+
+    /** On intact disks, one replica of every quorum holds the required entry. */
+    boolean isQuorumVerified(int firstReplicaIndex, int secondReplicaIndex) {
+        return !unverified[firstReplicaIndex] || !unverified[secondReplicaIndex];
     }
 
     void probeAppend(int pairId, long sequence) {
@@ -255,6 +262,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
         }
         acceptedPairIds.get(replicaIndex).clear();
         voting[replicaIndex] = false;
+ unverified[replicaIndex] = requiredEntry.sequence() > 0;
         relay.onLinkChange();
         probeLink(replicaIndex); // The kernel accepts a connection even for a paused replica.
         copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));
@@ -265,9 +273,11 @@ final class WriterChannel implements ReplicaLinks.Listener {
         int templateId = Messages.getTemplateId(buffer, offset);
         awaitingResponse[replicaIndex] = false;
         if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
-            voting[replicaIndex] |= Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset)
-                            .lastSequence()
-                    >= 0;
+            var result = Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset);
+            voting[replicaIndex] |= result.lastSequence() >= 0;
+            if (result.requestId() == PeerRelay.PROBE_REQUEST_ID && result.lastSequence() + 1 >= result.firstSequence()) {
+                unverified[replicaIndex] = false;
+            }
         }
         completePreVote();
         switch (templateId) {

@@ -1,4 +1,6 @@
 package io.beacon.partition;
+import io.beacon.protocol.codec.CommittedEntryDecoder;
+import io.beacon.cluster.PairDefinition;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -45,6 +47,10 @@ final class CoordinatorRequests {
                 takeOverPair(
                         Messages.wrapMessage(new TakeOverPairDecoder(), buffer, offset),
                         DisconnectedGateways.decodePayload(buffer, offset, length));
+            case CommittedEntryDecoder.TEMPLATE_ID -> {
+                CommittedEntryDecoder entry = Messages.wrapMessage(new CommittedEntryDecoder(), buffer, offset);
+                requireEntry(entry.pairId(), entry.pairId(), new EntryMark(entry.sequence(), entry.timestampNanos()));
+            }
             case FollowPairDecoder.TEMPLATE_ID ->
                 followPair(Messages.wrapMessage(new FollowPairDecoder(), buffer, offset));
             case ReleasePairDecoder.TEMPLATE_ID ->
@@ -89,7 +95,7 @@ final class CoordinatorRequests {
         }
         PairLifecycle pair = pairs.findOrAddPair(request.pairId());
         if (pair != null) {
-            requireEntry(request);
+            requireEntry(request.pairId(), request.requiredLogId(), new EntryMark(request.requiredSequence(), request.requiredTimestampNanos()));
             pair.requestTakeover(
                     request.observedEpoch(),
                     new EntryMark(request.observedSequence(), request.observedTimestampNanos()),
@@ -98,11 +104,13 @@ final class CoordinatorRequests {
         }
     }
 
-    private void requireEntry(TakeOverPairDecoder request) {
-        JournalClient journal =
-                context.getJournal(Objects.requireNonNull(context.getCatalog().findPair(request.pairId())));
-        int logId = request.requiredLogId();
-        EntryMark entry = new EntryMark(request.requiredSequence(), request.requiredTimestampNanos());
+    /** Applies to the journal group of pairId. */
+    private void requireEntry(int pairId, int logId, EntryMark entry) {
+        PairDefinition definition = context.getCatalog().findPair(pairId);
+        if (definition == null) {
+            return;
+        }
+        JournalClient journal = context.getJournal(definition);
         Runnable onAccepted = () -> journal.setRequiredEntry(RequiredEntry.NONE);
         journal.setRequiredEntry(new RequiredEntry(
                 logId, entry.sequence(), () -> context.getLosses().reportLoss(logId, entry, "a takeover", onAccepted)));

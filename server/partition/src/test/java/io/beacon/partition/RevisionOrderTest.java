@@ -69,4 +69,12 @@ class RevisionOrderTest {
         coordinator.sendAccessRevision(1, 20);
         assertThat(coordinator.submitTradingStatus(1, HALTED, 30)).isEqualTo(HALTED);
     }
+
+    @Test
+    void shouldTakePairBackAfterTheLossOfARequiredEntryIsAccepted() {
+        coordinator.sendTakeoverRequest(0, Epochs.NONE, 1_000);
+        coordinator.resetRequiredEntry(0);
+
+        shouldTakePairBackIfTheAccessRevisionShortlyPrecedesTheSeal();
+    }
 }

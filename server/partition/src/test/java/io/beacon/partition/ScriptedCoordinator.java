@@ -1,4 +1,5 @@
 package io.beacon.partition;
+import io.beacon.protocol.codec.CommittedEntryEncoder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -116,12 +117,22 @@ final class ScriptedCoordinator implements ConnectionHandler {
 
     /** Does not advance the simulated time, so a callback may call it. */
     void sendTakeoverRequest(int partitionId, long observedEpoch) {
+        sendTakeoverRequest(partitionId, observedEpoch, 0);
+    }
+
+    void sendTakeoverRequest(int partitionId, long observedEpoch, long requiredSequence) {
         assertThat(connections[partitionId].isOpen()).isTrue();
         beginMessage(new TakeOverPairEncoder())
                 .pairId(PAIR_ID)
-                .expiryMonotonicNanos(Long.MAX_VALUE)
+                .requiredLogId(PAIR_ID).requiredSequence(requiredSequence).expiryMonotonicNanos(Long.MAX_VALUE)
                 .observedEpoch(observedEpoch);
         connections[partitionId].send(message.getBuffer(), message.getLength());
+    }
+
+    /** Sends what the leader sends after an accepted loss. */
+    void resetRequiredEntry(int partitionId) {
+        beginMessage(new CommittedEntryEncoder()).pairId(PAIR_ID);
+        sendRequest(partitionId);
     }
 
     void cutOneWay(int senderId, int receiverId) {

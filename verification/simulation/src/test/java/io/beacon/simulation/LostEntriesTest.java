@@ -252,7 +252,6 @@ class LostEntriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a running owner checks only its own log", withExceptions = BrokenPromiseException.class)
     void shouldAppendToNoLogIfDisksAreExchangedUnderRunningPartitions() {
         run.world.runFor(3 * SECOND);
         oldImages = copyJournals();
