@@ -93,7 +93,11 @@ final class DivergedPairs {
                         ancestor.feedIndexesByPairId().get(pairId))) {
             feedIndexesByPairId.put(pairId, feedIndexes);
         }
-        if (copy.getStatusRevision(copyPairId) > stored.getStatusRevision(pairId)) {
+        // A resume of release 0.2.0 has no revision, so a status that the copy has only inherited must not replace it.
+        boolean inherited = ancestor.findPair(copyPairId) != null
+                && copy.getTradingStatus(copyPairId) == ancestor.getTradingStatus(copyPairId)
+                && copy.getStatusRevision(copyPairId) <= ancestor.version();
+        if (!inherited && copy.getStatusRevision(copyPairId) > stored.getStatusRevision(pairId)) {
             statusRevisionsByPairId.put(pairId, copy.getStatusRevision(copyPairId));
             statusesByPairId.put(pairId, copy.getTradingStatus(copyPairId));
             statusesByPairId.remove(pairId, TradingStatus.OPEN);

@@ -12,6 +12,7 @@ import io.beacon.cluster.KeyState.SessionIdRange;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.SkippedVersions;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
+import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.ClusterSecrets;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
@@ -143,6 +144,19 @@ class DivergedCatalogsTest {
                         .withCommandVersions(Map.of(CommandVersions.formatAccountTarget(1), 20L)),
                 RESTORED.withCommandVersions(CommandVersions.mergeVersions(evictedVersions, laterVersions)),
                 true);
+    }
+
+    @Test
+    void shouldKeepAResumeWithoutARevision() {
+        Map<Integer, TradingStatus> statuses = Map.of(1, TradingStatus.HALTED);
+
+        Catalog merged = new DivergedCatalogs(
+                        ANCESTOR.withTradingStatuses(statuses, Map.of()),
+                        ORIGINAL,
+                        RESTORED.withTradingStatuses(statuses, Map.of(1, 1L)))
+                .mergeChanges(registry);
+
+        assertThat(merged.getTradingStatus(1)).isEqualTo(TradingStatus.OPEN);
     }
 
     private static boolean isKeyValid(Catalog catalog, int sessionId, long keyGeneration) {
