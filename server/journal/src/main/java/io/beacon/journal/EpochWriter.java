@@ -295,7 +295,8 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         long sequence = 0;
         for (int index = 0; index < followers.length; index++) {
             Follower other = followers[index];
-            if (other != follower && channel.isQuorumVerified(replicaIndex, index)
+            if (other != follower
+                    && channel.isQuorumVerified(replicaIndex, index)
                     && IncarnationVectors.canFormQuorum(follower.incarnationVector, other.incarnationVector)) {
                 sequence = Math.max(sequence, Math.min(follower.matchSequence, other.matchSequence));
             }

@@ -262,7 +262,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
         }
         acceptedPairIds.get(replicaIndex).clear();
         voting[replicaIndex] = false;
- unverified[replicaIndex] = requiredEntry.sequence() > 0;
+        unverified[replicaIndex] = requiredEntry.sequence() > 0;
         relay.onLinkChange();
         probeLink(replicaIndex); // The kernel accepts a connection even for a paused replica.
         copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));
@@ -275,7 +275,8 @@ final class WriterChannel implements ReplicaLinks.Listener {
         if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
             var result = Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset);
             voting[replicaIndex] |= result.lastSequence() >= 0;
-            if (result.requestId() == PeerRelay.PROBE_REQUEST_ID && result.lastSequence() + 1 >= result.firstSequence()) {
+            if (result.requestId() == PeerRelay.PROBE_REQUEST_ID
+                    && result.lastSequence() + 1 >= result.firstSequence()) {
                 unverified[replicaIndex] = false;
             }
         }

@@ -1,8 +1,7 @@
 package io.beacon.partition;
-import io.beacon.protocol.codec.CommittedEntryDecoder;
-import io.beacon.cluster.PairDefinition;
 
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.journal.JournalClient;
 import io.beacon.journal.RequiredEntry;
@@ -15,6 +14,7 @@ import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
 import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.CommittedEntryDecoder;
 import io.beacon.protocol.codec.DelegateCheckpointsDecoder;
 import io.beacon.protocol.codec.FollowPairDecoder;
 import io.beacon.protocol.codec.MigratePairDecoder;
@@ -24,7 +24,6 @@ import io.beacon.protocol.codec.SubmitEntryDecoder;
 import io.beacon.protocol.codec.TakeOverPairDecoder;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
 
@@ -95,7 +94,10 @@ final class CoordinatorRequests {
         }
         PairLifecycle pair = pairs.findOrAddPair(request.pairId());
         if (pair != null) {
-            requireEntry(request.pairId(), request.requiredLogId(), new EntryMark(request.requiredSequence(), request.requiredTimestampNanos()));
+            requireEntry(
+                    request.pairId(),
+                    request.requiredLogId(),
+                    new EntryMark(request.requiredSequence(), request.requiredTimestampNanos()));
             pair.requestTakeover(
                     request.observedEpoch(),
                     new EntryMark(request.observedSequence(), request.observedTimestampNanos()),

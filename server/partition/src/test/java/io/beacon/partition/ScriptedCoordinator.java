@@ -1,5 +1,4 @@
 package io.beacon.partition;
-import io.beacon.protocol.codec.CommittedEntryEncoder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.CommittedEntryEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FollowPairEncoder;
@@ -124,7 +124,9 @@ final class ScriptedCoordinator implements ConnectionHandler {
         assertThat(connections[partitionId].isOpen()).isTrue();
         beginMessage(new TakeOverPairEncoder())
                 .pairId(PAIR_ID)
-                .requiredLogId(PAIR_ID).requiredSequence(requiredSequence).expiryMonotonicNanos(Long.MAX_VALUE)
+                .requiredLogId(PAIR_ID)
+                .requiredSequence(requiredSequence)
+                .expiryMonotonicNanos(Long.MAX_VALUE)
                 .observedEpoch(observedEpoch);
         connections[partitionId].send(message.getBuffer(), message.getLength());
     }

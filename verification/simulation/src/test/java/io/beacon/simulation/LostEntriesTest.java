@@ -20,7 +20,6 @@ import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Disk;
 import io.beacon.runtime.DiskFile;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
@@ -43,7 +42,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All three journal disks are restored from old copies, while some node holds data derived from the lost entries. */
 class LostEntriesTest {
