@@ -17,6 +17,12 @@
 - **Failed attempt:** The source stored no final checkpoint, and did not follow the moved pair for 300 ms. With 5 and 7% steal time,
   commands of the remaining pairs still took up to 71 and 112 ms, and the cutovers' p99 was 46 and 99 ms. The other runs, and all runs without
   the change, had 11 to 35% steal time, so they allow no comparison.
+- **Failed attempt:** The policy ordered all ten pairs off the source together. Ten handoffs need more CPU time than the source has: their
+  seals spread over 81 to 527 ms, and the hot pair's p99 was 89 to 259 ms in eight traced runs, seven of them with under 3% steal time.
+- **Profile:** Stack samples around the seal show no single wait. The source's runs go to the hot pair's backlog, the handoff, the final
+  checkpoint's connections and the standby's replay. A command needs two runs even on an otherwise idle source, which takes up to 44 ms.
+- **Measurements:** The slowest cutover of `weak-source` took 46, 70 and 51 ms in three quiet runs of 39e2cb36, and 60, 50.2 and 82 ms
+  on 90e86efd, with the admission fixes. `choke` took 25 to 35 ms, and then 21 to 36 ms.
 - **Also seen:** [A full write batch](bug-full-batch-stalls-commits.md) caused misses without pauses.
 - **On a slow network (open):** `CutoverLatencyTest.shouldMeetBoundOnASlowNetwork` is expected to fail. With a one-way latency of 8 ms,
   the cutover's p99 is 72 to 73 ms in four seeds, against 49 to 50 ms before the migration.

@@ -30,9 +30,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Input of a TLS port that carries no complete application data. */
+/** Input of a TLS port that carries no complete application data, or follows the server's close. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TlsInputTest {
+    private static final byte CLOSE_REQUEST = 9;
+
     private final NettyEnvironment server = NettyEnvironment.start("server");
     private final Address address = new Address(FreePorts.LOOPBACK_HOST, FreePorts.findRange(1));
     private final CompletableFuture<Connection> closed = new CompletableFuture<>();
@@ -51,6 +53,9 @@ class TlsInputTest {
             @Override
             public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
                 connection.send(buffer, 0, buffer, offset, length);
+                if (buffer.getByte(offset) == CLOSE_REQUEST) {
+                    connection.close();
+                }
             }
 
             @Override
@@ -92,6 +97,24 @@ class TlsInputTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+    void shouldDeliverTheLastOutputToAClientThatKeepsSending(String protocol) throws IOException {
+        try (SSLSocket tls =
+                (SSLSocket) clientTls.getJdkContext().getSocketFactory().createSocket(address.host(), address.port())) {
+            tls.setEnabledProtocols(new String[] {protocol});
+            verifyLastOutput(tls);
+        }
+    }
+
+    @Test
+    void shouldDeliverTheLastOutputWithoutTls() throws IOException {
+        server.setSecurity(new NetworkSecurity(null, null, null, false));
+        try (Socket socket = new Socket(address.host(), address.port())) {
+            verifyLastOutput(socket);
+        }
+    }
+
     @Test
     void shouldNotRetainAReadBufferForEachFragmentOfARecord() throws IOException {
         try (Socket socket = new Socket(address.host(), address.port())) {
@@ -105,6 +128,15 @@ class TlsInputTest {
             }
             assertThat(getDirectBytes() - initialBytes).isLessThan(4 << 20);
         }
+    }
+
+    private void verifyLastOutput(Socket socket) throws IOException {
+        socket.getOutputStream().write(CLOSE_REQUEST);
+        closed.join();
+
+        socket.getOutputStream().write(new byte[32 << 20]);
+
+        assertThat(socket.getInputStream().readAllBytes()).containsExactly(CLOSE_REQUEST);
     }
 
     private static long getDirectBytes() {

@@ -29,6 +29,11 @@ final class FailoverLink {
         /** The server has responded to a heartbeat. */
         default void onHeartbeat() {}
 
+        /** While this is false, the link only times the heartbeat that it has already sent. */
+        default boolean allowsHeartbeat() {
+            return true;
+        }
+
         /** The server sent Disconnect. Unless the owner closes the link, it then fails over. */
         void onDisconnectMessage(DisconnectReason reason, boolean retryable, String text);
 
@@ -225,6 +230,9 @@ final class FailoverLink {
     }
 
     private void sendHeartbeat() {
+        if (!owner.allowsHeartbeat()) {
+            return;
+        }
         roundTrips.recordRequest();
         context.message.beginMessage(context.heartbeat);
         sendMessage();

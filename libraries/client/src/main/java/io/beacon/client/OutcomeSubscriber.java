@@ -153,9 +153,10 @@ public final class OutcomeSubscriber {
         public void onConnected() {
             context.message.beginMessage(new FeedLoginEncoder()).apiKey(apiKey);
             link.sendMessage();
-            awaitingHeartbeat = nextSequence == 0;
-            if (awaitingHeartbeat) {
+            awaitingHeartbeat = false;
+            if (nextSequence == 0) {
                 link.measureRoundTrip();
+                awaitingHeartbeat = true;
             } else if (dropCopy) {
                 sendDropCopyRequest();
             } else {
@@ -165,6 +166,12 @@ public final class OutcomeSubscriber {
                         .firstSequence(nextSequence);
                 link.sendMessage();
             }
+        }
+
+        /** The feed subtracts ageMillis from its last heartbeat, so another one in flight would make the start late. */
+        @Override
+        public boolean allowsHeartbeat() {
+            return !awaitingHeartbeat;
         }
 
         @Override

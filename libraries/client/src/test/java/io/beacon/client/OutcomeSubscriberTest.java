@@ -75,6 +75,18 @@ class OutcomeSubscriberTest {
     }
 
     @Test
+    void shouldSendOneHeartbeatBeforeADropCopyRequestOnASlowNetwork() {
+        long latencyNanos = TimeUnit.MILLISECONDS.toNanos(150);
+        world.getNetwork().setLatencyNanos(latencyNanos, latencyNanos);
+        startDropCopy(0);
+
+        second.awaitMessage(new FeedLoginDecoder(), 1_000);
+        second.awaitMessage(new SubscribeDropCopyDecoder(), 1_000);
+
+        assertThat(second.heartbeatCount).isOne();
+    }
+
+    @Test
     void shouldSendOneDropCopyRequest() {
         startDropCopy(1);
 

@@ -22,6 +22,9 @@ public interface Connection extends FrameOutput {
 
     boolean isOpen();
 
-    /** Writes what the socket accepts without waiting, then closes. No frame is delivered afterwards; onClose is. */
+    /**
+     * Writes what the socket accepts without waiting, then closes. No frame is delivered afterwards; onClose is. If the socket has
+     * accepted everything, an accepted client can read it although it keeps sending.
+     */
     void close();
 }

@@ -118,6 +118,17 @@ final class ConnectionBudget {
             return admitted;
         }
 
+        void revokeAdmission() {
+            if (!closed && admitted) {
+                setOutputBytes(0);
+                admitted = false;
+                admittedAccounts.remove(this);
+                anonymousAccounts.add(this);
+                limit.removeConnection(true);
+                limit.addConnection();
+            }
+        }
+
         void setInputBytes(long bytes) {
             if (!closed) {
                 totalInputBytes += bytes - inputBytes;

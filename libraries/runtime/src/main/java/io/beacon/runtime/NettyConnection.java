@@ -44,6 +44,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private boolean anonymous = true;
 
     private boolean open;
+    private boolean lingering;
     private boolean dirty;
     private boolean queuedBytesObserved;
 
@@ -133,6 +134,30 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void close() {
         flush();
+        if (open
+                && account != null
+                && kind != ConnectionKind.INTERNAL
+                && setup == null
+                && writer.getQueuedBytes() == 0) {
+            open = false;
+            lingering = true;
+            anonymous = true;
+            account.revokeAdmission();
+            network.loop.executeInNextRound(this::startLingeringClose);
+        } else if (!lingering) {
+            closeSocket();
+        }
+    }
+
+    private void startLingeringClose() {
+        if (directSocket != null) {
+            directSocket.setReadAllocator(null);
+        }
+        LingeringClose.startClose(channel);
+        detachHandler();
+    }
+
+    private void closeSocket() {
         if (kind == ConnectionKind.INTERNAL || account != null) {
             open = false;
             channel.close();
@@ -325,8 +350,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     /** Netty reports a close in a later task, and one iteration can read more than the heap holds before that. */
     private void evictConnection() {
-        close();
+        flush();
+        closeSocket();
         closeAccount();
+        detachHandler();
+    }
+
+    private void detachHandler() {
         callHandler(opened -> opened.onClose(this));
         handler = null;
     }
