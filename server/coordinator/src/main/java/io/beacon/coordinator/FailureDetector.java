@@ -30,6 +30,10 @@ final class FailureDetector {
     private long contactNanos = RunClock.NEVER;
     private long firstContactNanos = RunClock.NEVER;
     private long lastTickElapsedNanos;
+    private long isolationEndNanos = RunClock.NEVER;
+    /** The end of the first in a series of isolations, which are too close together for a grace period to end between them. */
+    private long firstIsolationEndNanos = RunClock.NEVER;
+
     private long graceStartNanos;
     private long graceEndNanos = RunClock.NEVER;
 
@@ -55,7 +59,7 @@ final class FailureDetector {
                 recordGap(gapNanos);
             }
             if (isIsolated(nowNanos)) {
-                startGrace(nowNanos - contactNanos, nowNanos);
+                endIsolation(nowNanos);
             }
             if (firstContactNanos == RunClock.NEVER) {
                 firstContactNanos = nowNanos;
@@ -201,6 +205,18 @@ final class FailureDetector {
 
     private boolean isIsolated(long nowNanos) {
         return nowNanos - contactNanos > minTimeoutNanos / 2;
+    }
+
+    /** A slow partition's heartbeat intervals count as isolations, so those below the timeout renew the grace only for maxGraceNanos. */
+    private void endIsolation(long nowNanos) {
+        long outageNanos = nowNanos - contactNanos;
+        if (outageNanos >= timeoutNanos || contactNanos - isolationEndNanos >= timeoutNanos) {
+            firstIsolationEndNanos = nowNanos;
+        }
+        isolationEndNanos = nowNanos;
+        if (nowNanos - firstIsolationEndNanos < maxGraceNanos) {
+            startGrace(outageNanos, nowNanos);
+        }
     }
 
     /** TCP retransmission and reconnection back off, so the other nodes may need as long again as the outage. */

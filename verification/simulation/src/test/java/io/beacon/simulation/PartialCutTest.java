@@ -1,6 +1,7 @@
 package io.beacon.simulation;
 
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,6 +58,27 @@ class PartialCutTest {
         run.world.runFor(30 * SECOND);
 
         assertThat(check.getFenceCount()).isZero();
+    }
+
+    /** The successor's heartbeat intervals exceed half of heartbeat_timeout_millis, and the coordinators hear no other partition. */
+    @Test
+    void shouldReplaceAnOwnerIfTheOnlyOtherRunningPartitionIsSlow() {
+        ScriptedRun run = new ScriptedRun(1);
+        run.cluster.getProcess(run.target).setRoundDelayNanos(220 * MILLISECOND);
+        for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
+            if (!partition.equals(run.target)) {
+                run.injectFault(partition, NodeFault.PAUSE, 100 * SECOND);
+            }
+        }
+
+        run.simulation.waitUntil(
+                "the takeover",
+                () -> run.target.host().equals(run.simulation.monitor.getOwnerHost(ScriptedRun.PAIR_ID))
+                        ? null
+                        : "the pair has its paused owner");
+
+        run.cluster.getProcess(run.target).setRoundDelayNanos(0);
+        run.verifyRecovery();
     }
 
     @Test
