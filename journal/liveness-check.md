@@ -5,15 +5,11 @@
 | Before | Now | Bug |
 |---|---|---|
 | It healed a journal group's links and resumed its replicas while one was a learner | It repairs nothing. It ends early, and counts that, only if a learner has no path to a peer and the quorum needs it | bug-restarted-replica-needs-both-peers.md |
-| A feed's or replica's delay was at most a quarter of the outcome retention | No limit for feeds. Replicas and partitions are limited by the load and `max_unapplied_entry_count` | bug-slow-feeds-stop-gateway.md |
+| A feed's or replica's delay was at most a quarter of the outcome retention | No limit | bug-slow-feeds-stop-gateway.md |
 | A slow node counted as failed | It counts as working | bug-slow-quorum-starves-gateway.md |
 | All gateways were on one side and never paused; feeds and added partitions had no cut or pause | Any node has any fault | bug-no-owner-for-a-minority-of-gateways.md |
 | A successor had to reach a majority of the coordinators | One suffices, with ZooKeeper | bug-isolated-coordinator-holds-the-election.md |
 | One session on any gateway sent a cancel | One session per gateway and pair sends a cancel and a new order | |
-
-The new limit follows from capacity. With `max_unapplied_entry_count` 4 and 60 ms per round, a pair commits at most 33 entries/s, while
-the cancels of the load alone can be 50/s. Two seeds failed in that way before the limit existed. It covers only the base load,
-so the check starts once the surges have ended.
 
 `RecoveryCheck` took any ack of a query as proof of trading, so a pair that rejected everything passed. It now counts only executed
 queries, and requires an accepted order on each open pair.
@@ -22,16 +18,24 @@ queries, and requires an accepted order on each open pair.
 1,500 seeds. The two cases now have separate counts, and both are required. The step also runs before the faults stop, in 12% of the
 seeds, which gave 24 such completions in 3,000.
 
-## The remaining limits
+## Capacity
 
-The delay limit guarantees capacity, but a longer delay is not always an overload: it assumes all load on one pair, and also applies
-to a replica that the quorum does not need. A model's review ran the check in every seed from 52100000, at commit 31cdb934:
+An intermediate version limited the delays in advance by an estimate of the load, and waited for the end of surges. That hid
+[an unbounded outage](bug-no-takeover-with-one-slow-partition.md) and [repeated returns](bug-repeated-return-with-a-slow-quorum.md).
 
-| Change | Seeds | Failures |
-|---|---|---|
-| None | 4,000 | None |
-| No wait for the end of surges | 1,500 | None |
-| A partition's delay is limited by the command rate, not to 1 ms per work unit | 1,500 | 52100196: a successor replays 2,026 entries at one per round. 52100809: a takeover of 4.2 s, then probably a backlog at two work units per round. |
-| No limit for replicas | 1,500 | 52100389: the home partition's only quorum has a slow replica. Returns miss the handoff timeout of 50 ms, and repeat with a delay that doubles from 300 ms, so owners do not settle in time. |
+Now every delay is drawn from 1 to 60 ms. Only after a timeout does `CapacityMonitor` compare the commands that were sent, and the entries to
+replay, with the plan's limits per delayed round:
+
+| Limit | Applies to |
+|---|---|
+| `round_work_units` | A partition's backlogged matcher |
+| One chunk of outcomes, from 4 | A partition's backlogged publisher |
+| Half of `max_unapplied_entry_count`, per pair | Its owner, and a replica without which the owner has no faster quorum |
+
+A member whose load exceeds a limit loses its delay, and all other faults stay. Near its capacity, a member's service time alone takes most of
+the 9 s: one seed failed at a utilization of 0.83, with a replay of 3.5 s. Above 0.5 the check therefore waits a second time, with the delay.
+
+To find these cases, the check ran in every seed from 52200000, with 35% of the members slow instead of 10%. With only the partition's first
+and third limit, 14 of 1,500 seeds failed: 2 for the outage, and 12 that pass with the replica's limit and the second wait. Seed 52202132 then showed the publisher's limit.
 
 `Requirements.canTrade` excludes [one case](bug-no-takeover-if-gateways-miss-the-leader.md) that the guarantees cover.

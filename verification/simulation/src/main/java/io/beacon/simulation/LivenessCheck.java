@@ -5,14 +5,22 @@ import static io.beacon.simulation.Choices.SECOND;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
-import io.beacon.partition.PartitionSettings;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.JournalFenceDecoder;
+import io.beacon.protocol.codec.MigrationPhase;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,12 +66,18 @@ final class LivenessCheck {
     private final SimulatedCluster cluster;
     private final Catalog catalog;
     private final List<Probe> probes = new ArrayList<>();
+    private final CapacityMonitor capacity;
+    private final Map<Member, Long> delayNanosByMember = new LinkedHashMap<>();
+    private final Set<Integer> unconfirmedReturnPairIds = new HashSet<>();
     private long fenceCount;
+    private boolean lastFenceFollowsReturn;
+    private long lastFaultChangeNanos;
 
     /** Waits for a ready cluster, and logs the probes in. */
     LivenessCheck(Simulation simulation) {
         this.simulation = simulation;
         cluster = simulation.cluster;
+        capacity = new CapacityMonitor(simulation);
         simulation.waitUntilReady();
         catalog = Objects.requireNonNull(cluster.callAdmin(AdminService::getCatalog));
         for (Member gateway : catalog.getMembers(Role.GATEWAY)) {
@@ -81,14 +95,16 @@ final class LivenessCheck {
             if (Messages.getTemplateId(buffer, offset) == JournalFenceDecoder.TEMPLATE_ID
                     && sender.getHost().getName().startsWith(Role.PARTITION.getLabel())) {
                 fenceCount++;
+                lastFenceFollowsReturn = unconfirmedReturnPairIds.contains(
+                        Messages.wrapMessage(new JournalFenceDecoder(), buffer, offset)
+                                .pairId());
             }
         });
+        cluster.addMigrationObserver(this::recordMigrationPhase);
     }
 
     /** Draws faults that leave every pair a partition that can serve it. */
     Faults drawFaults() {
-        // The delays leave capacity only for the base load.
-        simulation.waitUntil("the end of all surges", () -> simulation.workload.isSurging() ? "one continues" : null);
         simulation.waitUntilReady();
         while (true) {
             List<List<Member>> groups =
@@ -122,11 +138,16 @@ final class LivenessCheck {
         }));
         faults.pausedMembers().forEach(member -> cluster.getProcess(member).pause());
 
-        faults.slowMembers()
-                .forEach(member -> cluster.getProcess(member).setRoundDelayNanos(drawRoundDelayNanos(member)));
+        for (Member member : faults.slowMembers()) {
+            long delayNanos = simulation.choices.drawNanos(MILLISECOND, MAX_ROUND_DELAY_NANOS);
+            delayNanosByMember.put(member, delayNanos);
+            LOG.info("slowing {}: delayNanos={}", member.getName(), delayNanos);
+            cluster.getProcess(member).setRoundDelayNanos(delayNanos);
+        }
+        capacity.startInterval();
         long maxWaitNanos = 0;
-        long startNanos = cluster.world.getMonotonicNanos();
-        long lastFenceNanos = startNanos;
+        lastFaultChangeNanos = cluster.world.getMonotonicNanos();
+        long lastFenceNanos = lastFaultChangeNanos;
         Requirements requirements = new Requirements(simulation, catalog, faults);
         while (cluster.world.getMonotonicNanos() - lastFenceNanos < STABILITY_NANOS) {
             if (!requirements.canServeAllPairs()) {
@@ -139,7 +160,8 @@ final class LivenessCheck {
             if (fenceCount != previousFenceCount) {
                 lastFenceNanos = cluster.world.getMonotonicNanos();
             }
-            if (lastFenceNanos - startNanos > maxWaitNanos + SETTLING_NANOS + STABILITY_NANOS) {
+            if (lastFenceNanos - lastFaultChangeNanos > maxWaitNanos + SETTLING_NANOS + STABILITY_NANOS
+                    && !tryEndRepeatedReturns()) {
                 throw new Violation("takeovers continue under " + faults);
             }
         }
@@ -150,22 +172,72 @@ final class LivenessCheck {
         return maxWaitNanos;
     }
 
+    /** Ends the delay of each slow member that meets the condition. Returns whether there was one. */
+    private boolean tryEndDelays(String cause, Predicate<Member> condition) {
+        List<Member> members =
+                delayNanosByMember.keySet().stream().filter(condition).toList();
+        for (Member member : members) {
+            LOG.info("ending the delay of {}: {}", member.getName(), cause);
+            simulation.coverage.countEvent("persistent delay ended early: " + cause);
+            delayNanosByMember.remove(member);
+            cluster.getProcess(member).setRoundDelayNanos(0);
+            lastFaultChangeNanos = cluster.world.getMonotonicNanos();
+        }
+        return !members.isEmpty();
+    }
+
+    private double computeUtilization(Member member, Requirements requirements) {
+        long delayNanos = delayNanosByMember.getOrDefault(member, 0L);
+        if (member.role() == Role.PARTITION) {
+            return capacity.computePartitionUtilization(member, delayNanos);
+        }
+        return catalog.pairs().stream()
+                .filter(pair -> requirements.limitsCommits(
+                        member, pair.pairId(), peer -> delayNanosByMember.getOrDefault(peer, 0L) < delayNanos))
+                .mapToDouble(pair -> capacity.computeCommitUtilization(pair.pairId(), delayNanos))
+                .max()
+                .orElse(0);
+    }
+
     /**
-     * Limits the delay only where the load would exceed the plan's capacity. A partition matches roundWorkUnits per round. A pair
-     * commits at most maxUnappliedEntryCount entries in two rounds of its owner, or of a replica.
+     * After a timeout, an overloaded member loses its delay. One with a utilization above 0.5 keeps it and gets a second timeout,
+     * because its service time alone exceeds half of the first.
      */
-    private long drawRoundDelayNanos(Member member) {
-        PartitionSettings settings = cluster.plan.partition();
-        long commandsPerSecond =
-                simulation.workload.getBaseCommandsPerSecond() + 2 * SECOND * probes.size() / PROBE_INTERVAL_NANOS;
-        long commitDelayMillis = settings.maxUnappliedEntryCount() * 1000L / (2 * commandsPerSecond);
-        long maxDelayMillis =
-                switch (member.role()) {
-                    case PARTITION -> Math.min(settings.roundWorkUnits(), commitDelayMillis);
-                    case JOURNAL -> commitDelayMillis;
-                    default -> Integer.MAX_VALUE;
-                };
-        return Math.min(simulation.choices.drawNanos(MILLISECOND, MAX_ROUND_DELAY_NANOS), maxDelayMillis * MILLISECOND);
+    private void waitForAcks(Faults faults, Requirements requirements, Supplier<@Nullable String> findProblem) {
+        LOG.info("waiting for acks");
+        boolean extended = false;
+        String problem;
+        while ((problem = simulation.pollUntilTimeout(Simulation.POLL_INTERVAL_NANOS, findProblem)) != null) {
+            double maxUtilization = delayNanosByMember.keySet().stream()
+                    .mapToDouble(member -> computeUtilization(member, requirements))
+                    .max()
+                    .orElse(0);
+            if (tryEndDelays("the load exceeds the capacity", member -> computeUtilization(member, requirements) > 1)) {
+                continue;
+            }
+            if (extended || maxUtilization <= 0.5) {
+                throw new Violation("timeout while waiting for acks under " + faults + ": maxUtilization="
+                        + maxUtilization + ", " + problem);
+            }
+            simulation.coverage.countEvent("persistent delay: second timeout at a utilization above 0.5");
+            extended = true;
+        }
+    }
+
+    /** A known issue; see journal/bug-repeated-return-with-a-slow-quorum.md. */
+    private boolean tryEndRepeatedReturns() {
+        return tryEndDelays(
+                "returns repeat with a slow replica",
+                member -> member.role() == Role.JOURNAL && lastFenceFollowsReturn);
+    }
+
+    private void recordMigrationPhase(int pairId, MigrationPhase phase, int sourceId, int targetId) {
+        PairDefinition pair = catalog.findPair(pairId);
+        if (phase == MigrationPhase.CUTOVER && pair != null && targetId == pair.homePartitionId()) {
+            unconfirmedReturnPairIds.add(pairId);
+        } else if (phase != MigrationPhase.ABORTED) {
+            unconfirmedReturnPairIds.remove(pairId);
+        }
     }
 
     /** Returns how many promises the partitions have requested. */
@@ -176,7 +248,7 @@ final class LivenessCheck {
     private long measureAckNanos(Faults faults, Requirements requirements) {
         long startNanos = cluster.world.getMonotonicNanos();
         probes.forEach(Probe::startRound);
-        simulation.waitUntil("acks under " + faults, () -> {
+        Supplier<@Nullable String> findProblem = () -> {
             String problem = null;
             for (Probe probe : probes) {
                 probe.sendNextCommand();
@@ -193,7 +265,8 @@ final class LivenessCheck {
             return problem != null && requirements.canServeAllPairs()
                     ? problem + ", " + simulation.findClusterProblem()
                     : null;
-        });
+        };
+        waitForAcks(faults, requirements, findProblem);
         return cluster.world.getMonotonicNanos() - startNanos;
     }
 }

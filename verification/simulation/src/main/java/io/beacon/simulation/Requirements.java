@@ -2,6 +2,7 @@ package io.beacon.simulation;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Records;
 import java.util.ArrayList;
@@ -50,6 +51,21 @@ final class Requirements {
         return catalog.pairs().stream().allMatch(pair -> canTrade(gateway, pair.pairId()))
                 && catalog.getFeeds(pairId).stream()
                         .anyMatch(feed -> faults.areConnected(gateway, feed) && reachesQuorum(feed, pairId));
+    }
+
+    /** Returns whether the pair's owner reaches replica, and has no quorum among the replicas that pass isFaster. */
+    boolean limitsCommits(Member replica, int pairId, Predicate<Member> isFaster) {
+        PairDefinition pair = catalog.findPair(pairId);
+        List<Member> replicas =
+                catalog.getJournalGroup(Objects.requireNonNull(pair).journalGroup());
+        Member owner = getOwner(pairId);
+        return replicas.contains(replica)
+                && faults.areConnected(owner, replica)
+                && 2
+                                * countReachedPeers(
+                                        owner,
+                                        replicas.stream().filter(isFaster).toList())
+                        <= replicas.size();
     }
 
     /** The owner may have been added after the faults were drawn, and then has none. */

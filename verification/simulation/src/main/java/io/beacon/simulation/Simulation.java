@@ -24,7 +24,7 @@ public final class Simulation {
     /** Shorter than the client's progress timeout, so that a stall which only that timeout ends is a violation. */
     private static final long LIVENESS_TIMEOUT_NANOS = 9 * Choices.SECOND;
 
-    private static final long POLL_INTERVAL_NANOS = 20 * Choices.MILLISECOND;
+    static final long POLL_INTERVAL_NANOS = 20 * Choices.MILLISECOND;
 
     /**
      * What one seed found.
@@ -131,13 +131,23 @@ public final class Simulation {
 
     void waitUntil(String goal, long intervalNanos, Supplier<@Nullable String> findProblem) {
         LOG.info("waiting for {}", goal);
+        String problem = pollUntilTimeout(intervalNanos, findProblem);
+        if (problem != null) {
+            throw new Violation("timeout while waiting for " + goal + ": " + problem);
+        }
+    }
+
+    /** Returns null as soon as findProblem does, and otherwise its result at the timeout. */
+    @Nullable
+    String pollUntilTimeout(long intervalNanos, Supplier<@Nullable String> findProblem) {
         long deadlineNanos = world.getMonotonicNanos() + LIVENESS_TIMEOUT_NANOS;
         for (String problem = findProblem.get(); problem != null; problem = findProblem.get()) {
             if (world.getMonotonicNanos() > deadlineNanos) {
-                throw new Violation("timeout while waiting for " + goal + ": " + problem);
+                return problem;
             }
             world.runFor(intervalNanos);
         }
+        return null;
     }
 
     /** A partition survives an exception in one pair, but no seed's load or fault may cause one. */

@@ -15,7 +15,9 @@ import io.beacon.runtime.Address;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntToLongFunction;
@@ -45,9 +47,8 @@ final class Workload {
     private final List<Trader> reservedTraders = new ArrayList<>();
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final Set<Integer> cancelOnDisconnectAccountIds = new TreeSet<>();
+    private final Map<Integer, Long> sentCommandCountsByPairId = new HashMap<>();
     private int clientCount;
-    private long surgeEndNanos = Long.MIN_VALUE;
-    private int baseCommandsPerSecond;
     private boolean sending;
 
     private record Subscriber(int pairId, OutcomeSubscriber client) {}
@@ -139,22 +140,17 @@ final class Workload {
     /** Sends bursts of commands at random times until {@link #stopSending}. */
     void startSending(int commandsPerSecond) {
         sending = true;
-        baseCommandsPerSecond = commandsPerSecond;
         sendPeriodically(pairIds, commandsPerSecond, Long.MAX_VALUE);
     }
 
-    int getBaseCommandsPerSecond() {
-        return baseCommandsPerSecond;
+    /** Counts only the random load. */
+    long getSentCommandCount(int pairId) {
+        return sentCommandCountsByPairId.getOrDefault(pairId, 0L);
     }
 
     /** Adds load on one pair. */
     void startSurge(int pairId, int commandsPerSecond, long durationNanos) {
-        surgeEndNanos = Math.max(surgeEndNanos, world.getMonotonicNanos() + durationNanos);
         sendPeriodically(List.of(pairId), commandsPerSecond, world.getMonotonicNanos() + durationNanos);
-    }
-
-    boolean isSurging() {
-        return world.getMonotonicNanos() < surgeEndNanos;
     }
 
     void stopSending() {
@@ -173,7 +169,9 @@ final class Workload {
 
     void sendCommands(Trader trader, List<Integer> targetPairIds, int commandCount) {
         for (int count = 0; count < commandCount; count++) {
-            trader.sendCommand(commands.drawCommand(trader.identity.accountId(), choices.pickElement(targetPairIds)));
+            int pairId = choices.pickElement(targetPairIds);
+            sentCommandCountsByPairId.merge(pairId, 1L, Long::sum);
+            trader.sendCommand(commands.drawCommand(trader.identity.accountId(), pairId));
         }
     }
 

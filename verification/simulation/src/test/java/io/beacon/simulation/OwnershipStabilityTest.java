@@ -26,6 +26,27 @@ class OwnershipStabilityTest {
         assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull().isNotEqualTo(run.source);
 
         run.cluster.getProcess(run.source).setRoundDelayNanos(40 * MILLISECOND);
+
+        checkAtMostOneUnconfirmedHandoff(run);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the policy does not know the home partition's commit latency",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotRepeatAReturnToAHomePartitionWithASlowQuorum() {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("partition: {handoff_timeout_millis: 50}"));
+        run.injectFault(run.source, NodeFault.KILL, SECOND);
+        run.world.runFor(3 * SECOND);
+        assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull().isNotEqualTo(run.source);
+
+        run.injectFault(run.source, NodeFault.CUT, 100 * SECOND, run.journals.subList(0, 1));
+        run.cluster.getProcess(run.journals.get(1)).setRoundDelayNanos(60 * MILLISECOND);
+
+        checkAtMostOneUnconfirmedHandoff(run);
+    }
+
+    private static void checkAtMostOneUnconfirmedHandoff(ScriptedRun run) {
         run.world.runFor(45 * SECOND);
         long abortCount = run.cluster.callAdmin(AdminService::getMigrations).stream()
                 .filter(migration -> migration.progress().abortReason().equals("HANDOFF_UNCONFIRMED"))
