@@ -8,6 +8,8 @@
 | `WebSocketClientsIT` | It retried a connection, because the status could still describe the killed feed. It read a process's output without a timeout. | It waits until the kill is reported, and for the process's exit. |
 | All system tests | A timeout only interrupted the test. Detached nodes outlived the test JVM. `PairRulesIT` timed out before the cluster's start did. | Timeouts use a separate thread, and a shutdown hook stops the nodes. |
 | `CatalogSizeIT` | It slept for 5 s after a revocation. | The response now confirms the revocation. |
+| `LostEntriesIT` | It slept for two flush intervals. | It waits until the feed's files have the last ack. |
+| `.ci/run` | A low limit of open files failed `ConnectionFloodIT` late, and npm could revalidate cached packages. | It checks the limit first, and prefers npm's cache. |
 
 `SecretWatcher` now logs a `RuntimeException` and continues. `FixIT` fails if a gateway has logged an exception of a FIX session.
 
@@ -15,7 +17,9 @@
 
 - `TranscriptTest` and `BitstampIT` are skipped without their data, which the repository cannot contain.
 - Real-process tests use the default failure detector, so a stall of the machine can abort a migration that a test expects to complete. `CrashIT`'s
-  faults must still fit into 50 s, and `LostEntriesIT` waits two flush intervals for the feed.
-- Property tests and `bench` draw a seed, and print it.
+  faults must still fit into 50 s, because a scenario's load has a fixed duration. They did not at a load average of about 200 on 32 cores.
+- Property tests and `bench` draw a seed, and print it. A failing seed is a defect, as [one was](bug-bench-preload-exceeds-account-limit.md).
+- `SimulationTest` is deterministic, so it can lose a required event only with a change of the code.
+- `WarmUpCluster`, `StoredSession` and `FixConnection` log the exceptions that they catch, and `MemberLookup` logs an unreachable coordinator.
 - `AdminServer` and `DirectSocket` do not log a peer's reset by default, because anyone who can connect could fill the log. `ArchiveReader` leaves the
   preceding file's damage to that file's own check.

@@ -13,6 +13,7 @@ A model's review of the history listed each loosened test. The earlier cases wer
 | `SubscriberSilenceTest` | Paused journals. The time limit is the same; the disconnect now names the comparison with the journal. |
 | `StandbyTest` | The next standby is loaded. Two partitions have equal costs there, so neither is required. |
 | `MembershipIT`, `CatalogSizeIT` | Epoll; three coordinators and ZooKeeper members |
+| `PairAdmissionTest` | Credits rise only while commits are consistently slow |
 | promise-check | Completeness up to 3 s before a key's revocation |
 
 ## Restored as expected failures
@@ -25,6 +26,8 @@ A model's review of the history listed each loosened test. The earlier cases wer
 | `GatewaySelectorTest`, 1.8 and 2.1 s | No move yet | The faster rule caused 10,250 needless moves ([gateway-failover](gateway-failover.md)). |
 | `PairStateTest`, 112 and 160 KiB | 128 and 400 KiB | It is the cost of the layout for large books; [smaller pages](bug-small-books-take-whole-pages.md) were tried later. A new assertion shows the same size after 50,000 and 200,000 levels. |
 | `CommandCostTest`, a large account's fill-or-kill order in 1,100 work units | Over the budget | Rules 3 give the correct result, but still visit the account's orders. |
+| `CatchUpRateTest`, the lowest limits of `CatchUpThrottleTest` | 120,000/s against 140,000, and 90,000 against 99,000 | [The limit rises later](bug-throttle-starts-too-low.md). |
+| `ScanFloodTest`, one expensive command of a session at a time | No early refusal, and refusals of a light session | [It needs a cost per session](bug-scan-flood-shares-refusals.md). |
 
 No fix was attempted for these.
 
@@ -32,15 +35,13 @@ No fix was attempted for these.
 
 | Test | Why | Replacement |
 |---|---|---|
-| `PairRulesIT` with a queue timeout of 50 ms | It required no refusal from cold processes in real time, although a refusal after 40 ms is the promised behavior. | `OrderBurstTest`: 3,000 and 8,000 orders at once, no refusal, in simulated time. Its first version also forbade a refusal among 10,000, whose last ack then took 53.5 ms; with 368 refusals it still takes 51.8 ms, because an idle pair grants 8,192 credits. That case is an expected failure, on a slower partition for a wide margin. It also replaces `shouldKeepTheDefaultThroughAShortBacklog`. |
-| `FeedStorageTest`, a restart without a journal | A feed that does not compare its files with the journal can serve outcomes that a restore has removed. | `SubscriberSilenceTest.shouldServeNothingUntilRestartedJournalConfirmsStream` |
-| A preload or bulk load is no surge | That rule never migrated `growing-book`, a real surge of 80% new orders. | `AutomaticMigrationTest.shouldGiveASurgeASpareThatPreloadsHaveJustOccupied` |
+| `PairRulesIT` with a queue timeout of 50 ms | It required no refusal from cold processes in real time, although a refusal after 40 ms is the promised behavior. | `OrderBurstTest`: 3,000 and 8,000 orders at once, no refusal, in simulated time. Its first version also forbade a refusal among 10,000, whose last ack then took 53.5 ms; with 368 refusals it still takes 51.8 ms, because an idle pair grants 8,192 credits. That case is an expected failure, on a slower partition for a wide margin. A further 4,000 orders during a backlog of 5,000 replace `shouldKeepTheDefaultThroughAShortBacklog`; they are refused if the gateway's queue timeout is 0. |
+| `FeedStorageTest`, a restart without a journal | A feed that does not compare its files with the journal can serve outcomes that a restore has removed. | `SubscriberSilenceTest.shouldServeFromDiskAfterRestartsWithoutJournalOnceItReturns` has the earlier faults. |
+| A preload or bulk load is no surge | That rule never migrated `growing-book`, a real surge of 80% new orders. | `AutomaticMigrationTest.shouldGiveASurgeASpareThatPreloadsHaveJustOccupied`, with the same 200 ms |
 | `shouldDetectOverloadBelowTheRateThreshold` | Overload is now a trigger of the policy, not a state of the detector. | `AutomaticMigrationTest.shouldMoveAPairThatSaturatesItsPartitionBelowItsThreshold`, with the same 200 ms |
-| The smallest pairs leave a contended spare | It required two moves where one suffices. | `MigrationPolicyTest.shouldMovePairsOffAContendedSpareUntilItHasHeadroom` |
+| The smallest pairs leave a contended spare | It required two moves where one suffices, and none below 60%, whereas hot pairs are now separated before an overload. | `MigrationPolicyTest.shouldMovePairsOffAContendedSpareUntilItHasHeadroom`: exactly one move for each of the two earlier loads, and none afterwards |
 | 1 s between two moves of a hot pair | It kept a pair on a saturated target for 1 s. | The test has 250 and 500 ms before the earlier 1, 2 and 4 s. |
-| `CatchUpThrottleTest`'s lowest limits | They stood for few refusals, but the limit now rises during a catch-up. | `CatchUpRateTest` bounds the refusals by the totals that the earlier limits and durations imply. |
-| One scan or fill-or-kill order per session at a time; credits for slow commits | They tested removed mechanisms. | `PairAdmissionTest.shouldGrantOnlyTheExpensiveCommandsThatFitTheTargetDelay`. A saturated journal is a known issue. |
-| 100 connections open in one round | A burst of connections then delayed trading. | `ConnectionBurstTest`: a backlog that fits the time slice takes one round. |
+| 100 connections open in one round | A burst of connections then delayed trading. | `ConnectionBurstTest`: 100 connections that fit the time slice open in the round that receives them. |
 | No refusal during `member remove` | The removal is documented as a crash, so an order in flight can be `NOT_SEQUENCED`. | One is permitted. It is not sent again, and a cancel shows that it has no effect. |
 | `DataLayoutTest`: a changed pair stops the node | The catalog is now authoritative. | `AdminServiceTest.shouldReportAConflictingClusterFileAndKeepTheStoredDefinition` |
 
@@ -48,11 +49,18 @@ No fix was attempted for these.
 
 With the default settings, 27 of the 563 scripted cases of the coordinator and the simulation failed. Two showed
 [a bug](bug-quarantine-with-default-standbys.md). The others assert a placement, a checkpoint load or a checkpoint's writer that a standby changes.
-In the suites that now run twice, those are tagged `without-standby` or ignore standbys. One case of `HandoffFaultTest` discards 10 duplicates
-instead of 5; each order is still applied once, and the further resend was not traced.
+In the suites that now run twice, those are tagged `without-standby` or ignore standbys. One case of `HandoffFaultTest` discarded 10 duplicates
+instead of 5, because a migration of the recovery check resent a batch. It now requires exactly 5 before that check.
 
 ## promise-check on rules 3
 
 Runs at a scale of 0.05, with drop copies, `ReplaySince`, requests for all pairs and disabled accounts, had no violation: `mixed` (seed 27001),
 `migration` with TLS (27002) and `operations` (27003). The first check of 27001 reported 5 orders in mass statuses. The three that were read had
 filled before their list began, and were listed as filled. The check now permits that for an order that was open at the request.
+
+## Review of later changes
+
+A second model compared these with their versions at 39e2cb36, and found no weaker assertion: `MarketDataMemoryTest`, `MovedMemberTest`,
+`AdminServiceTest`, `ReplicationTest`, `ThrottleTest`, `WebSocketClientsIT`, `GatewayWarmUpTest`, `RecoveryCheck`, the scripted fixtures and
+promise-check. It read both reference matchers' changes from 0.2.0 to 90e86efd against the matching rules, and found no difference.
+promise-check has two gaps: it no longer revokes the key of a session that has been stalled for 2 s, and it does not report a FIX mass status that never ends.

@@ -7,6 +7,7 @@ import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -89,8 +90,27 @@ class ConnectionBurstTest {
         assertThat(countRounds(this::sendBytes)).isOne();
     }
 
-    /** Blocks the event loop during burst, and returns the number of rounds that handled its events. */
+    /** Each accept reaches the thread in a task, and Netty limits a round's tasks by real time, so some may open earlier. */
+    @Test
+    void shouldOpenABacklogThatFitsTheTimeSliceInTheRoundThatReceivesIt() throws Throwable {
+        handlerMicros = 0;
+        CompletableFuture<Integer> lastAcceptRound = new CompletableFuture<>();
+
+        Set<Integer> rounds = collectRounds(() -> {
+            // Once the extra connection is accepted, the tasks of all others are queued.
+            openSockets(CONNECTION_COUNT + 1);
+            environment.execute(() -> lastAcceptRound.complete(roundCount + 1)); // A round's tasks precede its pollers.
+        });
+
+        assertThat(Collections.max(rounds)).isLessThanOrEqualTo(lastAcceptRound.get());
+    }
+
     private int countRounds(Executable burst) throws Throwable {
+        return collectRounds(burst).size();
+    }
+
+    /** Blocks the event loop during burst, and returns the rounds that handled its first CONNECTION_COUNT events. */
+    private Set<Integer> collectRounds(Executable burst) throws Throwable {
         CompletableFuture<Void> loopBlocked = new CompletableFuture<>();
         CompletableFuture<Void> burstEnded = new CompletableFuture<>();
         environment.execute(() -> {
@@ -107,14 +127,18 @@ class ConnectionBurstTest {
         for (int index = 0; index < CONNECTION_COUNT; index++) {
             rounds.add(eventRounds.take());
         }
-        return rounds.size();
+        return rounds;
     }
 
     private void openSockets() throws IOException, InterruptedException {
-        while (sockets.size() < CONNECTION_COUNT) {
+        openSockets(CONNECTION_COUNT);
+    }
+
+    private void openSockets(int socketCount) throws IOException, InterruptedException {
+        while (sockets.size() < socketCount) {
             sockets.add(new Socket(address.host(), address.port()));
         }
-        while (environment.getAcceptBacklogCount() < CONNECTION_COUNT) {
+        while (environment.getAcceptBacklogCount() < socketCount) {
             Thread.sleep(1);
         }
     }

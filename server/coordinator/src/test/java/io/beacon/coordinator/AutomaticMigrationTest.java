@@ -126,7 +126,7 @@ class AutomaticMigrationTest {
         assertThat(cluster.getOwnerIds(4, 7)).containsOnly(3, 4);
 
         cluster.getLog(1).commandsPerSecond = 20_000;
-        cluster.runMillis(250);
+        cluster.runMillis(200);
 
         assertThat(cluster.getMigrations())
                 .filteredOn(migration -> migration.pairId() == 1)

@@ -16,11 +16,13 @@ import io.beacon.cluster.Role;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.CatalogUpdateEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.simulatedruntime.SimulatedDisk;
@@ -30,6 +32,7 @@ import io.beacon.simulatedruntime.SimulatedWorld;
 import io.beacon.snapshot.CheckpointServer;
 import io.beacon.snapshot.CheckpointSettings;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
@@ -225,6 +228,18 @@ final class FeedFixture {
 
     void assertServesFrom(int firstSequence) {
         assertReceivesAll(subscribeFrom(firstSequence), firstSequence);
+    }
+
+    /** Returns live statistics of maxEntryCount in the feed's later JournalRead requests. */
+    IntSummaryStatistics recordJournalReads() {
+        IntSummaryStatistics requestedEntryCounts = new IntSummaryStatistics();
+        world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (sender == feedProcess && Messages.getTemplateId(buffer, offset) == JournalReadDecoder.TEMPLATE_ID) {
+                requestedEntryCounts.accept(Messages.wrapMessage(new JournalReadDecoder(), buffer, offset)
+                        .maxEntryCount());
+            }
+        });
+        return requestedEntryCounts;
     }
 
     void runMillis(long millis) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.Messages;
-import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.LoadCheckpointDecoder;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
@@ -41,14 +40,7 @@ class FeedStorageTest {
         addTwoEpochs();
         fixture.runMillis(300);
         fixture.expireOwnerRetention();
-        IntSummaryStatistics requestedEntryCounts = new IntSummaryStatistics();
-        fixture.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
-            if (sender == fixture.feedProcess
-                    && Messages.getTemplateId(buffer, offset) == JournalReadDecoder.TEMPLATE_ID) {
-                requestedEntryCounts.accept(Messages.wrapMessage(new JournalReadDecoder(), buffer, offset)
-                        .maxEntryCount());
-            }
-        });
+        IntSummaryStatistics requestedEntryCounts = fixture.recordJournalReads();
 
         for (int restart = 0; restart < 2; restart++) {
             fixture.feedProcess.kill();

@@ -25,6 +25,7 @@ import io.beacon.simulatedruntime.SimulatedProcess;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,32 @@ class SubscriberSilenceTest {
         startReplica(1);
         startReplica(2);
         fixture.assertServesFrom(1);
+    }
+
+    @Test
+    void shouldServeFromDiskAfterRestartsWithoutJournalOnceItReturns() {
+        fixture.startFeed();
+        fixture.addEntries(1000);
+        fixture.startEpoch();
+        fixture.addEntries(1000);
+        fixture.runMillis(300);
+        fixture.journals.forEach(SimulatedProcess::kill);
+        fixture.expireOwnerRetention();
+        IntSummaryStatistics requestedEntryCounts = fixture.recordJournalReads();
+
+        for (int restart = 0; restart < 2; restart++) {
+            fixture.feedProcess.kill();
+            fixture.startFeed();
+            TestConnection subscriber = subscribeToPair(PAIR);
+            fixture.runMillis(3000);
+            assertRetryableDisconnect(subscriber, "comparing");
+        }
+
+        CATALOG.getJournalGroup(0).forEach(replica -> startReplica(replica.index()));
+        fixture.assertServesFrom(1);
+        assertThat(requestedEntryCounts.getMax())
+                .as("the feed replays no entries")
+                .isOne();
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.history.HistoryVerifier;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.HandoffConfirmedDecoder;
@@ -163,8 +164,15 @@ class HandoffFaultTest {
 
         run.waitUntilAckCount(initialAckCount + 10);
 
-        assertThat(run.verifyRecovery().duplicateEntryCount())
-                .isBetween(5L, Boolean.getBoolean("beacon.defaultStandbys") ? 10L : 5L);
+        // The migrations of verifyRecovery can cause further resends.
+        Workload workload = run.simulation.workload;
+        workload.startSubscriber(ScriptedRun.PAIR_ID);
+        run.simulation.waitUntil(
+                "the whole stream",
+                () -> workload.findLaggingSubscriber(run.simulation.monitor::getLastOutcomeSequence));
+        assertThat(HistoryVerifier.verifyHistory(workload.history).counts().duplicateEntryCount())
+                .isEqualTo(5);
+        run.verifyRecovery();
     }
 
     /** Kafka 23234. One order reaches the source after the seal, one the inactive target, and one the active target. */

@@ -24,6 +24,15 @@ class OrderBurstTest {
         assertThat(run.trader.getRefusalCount()).isZero();
     }
 
+    /** The later orders exceed the credits, so they wait in the gateway. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 12, 20})
+    void shouldRefuseNoOrderThatArrivesDuringAShortBacklog(int delayMillis) {
+        sendBurst(5_000, MICROSECOND, 4_000, delayMillis);
+
+        assertThat(run.trader.getRefusalCount()).isZero();
+    }
+
     @Test
     @ExpectedToFail(value = "an idle pair grants all credits", withExceptions = BrokenPromiseException.class)
     void shouldRespondWithinBoundToABurstOnASlowPartition() {
@@ -34,6 +43,11 @@ class OrderBurstTest {
     }
 
     private void sendBurst(int orderCount, long workUnitNanos) {
+        sendBurst(orderCount, workUnitNanos, 0, 0);
+    }
+
+    /** Sends laterCount more orders delayMillis after the burst. */
+    private void sendBurst(int orderCount, long workUnitNanos, int laterCount, int delayMillis) {
         run.cluster
                 .getProcess(run.source)
                 .setRoundDelayNanos(run.cluster.plan.partition().roundWorkUnits() * workUnitNanos);
@@ -41,9 +55,11 @@ class OrderBurstTest {
         long ackCount = run.trader.getAckCount();
 
         run.sendOrders(orderCount);
+        run.world.runFor(delayMillis * MILLISECOND);
+        run.sendOrders(laterCount);
         run.world.runFor(SECOND);
 
         assertThat(run.trader.getAckCount() - ackCount + run.trader.getRefusalCount())
-                .isEqualTo(orderCount);
+                .isEqualTo(orderCount + laterCount);
     }
 }

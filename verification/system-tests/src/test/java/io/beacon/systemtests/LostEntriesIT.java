@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.client.BeaconClient;
 import io.beacon.client.FeedClient;
 import io.beacon.client.Order;
+import io.beacon.client.Report;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.feed.FeedSettings;
 import io.beacon.protocol.codec.Side;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class LostEntriesIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
+    private static final int BLOCK_HEADER_LENGTH = 44;
     private static final String CLUSTER = """
             zookeepers: 1
             coordinators: 1
@@ -55,9 +60,13 @@ class LostEntriesIT {
                 cluster.processes.resumeMember(journal);
             }
             cluster.admin.waitUntilReady(TIMEOUT);
-            placeOrders(cluster, apiKey, 11, 12, 13, 14);
+            long lastSequence = placeOrders(cluster, apiKey, 11, 12, 13, 14);
             assertThat(readOrderIds(cluster, apiKey, 6)).containsExactly(1L, 2L, 11L, 12L, 13L, 14L);
-            Thread.sleep(2L * FeedSettings.createDefault().flushIntervalMillis());
+            cluster.processes.awaitReady(
+                    () -> readStoredSequence(cluster) >= lastSequence
+                            ? null
+                            : "the feed has not written sequence=" + lastSequence,
+                    TIMEOUT);
             cluster.processes.stop();
             for (Member journal : cluster.getMembers(Role.JOURNAL)) {
                 Path dataDirectory = cluster.file.getDataDirectory(journal);
@@ -108,17 +117,48 @@ class LostEntriesIT {
         }
     }
 
-    private static void placeOrders(TestCluster cluster, String apiKey, long... clientOrderIds) {
+    /** Returns the last outcome sequence of pair 1 in the feed's complete blocks. See docs/formats/feed.md. */
+    private static long readStoredSequence(TestCluster cluster) {
+        Member feed = cluster.getMembers(Role.FEED).get(0);
+        long lastSequence = 0;
+        try (DirectoryStream<Path> segments =
+                Files.newDirectoryStream(cluster.file.getDataDirectory(feed).resolve("outcomes"), "*.segment")) {
+            for (Path segment : segments) {
+                ByteBuffer blocks = ByteBuffer.wrap(Files.readAllBytes(segment)).order(ByteOrder.LITTLE_ENDIAN);
+                while (blocks.remaining() >= BLOCK_HEADER_LENGTH) {
+                    int offset = blocks.position();
+                    int length = blocks.getInt(offset + 12);
+                    if (length < BLOCK_HEADER_LENGTH || length > blocks.remaining()) {
+                        break;
+                    }
+                    int pairId = blocks.getInt(offset + 16);
+                    long firstSequence = blocks.getLong(offset + 32);
+                    int outcomeCount = blocks.getInt(offset + 40);
+                    if (pairId == 1) {
+                        lastSequence = Math.max(lastSequence, firstSequence + outcomeCount - 1);
+                    }
+                    blocks.position(offset + length);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return lastSequence;
+    }
+
+    /** Returns the outcome sequence of the last ack. */
+    private static long placeOrders(TestCluster cluster, String apiKey, long... clientOrderIds) {
+        long lastSequence = 0;
         try (BeaconClient client =
                 BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), apiKey, report -> {})) {
             for (long clientOrderId : clientOrderIds) {
                 Order order = Order.createLimitOrder(clientOrderId, Side.BUY, 100, 1);
-                assertThat(client.placeOrder(client.getPair("BTC-USD"), order)
-                                .join()
-                                .isAccepted())
-                        .isTrue();
+                Report ack = client.placeOrder(client.getPair("BTC-USD"), order).join();
+                assertThat(ack.isAccepted()).isTrue();
+                lastSequence = ack.sequence();
             }
         }
+        return lastSequence;
     }
 
     /** Returns the clientOrderId of the first orderCount orders in the feed's stream. */

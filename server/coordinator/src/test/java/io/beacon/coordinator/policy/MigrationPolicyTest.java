@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A load is a fraction of an ordinary partition's capacity. */
 class MigrationPolicyTest {
@@ -239,17 +241,21 @@ class MigrationPolicyTest {
         assertThat(decideMigrations()).isEmpty();
     }
 
-    @Test
-    void shouldMovePairsOffAContendedSpareUntilItHasHeadroom() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldMovePairsOffAContendedSpareUntilItHasHeadroom(boolean hasFourthHotPair) {
         addPair(1, 2, State.SURGING, 0.2).homeId = 0;
         addPair(2, 2, State.SURGING, 0.19).homeId = 0;
         addPair(3, 2, State.SURGING, 0.12).homeId = 1;
         addPair(4, 1, State.COOL, 0.2);
-        addPair(5, 2, State.SURGING, 0.13).homeId = 0;
+        if (hasFourthHotPair) {
+            addPair(5, 2, State.SURGING, 0.13).homeId = 0;
+        }
 
-        assertThat(decideMigrations())
-                .as("one move leaves a utilization of 0.44")
-                .containsExactly("SURGE 1 to 0");
+        assertThat(decideMigrations()).containsExactly("SURGE 1 to 0");
+
+        pairs.get(0).ownerId = 0;
+        assertThat(decideMigrations()).as("the spare has headroom").isEmpty();
     }
 
     @Test

@@ -1,15 +1,20 @@
 package io.beacon.partition.admission;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the limit against a fluid model of a source and a target. */
 class CatchUpRateTest {
     private static final long STEP_NANOS = 1_000_000;
     private static final long MAX_DURATION_NANOS = 12_000_000_000L;
+
+    private record Result(long firstLimit, long highestLimit, long refusalCount, double seconds) {}
 
     @ParameterizedTest
     @CsvSource({
@@ -21,6 +26,40 @@ class CatchUpRateTest {
     })
     void shouldLimitOnlyTargetThatNeedsItAndCanCatchUp(
             long replayPerSecond, long initialLag, long expectedLimit, double maxSeconds, long maxRefusalCount) {
+        Result result = runCatchUp(replayPerSecond, initialLag);
+
+        assertThat(result.firstLimit()).isBetween(expectedLimit * 99 / 100, expectedLimit);
+        assertThat(result.highestLimit()).isBetween(expectedLimit * 8 / 6, expectedLimit * 9 / 6);
+        assertThat(result.refusalCount()).isLessThanOrEqualTo(maxRefusalCount);
+        assertThat(result.seconds()).isLessThanOrEqualTo(maxSeconds);
+    }
+
+    /** Constant limits of 140,000 and 99,000 entries/s catch up in 4 and 12.5 s. */
+    @Test
+    @ExpectedToFail(value = "the first limit is 60% of the replay rate", withExceptions = BrokenPromiseException.class)
+    void shouldLimitOnlyAsMuchAsTheDeadlineNeeds() {
+        long equalRateLimit = runCatchUp(200_000, 150_000).firstLimit();
+        long slowReplayLimit = runCatchUp(150_000, 600_000).firstLimit();
+
+        checkPromise(
+                equalRateLimit >= 140_000 && slowReplayLimit >= 99_000,
+                "equalRateLimit=" + equalRateLimit + ", slowReplayLimit=" + slowReplayLimit);
+    }
+
+    @Test
+    void shouldLimitForShortBacklogOnlyAfterItHasPersisted() {
+        CatchUpRate rate = new CatchUpRate(0, MAX_DURATION_NANOS, 100, 0);
+
+        for (long millis = 1; millis < 1200; millis++) {
+            assertThat(rate.updateLimit(millis * STEP_NANOS, 100 + millis, millis, 0))
+                    .isZero();
+        }
+
+        assertThat(rate.updateLimit(1200 * STEP_NANOS, 1300, 1200, 0)).isEqualTo(800);
+    }
+
+    /** The demand is 200,000 entries/s. Asserts that the limit never decreases. */
+    private static Result runCatchUp(long replayPerSecond, long initialLag) {
         long sourceSequence = initialLag;
         long targetSequence = 0;
         CatchUpRate rate = new CatchUpRate(0, MAX_DURATION_NANOS, sourceSequence, targetSequence);
@@ -37,22 +76,7 @@ class CatchUpRateTest {
             sourceSequence += (limit > 0 ? limit : 200_000) / 1000;
             targetSequence = Math.min(sourceSequence, targetSequence + replayPerSecond / 1000);
         }
-
-        assertThat(firstLimit).isBetween(expectedLimit * 99 / 100, expectedLimit);
-        assertThat(highestLimit).isBetween(expectedLimit * 8 / 6, expectedLimit * 9 / 6);
-        assertThat(initialLag + 200 * nowNanos / STEP_NANOS - sourceSequence).isLessThanOrEqualTo(maxRefusalCount);
-        assertThat(nowNanos / 1e9).isLessThanOrEqualTo(maxSeconds);
-    }
-
-    @Test
-    void shouldLimitForShortBacklogOnlyAfterItHasPersisted() {
-        CatchUpRate rate = new CatchUpRate(0, MAX_DURATION_NANOS, 100, 0);
-
-        for (long millis = 1; millis < 1200; millis++) {
-            assertThat(rate.updateLimit(millis * STEP_NANOS, 100 + millis, millis, 0))
-                    .isZero();
-        }
-
-        assertThat(rate.updateLimit(1200 * STEP_NANOS, 1300, 1200, 0)).isEqualTo(800);
+        return new Result(
+                firstLimit, highestLimit, initialLag + 200 * nowNanos / STEP_NANOS - sourceSequence, nowNanos / 1e9);
     }
 }

@@ -2,9 +2,11 @@ package io.beacon.partition.admission;
 
 import static io.beacon.protocol.Records.MAX_CREDIT_LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +26,7 @@ class PairAdmissionTest {
     private final int[] orderCounts = {5000, 5000, 100};
     private int cancelCount;
     private long roundNanos = MILLISECOND;
+    private long commitLatencyNanos = MILLISECOND;
     private long nowNanos;
     private long appliedSequence;
     private long busyNanos;
@@ -129,6 +132,25 @@ class PairAdmissionTest {
         assertThat(admission.getOrderCreditLimit()).isLessThan(1000);
     }
 
+    /** A saturated partition keeps its last round trip, so each latency applies in an unsaturated phase first. */
+    @Test
+    void shouldRaiseCreditsOnlyWhileCommitsAreConsistentlySlow() {
+        CommitLatencyMeter meter = new CommitLatencyMeter();
+        int usualLimit = measureCreditLimit(meter, 200, MILLISECOND);
+
+        assertThat(measureCreditLimit(meter, 1, 500 * MILLISECOND)).isCloseTo(usualLimit, withinPercentage(5));
+        assertThat(measureCreditLimit(meter, 100, 20 * MILLISECOND)).isCloseTo(4 * usualLimit, withinPercentage(5));
+        assertThat(measureCreditLimit(meter, 100, MILLISECOND)).isCloseTo(usualLimit, withinPercentage(1));
+    }
+
+    private int measureCreditLimit(CommitLatencyMeter meter, int sampleCount, long latencyNanos) {
+        IntStream.range(0, sampleCount).forEach(index -> meter.addSample(latencyNanos));
+        commitLatencyNanos = meter.getAverageNanos();
+        runRounds(150, 100, true, 0.5);
+        runRounds(150, 100, false, 0.5);
+        return admission.getOrderCreditLimit();
+    }
+
     private void runRounds(int roundCount, int entriesPerRound, boolean matcherIdle, double utilization) {
         for (int round = 0; round < roundCount; round++) {
             nowNanos += roundNanos;
@@ -139,7 +161,7 @@ class PairAdmissionTest {
             }
             totalWork += (long) entriesPerRound * workPerEntry;
             neighborSequence += neighborEntriesPerRound;
-            admission.setCommitLatencyNanos(MILLISECOND);
+            admission.setCommitLatencyNanos(commitLatencyNanos);
             long backlogCount = matcherIdle ? 0 : entriesPerRound + 1;
             admission.getWorkMeter().recordRound(appliedSequence, appliedSequence + backlogCount, totalWork, false);
             neighbor.getWorkMeter().recordRound(neighborSequence, neighborSequence, 2 * neighborSequence, false);

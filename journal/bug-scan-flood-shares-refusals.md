@@ -1,0 +1,9 @@
+# A flood of expensive commands is not limited per session (open)
+
+- **Found by:** restoring two tests that were deleted before 0.2.0, after a model's review found their replacement weaker.
+- **Symptom:** behind a fill-or-kill check of over 1 s, the session's next three are all forwarded; earlier, two were refused. Beside a flood of
+  checks of 1,000 orders each, a session on the same gateway has 77 of about 100 orders refused. On another gateway it has none refused.
+  Its results arrive within 50 ms in both cases.
+- **Cause:** credits count commands at the pair's average past cost, and a gateway's sessions take turns by command.
+- **Why it is open:** no fix was implemented. It needs a cost per session in the gateway, which [the admission controller](admission.md) replaced.
+- **Tests:** `ScanFloodTest`, of which two are expected to fail.
