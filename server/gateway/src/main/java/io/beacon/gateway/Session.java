@@ -8,7 +8,8 @@ import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.RefusalReason;
-import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedList;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -55,7 +56,10 @@ public final class Session {
     private long nextRequestSequence;
     private int idleTickCount;
     private int uncheckedMessageCount;
-    private final ArrayDeque<DeferredTask> deferredTasks = new ArrayDeque<>(0);
+
+    @SuppressWarnings("JdkObsolete") // An ArrayDeque would keep the capacity of the largest burst.
+    private final Deque<DeferredTask> deferredTasks = new LinkedList<>();
+
     private int deferredTickCount;
 
     Session(SessionManager manager, SessionTransport transport) {
