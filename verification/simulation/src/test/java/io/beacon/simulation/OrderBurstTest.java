@@ -14,7 +14,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One session's burst on an idle pair, with the default max_queue_delay_millis. */
 class OrderBurstTest {
-    private final ScriptedRun run = new ScriptedRun(1);
+    private ScriptedRun run = new ScriptedRun(1);
 
     @ParameterizedTest
     @ValueSource(ints = {3_000, 8_000})
@@ -26,9 +26,11 @@ class OrderBurstTest {
 
     /** The later orders exceed the credits, so they wait in the gateway. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 12, 20})
-    void shouldRefuseNoOrderThatArrivesDuringAShortBacklog(int delayMillis) {
-        sendBurst(5_000, MICROSECOND, 4_000, delayMillis);
+    @ValueSource(longs = {1, 2, 3, 4})
+    void shouldRefuseNoOrderWhileAShortBacklogReducesTheCredits(long seed) {
+        run = new ScriptedRun(seed);
+
+        sendBurst(5_000, MICROSECOND, 4_000, 28);
 
         assertThat(run.trader.getRefusalCount()).isZero();
     }
