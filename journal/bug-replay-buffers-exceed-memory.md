@@ -7,4 +7,6 @@
   at most 3.7 MiB in a rerun, so that exit probably needed [the reserve's fault](bug-page-reserve-exceeds-budget.md) too.
 - **Fix:** The replays of a thread share 1/32 of the direct memory (`ReplayBuffers`), on partitions and feeds.
 - **Test:** `ReplayBuffersTest`.
-- **Cost:** Reads and batches are smaller with little memory or many replays. With 400 followed books in 512 MiB, a read has 77 entries.
+- **Cost:** Reads and batches are smaller with little memory or many replays.
+- **Regression:** With equal shares alone, 399 idle books limited a surging one to 150 entries per read (independent model-run check,
+  control6-1). Up to four replays with a backlog now get a sixteenth of the buffers each.

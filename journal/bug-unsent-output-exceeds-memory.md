@@ -8,4 +8,6 @@
 - **Fix:** Each budget is limited to a share of the direct memory, and counts those buffers. A quarter above it, a send closes its own
   connection if that has over an equal share.
 - **Tests:** `UnsentOutputTest` covers the last two changes. The shares were checked only on real processes, with the three runs above.
-- **Cost:** A feed with under 12.5 GiB of direct memory closes slow subscribers earlier.
+- **Cost:** A feed with under 12.5 GiB of direct memory closes slow subscribers earlier. So does a gateway with under 768 MiB per shard.
+- **Regression:** A shard's share first assumed four shards, also where fewer were derived from the cores (independent model-run check, control6-2).
+  With under 192 MiB per shard, the transport can still close a session without `Disconnect` before `max_session_buffer_bytes` applies.

@@ -13,6 +13,7 @@ public final class EntryBuffer implements LogReader.Listener {
     private final Consumer<EntryMark> onLost;
     private final LogReader reader;
     private boolean paused;
+    private boolean hasLargeShare;
 
     /** entries is empty, and its next sequence follows predecessor. onLost receives an entry that the journal denies. */
     public EntryBuffer(
@@ -42,17 +43,21 @@ public final class EntryBuffer implements LogReader.Listener {
 
     public void removeEntries(int entryCount) {
         entries.removeBefore(entries.getFirstSequence() + entryCount);
+        if (entries.getRecordCount() == 0 && reader.getKnownCommittedSequence() < entries.getNextSequence()) {
+            updateShare(false);
+        }
         updateFlowControl();
     }
 
     /** Stops reading. The queue keeps its entries. */
     public void close() {
         reader.close();
+        updateShare(false);
     }
 
     @Override
     public long getMaxReadCount() {
-        return buffers.getMaxReadCount();
+        return buffers.getMaxReadCount(hasLargeShare);
     }
 
     @Override
@@ -67,11 +72,22 @@ public final class EntryBuffer implements LogReader.Listener {
                     + entries.getNextSequence() + ", firstSequence=" + firstSequence);
         }
         entries.appendRecords(buffer, offset, entryCount);
+        long unreadCount = reader.getKnownCommittedSequence() + 1 - entries.getNextSequence();
+        if (unreadCount > 0) {
+            updateShare(true);
+        }
         updateFlowControl();
     }
 
+    private void updateShare(boolean hasBacklog) {
+        if (hasLargeShare && !hasBacklog) {
+            buffers.releaseLargeShare();
+        }
+        hasLargeShare = hasBacklog && (hasLargeShare || buffers.tryAcquireLargeShare());
+    }
+
     private void updateFlowControl() {
-        boolean full = entries.getRecordCount() >= Math.min(maxEntryCount, buffers.getMaxEntryCount());
+        boolean full = entries.getRecordCount() >= Math.min(maxEntryCount, buffers.getMaxEntryCount(hasLargeShare));
         if (full != paused) {
             paused = full;
             reader.setPaused(full);

@@ -30,6 +30,8 @@ public final class ReplayBuffers {
     private static final int OUTCOME_CHUNK_SHIFT_REDUCTION = 2;
     private static final int MIN_CHUNK_COUNT = 1024;
     private static final int DIRECT_MEMORY_DIVISOR = 32;
+    private static final int LARGE_SHARE_DIVISOR = 16;
+    private static final int MAX_LARGE_SHARE_COUNT = 4;
     private static final int DEFAULT_BATCH_COUNT = 16;
     private static final int DEFAULT_ENTRY_COUNT = 64 << 10;
     /** With this many batches in use, each replayer has only one. */
@@ -43,6 +45,7 @@ public final class ReplayBuffers {
     private final int maxEntryCount;
     private int usedBatchCount;
     private int replayerCount;
+    private int largeShareCount;
 
     /** For replays that should run at the matcher's speed. */
     public ReplayBuffers(long directMemoryLimitBytes) {
@@ -71,13 +74,25 @@ public final class ReplayBuffers {
     }
 
     /** Returns the queue length at which a replayer stops reading. */
-    long getMaxEntryCount() {
-        return Math.min(maxEntryCount, 2 * getMaxReadCount());
+    long getMaxEntryCount(boolean hasLargeShare) {
+        return Math.min(maxEntryCount, 2 * getMaxReadCount(hasLargeShare));
     }
 
     /** A full queue and two further reads take half of a replayer's share. */
-    long getMaxReadCount() {
-        return Math.max(1, getShareBytes() / 8 / ENTRY_LENGTH);
+    long getMaxReadCount(boolean hasLargeShare) {
+        long shareBytes = Math.max(getShareBytes(), hasLargeShare ? maxBytes / LARGE_SHARE_DIVISOR : 0);
+        return Math.max(1, shareBytes / 8 / ENTRY_LENGTH);
+    }
+
+    /** A few replayers with a backlog get a large share for their entries, so that idle ones do not limit their rate. */
+    boolean tryAcquireLargeShare() {
+        boolean available = largeShareCount < MAX_LARGE_SHARE_COUNT;
+        largeShareCount += available ? 1 : 0;
+        return available;
+    }
+
+    void releaseLargeShare() {
+        largeShareCount--;
     }
 
     /** A batch takes at most the other half, with two outcomes per work unit. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
+import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.runtime.Worker;
@@ -14,6 +15,7 @@ import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -57,6 +59,26 @@ class ReplayBuffersTest {
                 .isTrue();
         replayers.forEach(JournalReplayer::close);
         assertThat(buffers.getAllocatedBytes()).isBetween(1L, (limitMebibytes << 20) / 32);
+    }
+
+    @Test
+    void shouldReadLargeBatchesOfABusyLogBesideIdleReplays() {
+        ReplayBuffers buffers = new ReplayBuffers(1L << 30);
+        List<FakeReader> readers = new ArrayList<>();
+        EntrySource source = (pairId, predecessor, listener) -> {
+            readers.add(new FakeReader(listener));
+            return readers.get(pairId);
+        };
+        List<EntryBuffer> entryBuffers = new ArrayList<>();
+        for (int pairId = 0; pairId < 400; pairId++) {
+            entryBuffers.add(new EntryBuffer(
+                    source, pairId, EntryMark.NONE, buffers.openEntryQueue(1), buffers, ENTRY_COUNT, entry -> {}));
+        }
+
+        readers.get(0).deliverEntries();
+
+        assertThat(entryBuffers.get(0).getMaxReadCount()).isGreaterThan(3_000);
+        assertThat(entryBuffers.get(1).getMaxReadCount()).isLessThan(200);
     }
 
     private void advanceReplay(JournalReplayer replayer) {

@@ -64,4 +64,18 @@ public record GatewaySettings(
                 idleTimeoutMillis,
                 feedTimeoutMillis);
     }
+
+    public GatewaySettings withShardCount(int count) {
+        return new GatewaySettings(
+                count,
+                maxQueueDelayMillis,
+                maxUnresolvedCount,
+                maxOrdersPerSecond,
+                maxSessionBufferBytes,
+                maxShardBufferBytes,
+                maxPendingFenceCount,
+                loginTimeoutMillis,
+                idleTimeoutMillis,
+                feedTimeoutMillis);
+    }
 }

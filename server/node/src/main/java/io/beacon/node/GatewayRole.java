@@ -34,7 +34,8 @@ final class GatewayRole implements NodeRole {
 
     @Override
     public void start(NodeContext context) throws IOException {
-        settings = readSettings(file, context.getBudgetScale());
+        settings = readSettings(file, context.getBudgetScale())
+                .withShardCount(GatewayShards.chooseShardCount(file, context.getMember(), Machine.detectMachine()));
         fixSettings = readFixSettings(file, context.getBudgetScale());
         GatewayWarmUp.runWarmUp(
                 context.getMember(),
@@ -60,8 +61,7 @@ final class GatewayRole implements NodeRole {
         Gateway gateway = new Gateway(linkEnvironment, context.getCatalog(), context.getMember(), settings);
         gateway.setCatalogListener(context.getLiveCatalog().createWriter(linkEnvironment));
         startFixThreads(context, gateway);
-        int shardCount = GatewayShards.chooseShardCount(file, context.getMember(), Machine.detectMachine());
-        for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+        for (int shardIndex = 0; shardIndex < settings.shardCount(); shardIndex++) {
             startShard(context, gateway, shardIndex);
         }
     }
