@@ -260,12 +260,13 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     private void submitCommandPerPair(String type) throws MessageException {
         int pairCount = (int) input.getInteger(Field.PAIR_COUNT, Catalog.MAX_PAIR_COUNT);
         List<DecimalPair> pairs = List.copyOf(adapter.pairs.listPairs());
-        if (pairCount != pairs.size() && session.hasEveryPair()) {
+        boolean hasEveryPair = session.hasEveryPair();
+        if (pairCount != pairs.size() && hasEveryPair) {
             sendUnsolicitedPairList();
         }
         int knownPairCount = pairs.size();
         Runnable addedPairCheck = () -> {
-            if (adapter.pairs.listPairs().size() != knownPairCount) {
+            if (adapter.pairs.listPairs().size() != knownPairCount || (pairCount != knownPairCount && !hasEveryPair)) {
                 sendUnsolicitedPairList();
             }
         };

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.protocol.codec.TradingStatus;
 import org.junit.jupiter.api.Test;
 
 /** A request reaches a node after a pair has opened, and before any announcement of that pair. */
@@ -31,6 +32,27 @@ class DelayedAnnouncementTest {
         client.expectMessage("{'type':'accepted','request_id':1}");
         assertThat(client.expectMessage("{'type':'pairs'}").get("pairs")).hasSize(3);
         client.expectMessage("{'type':'accepted','request_id':2}");
+    }
+
+    @Test
+    void shouldListThePairsForAnOutdatedCountWhileTheGatewayWaitsForACatalogWithTheSamePairs() {
+        JsonClient client = venue.logIn(1);
+        venue.world.getNetwork().isolate("gateway-0");
+        venue.world.getNetwork().heal("gateway-0", "client");
+        var unused = venue.callAdmin(admin -> admin.setTradingStatus(2, TradingStatus.HALTED));
+        venue.runForMillis(100);
+        for (Member partition : venue.catalog.getMembers(Role.PARTITION)) {
+            venue.world.getNetwork().resetConnections("gateway-0", partition.host(), 0);
+            venue.world.getNetwork().setLinkDelayNanos("gateway-0", partition.host(), 20_000_000);
+            venue.world.getNetwork().heal("gateway-0", partition.host());
+        }
+        venue.waitUntil(
+                () -> String.valueOf(venue.gateways[0].getNotReadyReason()).contains("newer catalog"));
+
+        client.sendText("{'type':'mass_cancel','request_id':1,'pair_count':1}");
+
+        assertThat(client.expectMessage("{'type':'pairs'}").get("pairs")).hasSize(2);
+        client.expectMessage("{'type':'accepted','request_id':1}");
     }
 
     @Test
