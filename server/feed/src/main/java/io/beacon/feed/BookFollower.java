@@ -37,9 +37,9 @@ public final class BookFollower {
     private static final int SLICE_WORK_BUDGET = 256;
 
     private final Listener listener;
-    private final CheckpointReplay checkpointReplay;
     private final EntryDecoder entry = new EntryDecoder();
     private final OutcomeDecoder outcome = new OutcomeDecoder();
+    private @Nullable CheckpointReplay checkpointReplay;
     private @Nullable Replay replay;
     private boolean scanned;
 
@@ -54,9 +54,12 @@ public final class BookFollower {
     private long replacedPrice;
     private long replacedQuantity;
 
-    public BookFollower(FeedResources resources, PairDefinition pair, Listener listener) {
+    public BookFollower(Listener listener) {
         this.listener = listener;
+    }
 
+    /** Call once. It opens a connection to each checkpoint server of the pair. */
+    public void startLoad(FeedResources resources, PairDefinition pair) {
         checkpointReplay =
                 resources.replays.startInlineReplay(pair, Long.MAX_VALUE, replayer -> replay = new Replay(replayer));
     }
@@ -100,11 +103,11 @@ public final class BookFollower {
 
     /** Returns why the book can no longer be followed, or null. */
     public @Nullable String getFailure() {
-        return checkpointReplay.getFailure();
+        return checkpointReplay == null ? null : checkpointReplay.getFailure();
     }
 
     public boolean hasLostEntries() {
-        return checkpointReplay.hasLostEntries();
+        return checkpointReplay != null && checkpointReplay.hasLostEntries();
     }
 
     public boolean isBetweenEntries() {
@@ -122,7 +125,9 @@ public final class BookFollower {
     }
 
     public void close() {
-        checkpointReplay.close();
+        if (checkpointReplay != null) {
+            checkpointReplay.close();
+        }
     }
 
     private void applyOutcome(PendingCancellations cancellations) {

@@ -95,10 +95,9 @@ class BookFollowerTest {
     private void startFollower() {
         fixture.world.startProcess("follower", environment -> {
             Levels levels = new Levels(new HashMap<>());
-            BookFollower follower = new BookFollower(
-                    new FeedResources(environment, () -> FeedFixture.CATALOG, FeedFixture.FEED),
-                    FeedFixture.PAIR,
-                    levels);
+            BookFollower follower = new BookFollower(levels);
+            follower.startLoad(
+                    new FeedResources(environment, () -> FeedFixture.CATALOG, FeedFixture.FEED), FeedFixture.PAIR);
             environment.addPoller(follower::applySlice);
             levelsByFollower.put(follower, levels);
         });

@@ -16,6 +16,7 @@ import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.JsonInput;
 import io.beacon.websocketprotocol.JsonOutput;
 import io.beacon.websocketprotocol.MessageException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,6 +36,8 @@ import org.slf4j.LoggerFactory;
 public final class MarketDataServer {
     private static final Logger LOG = LoggerFactory.getLogger(MarketDataServer.class);
     private static final int MAX_BYTES_PER_POLL = 1 << 20;
+    private static final int MAX_LOADS_PER_TASK = 4;
+    private static final long LOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long CATALOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     final Environment environment;
@@ -51,6 +54,7 @@ public final class MarketDataServer {
     private final Member member;
     private final PartitionLinks partitions;
     private final List<PublishedBook> books = new ArrayList<>();
+    private final ArrayDeque<PublishedBook> unstartedBooks = new ArrayDeque<>();
     private final List<SubscriberConnection> connections = new ArrayList<>();
     private int nextConnectionIndex;
     private long publishedCatalogVersion;
@@ -144,7 +148,24 @@ public final class MarketDataServer {
         LOG.info("loading a book for market data: pairId={}", pair.getPairId());
         PublishedBook book = new PublishedBook(this, pair);
         books.add(book);
+        if (unstartedBooks.isEmpty()) {
+            environment.schedule(LOAD_INTERVAL_NANOS, this::startLoads);
+        }
+        unstartedBooks.add(book);
         return book;
+    }
+
+    /**
+     * Each load queues several tasks for its connections, and timers wait behind them. The next loads wait there too, so that
+     * the timer that confirms the loaded books is never far behind.
+     */
+    private void startLoads() {
+        for (int count = 0; count < MAX_LOADS_PER_TASK && !unstartedBooks.isEmpty(); count++) {
+            unstartedBooks.remove().startLoad();
+        }
+        if (!unstartedBooks.isEmpty()) {
+            environment.schedule(LOAD_INTERVAL_NANOS, this::startLoads);
+        }
     }
 
     /** Every connection has a turn between two polls of the books, while they are as they were published. */

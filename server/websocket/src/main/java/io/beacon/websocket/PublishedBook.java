@@ -59,9 +59,15 @@ final class PublishedBook implements BookFollower.Listener {
         output = server.output;
         updateLog = new MessageLog(server.retention);
         tradeLog = new MessageLog(server.retention);
-        follower = new BookFollower(server.followerResources, pair.definition(), this);
+        follower = new BookFollower(this);
         nextPublishNanos = server.environment.getMonotonicNanos();
         loadDeadlineNanos = nextPublishNanos + TimeUnit.SECONDS.toNanos(server.settings.timeoutSeconds());
+    }
+
+    void startLoad() {
+        if (!closed) {
+            follower.startLoad(server.followerResources, pair.definition());
+        }
     }
 
     boolean isReady() {

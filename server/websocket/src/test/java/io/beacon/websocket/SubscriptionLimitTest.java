@@ -3,8 +3,13 @@ package io.beacon.websocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.ListCheckpointsDecoder;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SubscriptionLimitTest {
@@ -27,6 +32,35 @@ class SubscriptionLimitTest {
         clients.forEach(JsonClient::close);
         firstClient.sendText(SUBSCRIBE.formatted("book"));
         firstClient.expectMessage("{'type':'subscribed','channel':'book'}");
+    }
+
+    @Test
+    void shouldSpreadTheLoadsOfManyBooksOverTime() {
+        int bookCount = 400;
+        long windowNanos = 1_000_000;
+        SimulatedVenue venue = new SimulatedVenue(1);
+        venue.addPairsToMarketData(1, 3 * bookCount);
+        JsonClient client = venue.connectClient(Role.FEED, 1);
+        Map<Long, Integer> requestCountsByWindow = new HashMap<>();
+        venue.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (sender == venue.getProcess(Role.FEED, 1)
+                    && receiver != venue.clientProcess
+                    && Messages.getTemplateId(buffer, offset) == ListCheckpointsDecoder.TEMPLATE_ID) {
+                requestCountsByWindow.merge(venue.world.getMonotonicNanos() / windowNanos, 1, Integer::sum);
+            }
+        });
+        MarketDataServer server = venue.marketDataServers[1];
+
+        server.pairs.listPairs().stream()
+                .filter(pair -> server.isPairServed(pair.definition()))
+                .limit(bookCount)
+                .forEach(pair ->
+                        client.sendText("{'type':'subscribe','symbol':'" + pair.getSymbol() + "','channel':'trades'}"));
+
+        for (int index = 0; index < bookCount; index++) {
+            client.expectMessage("{'type':'subscribed'}");
+        }
+        assertThat(Collections.max(requestCountsByWindow.values())).isLessThan(50);
     }
 
     @Test

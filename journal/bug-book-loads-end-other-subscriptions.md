@@ -1,0 +1,14 @@
+# Subscribing to 400 books ended another client's market data subscription
+
+- **Status:** Fixed.
+- **Found by:** independent model-run check, as a lead of protocols5.
+- **Symptom:** On a loaded machine, the other subscription ended with `unavailable`. It repeats with a feed that signals stop for 40 of every 46 ms.
+- **Cause:** Each load opens three connections to checkpoint servers, which queued thousands of tasks on the market data thread. The event loop runs
+  tasks for 1 ms per round, and due timers join the end of that queue. The readers' 50 ms timer did not run for about 8 s, so nothing
+  confirmed the loaded books.
+- **Fix:** `MarketDataServer.startLoads` starts four loads, and then queues itself behind their tasks. In the same run the timer ran at least three
+  times per second, and the other subscription continued. Books that were not loaded within `timeout_seconds`, 177 of 400, got the retryable
+  `unavailable`; before, all 400 did.
+- **Failed attempt:** Eight loads per round still added tasks faster than the loop ran them.
+- **Ruled out:** flow control for the polls of `CommittedLogReader`. In the failing run, every poll was answered within 233 ms.
+- **Test:** `SubscriptionLimitTest.shouldSpreadTheLoadsOfManyBooksOverTime`. The simulator has no cost per task, so it checks only the pacing.
