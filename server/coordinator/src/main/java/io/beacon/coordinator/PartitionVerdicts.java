@@ -43,6 +43,7 @@ final class PartitionVerdicts {
     private @Nullable PartitionView lastStalledPartition;
     private long lastStallNanos = RunClock.NEVER;
     private long contentionNanos = RunClock.NEVER;
+    private long sharedUnreachabilityNanos = RunClock.NEVER;
     private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
 
     PartitionVerdicts(Environment environment, CoordinatorContext context) {
@@ -69,6 +70,9 @@ final class PartitionVerdicts {
                         hadTimeToConnect(partition) ? indirectGateways : List.of(),
                         !gateways.isEmpty() || !hadTimeToConnect(partition) || partition.hearsGateway()))
                 .toList());
+        if (matrix.isUnreachabilityShared()) {
+            sharedUnreachabilityNanos = clock.getNanos();
+        }
         for (int index = 0; index < partitions.size(); index++) {
             confirmVerdict(partitions.get(index), matrix.decideVerdict(index));
         }
@@ -129,6 +133,11 @@ final class PartitionVerdicts {
                         && haveMostOthersStalled(partition));
         long confirmationMillis = contended ? context.settings.heartbeatTimeoutMillis() : candidate.confirmationMillis;
         if (!clock.hasElapsed(partition.candidateNanos, confirmationMillis)) {
+            return;
+        }
+        // The gateways' links recover from a shared cut or delay at different times.
+        if (candidate == Verdict.CUT_OFF_FROM_GATEWAYS
+                && !clock.hasElapsed(sharedUnreachabilityNanos, context.settings.reconnectGraceMillis())) {
             return;
         }
         Verdict verdict = candidate == Verdict.SLOW && !recordSlowness(partition) ? Verdict.HEALTHY : candidate;

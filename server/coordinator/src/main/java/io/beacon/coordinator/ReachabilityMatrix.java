@@ -103,6 +103,15 @@ record ReachabilityMatrix(List<Column> columns) {
         return column.isSlow() ? Verdict.SLOW : Verdict.HEALTHY;
     }
 
+    /** Returns whether the gateways reach no partition although several run. */
+    boolean isUnreachabilityShared() {
+        return !hasReachablePartition()
+                && columns.stream()
+                                .filter(column -> column.isRunning() && column.isUnreachable())
+                                .count()
+                        > 1;
+    }
+
     private boolean hasReachablePartition() {
         return columns.stream().anyMatch(other -> other.isRunning() && other.ready() && !other.isUnreachable());
     }
