@@ -26,7 +26,7 @@ final class OwnerFaults {
     @Nullable
     String findFault(PairCopy owner) {
         if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS
-                && (!context.failures.isLastResort(owner.partition) || context.failures.hasPossibleOwner(owner.pair))) {
+                && (!context.failures.isLastResort(owner.partition) || hasReadyHost(owner.pair))) {
             return "most gateways cannot reach it";
         }
         if (isReplaceable(owner.partition, owner.pair)) {
@@ -36,6 +36,14 @@ final class OwnerFaults {
             return "it is slow";
         }
         return stalls.isCutOff(owner) ? "its commits stalled for " + owner.commitStallNanos / 1_000_000 + " ms" : null;
+    }
+
+    /** Returns whether a ready partition can serve the pair and has the memory, so that no last resort is needed. */
+    boolean hasReadyHost(PairView pair) {
+        return context.view.partitions.stream()
+                .anyMatch(partition -> context.failures.isReady(partition)
+                        && partition.canServePair(pair)
+                        && pair.describeMissingMemory(partition) == null);
     }
 
     /** Returns whether partition has been unresponsive for as long as a needless takeover of the pair would take. */

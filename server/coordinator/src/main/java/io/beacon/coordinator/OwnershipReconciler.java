@@ -240,7 +240,7 @@ final class OwnershipReconciler {
     }
 
     private PlacementPlan selectPlan(PairView pair) {
-        if (!failures.hasPossibleOwner(pair) && failures.hasLastResortOwner(pair)) {
+        if (!faults.hasReadyHost(pair) && failures.hasLastResortOwner(pair)) {
             lastResortPlan = Objects.requireNonNullElseGet(lastResortPlan, placementInputs::createLastResortPlan);
             return lastResortPlan;
         }

@@ -5,6 +5,7 @@ import io.beacon.coordinator.policy.PairLoad;
 import io.beacon.coordinator.policy.PairLoad.CopyState;
 import io.beacon.coordinator.policy.PartitionLoad;
 import io.beacon.coordinator.policy.PlacementPlan;
+import io.beacon.protocol.codec.PairRole;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -65,7 +66,7 @@ final class PlacementInputs {
 
     private PartitionLoad createPartitionLoad(PartitionView partition, boolean ready) {
         long nowNanos = context.clock.getNanos();
-
+        long unloadedBytes = computeUnloadedBytes(partition);
         return new PartitionLoad(
                 partition.getId(),
                 partition.member.host(),
@@ -74,9 +75,17 @@ final class PlacementInputs {
                 ready ? nowNanos - partition.readyNanos : -1,
                 partition.getRemainingSuspicionNanos(nowNanos),
                 partition.pingResponses.getMeanResponseTimeNanos(),
-                partition.availableBytes,
-                partition.ownerAvailableBytes,
+                partition.availableBytes - unloadedBytes,
+                partition.ownerAvailableBytes - unloadedBytes,
                 partition.overload.getThroughput());
+    }
+
+    /** A partition's report charges a takeover only for what it has loaded so far. */
+    private static long computeUnloadedBytes(PartitionView partition) {
+        return partition.copies.stream()
+                .filter(copy -> copy.role == PairRole.TAKING_OVER)
+                .mapToLong(copy -> Math.max(0, copy.pair.getRequiredBytes() - copy.requiredBytes))
+                .sum();
     }
 
     private PairLoad createPairLoad(PairView pair) {

@@ -3,8 +3,11 @@ package io.beacon.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.PeerStatus;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -55,6 +58,62 @@ class MemoryPlacementTest {
 
         cluster.startMember(cluster.fileCatalog.findMember(Role.PARTITION, 0));
         cluster.waitUntilReady();
+    }
+
+    @Test
+    void shouldCountTheMemoryOfATakeoverThatIsStillLoading() {
+        setBudgets(0, 0, 1, 2, 3, 4);
+        setSizes(100, 1, 4);
+        removeStandbys(1, 4);
+        cluster.getPartition(0).crashProcess();
+        cluster.getPartition(3).takeoversStall = true;
+        setBudgets(150, 3);
+        assertThat(cluster.getPartition(3).getRole(1)).isEqualTo(PairRole.TAKING_OVER);
+
+        cluster.getPartition(1).crashProcess();
+        cluster.runMillis(200);
+
+        assertThat(cluster.takeoverOrders).noneMatch(order -> order.pairId() == 4);
+        setBudgets(150, 4);
+        assertThat(cluster.getOwnerId(4)).isEqualTo(4);
+    }
+
+    @Test
+    void shouldNotPromoteAStandbyWhoseMemoryAnotherTakeoverNeeds() {
+        setBudgets(0, 0, 1, 2, 3, 4);
+        setSizes(100, 1, 2);
+        removeStandbys(1, 2);
+        ScriptedPartition.Copy standby = new ScriptedPartition.Copy();
+        standby.role = PairRole.STANDBY;
+        cluster.getPartition(3).copies.put(2, standby);
+        setBudgets(150, 3);
+
+        cluster.getPartition(0).crashProcess();
+        cluster.runMillis(10);
+
+        assertThat(cluster.getOwnerIds(1, 2)).containsOnlyOnce(3);
+    }
+
+    @Test
+    void shouldUseAPartitionThatMostGatewaysCannotReachUntilAReadyOneHasMemory() {
+        setBudgets(90, 1, 2);
+        setSizes(100, 1);
+        PeerStatuses statuses = new PeerStatuses();
+        statuses.setStatus(Role.PARTITION, 3, PeerStatus.UNREACHABLE);
+        statuses.setStatus(Role.PARTITION, 4, PeerStatus.UNREACHABLE);
+        cluster.getProcess("gateway-0")
+                .execute(() -> cluster.gatewayShards.forEach(shard -> statuses.broadcastReport(shard::broadcast)));
+        cluster.runMillis(1_000);
+
+        cluster.getPartition(0).crashProcess();
+        cluster.runMillis(30_000);
+
+        assertThat(cluster.getOwnerId(1)).isIn(3, 4);
+        assertThat(cluster.takeoverOrders)
+                .filteredOn(order -> order.pairId() == 1)
+                .hasSize(1);
+        setBudgets(150, 2);
+        assertThat(cluster.getOwnerId(1)).isEqualTo(2);
     }
 
     @Test
@@ -134,6 +193,15 @@ class MemoryPlacementTest {
 
         assertThat(cluster.getOwnerId(1)).isPositive();
         assertThat(cluster.getMigrations()).hasSize(1);
+    }
+
+    private void removeStandbys(int... pairIds) {
+        for (int pairId : pairIds) {
+            IntStream.range(0, 5)
+                    .filter(partitionId -> partitionId != cluster.getOwnerId(pairId))
+                    .forEach(partitionId ->
+                            cluster.getPartition(partitionId).copies.remove(pairId));
+        }
     }
 
     private void setSizes(long megabytes, int... pairIds) {

@@ -48,6 +48,8 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
         double workUnitCount;
         double busyNanos;
         long stallStartNanos;
+        /** Whether its takeover started without a copy. It uses no memory until it is the owner. */
+        boolean startedEmpty;
     }
 
     private static final class Migration {
@@ -208,7 +210,10 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
                             (copy.role == PairRole.OWNER && log.growing && log.sizeBytes > getOwnerAvailableBytes()
                                     ? 1
                                     : 0))
-                    .requiredBytes(copy.role == PairRole.TAKING_OVER && loadsCheckpoints ? nowNanos : log.sizeBytes)
+                    .requiredBytes(
+                            copy.role == PairRole.TAKING_OVER && loadsCheckpoints
+                                    ? nowNanos
+                                    : getChargedBytes(entry.getKey()))
                     .workUnitCount((long) copy.workUnitCount)
                     .offeredCommandCount((long) copy.offeredCommandCount)
                     .replayWorkCount(log.replayWorkCount)
@@ -221,17 +226,20 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
 
     long getAvailableBytes() {
         return budgetBytes
-                - copies.keySet().stream()
-                        .mapToLong(pairId -> cluster.getLog(pairId).sizeBytes)
-                        .sum();
+                - copies.keySet().stream().mapToLong(this::getChargedBytes).sum();
     }
 
     long getOwnerAvailableBytes() {
         return budgetBytes
                 - copies.entrySet().stream()
                         .filter(entry -> entry.getValue().role != PairRole.STANDBY)
-                        .mapToLong(entry -> cluster.getLog(entry.getKey()).sizeBytes)
+                        .mapToLong(entry -> getChargedBytes(entry.getKey()))
                         .sum();
+    }
+
+    private long getChargedBytes(int pairId) {
+        Copy copy = copies.get(pairId);
+        return copy.role == PairRole.TAKING_OVER && copy.startedEmpty ? 0 : cluster.getLog(pairId).sizeBytes;
     }
 
     void crashProcess() {
@@ -283,7 +291,9 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
     }
 
     private void takeOverPair(int pairId, long observedEpoch) {
+        boolean startedEmpty = !copies.containsKey(pairId);
         Copy copy = setRole(pairId, PairRole.TAKING_OVER, 0);
+        copy.startedEmpty = startedEmpty;
         client.sendHeartbeat();
         environment.schedule(MILLISECONDS.toNanos(5), () -> {
             cluster.getLog(pairId).onApply.accept(this);

@@ -6,7 +6,7 @@ package io.beacon.coordinator.policy;
  * @param readyNanos for how long the partition has been ready and reachable by the gateways, or -1 if it is not
  * @param suspicionNanos for how much longer the partition is suspected of being unable to load or commit, or 0
  * @param responseTimeNanos the mean round trip of the coordinator's recent pings
- * @param availableBytes the part of its memory budget that is not charged to a copy
+ * @param availableBytes the part of its memory budget that is not charged to a copy; negative if a takeover needs more
  * @param ownerAvailableBytes the same without standbys, which yield to an incoming owner
  */
 public record PartitionLoad(

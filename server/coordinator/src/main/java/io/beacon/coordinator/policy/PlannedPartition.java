@@ -76,8 +76,16 @@ final class PlannedPartition {
         return reported.readyNanos() >= 0
                 && (pair.getCopyState(this).isLoaded()
                         || pair.allowedPartitionIds().test(getId()))
-                && (pair.getCopyState(this) != PairLoad.CopyState.NONE
-                        || pair.requiredBytes() <= Math.max(ownerAvailableBytes, 0));
+                && hasMemoryFor(pair);
+    }
+
+    /** The partition drops a standby once an arriving pair needs its memory. */
+    private boolean hasMemoryFor(PairLoad pair) {
+        return switch (pair.getCopyState(this)) {
+            case NONE -> pair.requiredBytes() <= Math.max(ownerAvailableBytes, 0);
+            case STANDBY, LOADING_STANDBY -> availableBytes >= 0 || pair.sizeBytes() <= ownerAvailableBytes;
+            case HANDOFF, LOADING_TARGET -> true;
+        };
     }
 
     /** Returns how much memory remains until the largest pair here reaches its share and refuses orders, after the arrival of a pair of addedPairBytes. */
