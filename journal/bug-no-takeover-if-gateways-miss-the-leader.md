@@ -6,8 +6,8 @@
   within 30 s, so only the third gateway reached the pair's owner.
 - **Cause:** `ReachabilityMatrix` took the majority among the gateways that report to the leader.
 - **Fix:** Each partition reports whose pings it receives. A gateway that only partitions hear counts in the majority, with each partition's
-  own observation. A useful successor reaches both the leader and those gateways, so this path always exists; a relay through the followers
-  would not. `canTrade` no longer has the condition.
+  own observation. If the leader does not hear their partition either, [it resigns](bug-leader-stays-with-gateway-minority.md).
+  `canTrade` no longer has the condition.
 - **Tests:** `PartialCutTest.shouldReplaceAnOwnerIfMostGatewaysReachNeitherItNorTheLeader` failed without the fix.
   `shouldReplaceAnOwnerIfMostGatewaysReachNeitherItNorAnyCoordinator` and `shouldKeepOwnersWhileGatewaysThatMissTheLeaderStopAndReturn` are new.
 - **Cost:** A partition's report has one row for each gateway that it does not hear.

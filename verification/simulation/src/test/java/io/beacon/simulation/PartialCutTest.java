@@ -134,6 +134,34 @@ class PartialCutTest {
         verifyTakeoverAfterGatewayCut("L C1 C2 P0");
     }
 
+    @Test
+    void shouldReplaceAnOwnerIfTheLeaderReachesNeitherMostGatewaysNorTheirPartition() {
+        ScriptedRun run = startRunWithThreeGateways();
+        run.world.runFor(3 * SECOND);
+        List<Member> majoritySide = parseSide(run, "P1 G1 G2");
+        for (Member member : parseSide(run, "L P0 P2 G0")) {
+            run.injectFault(member, NodeFault.CUT, 60 * SECOND, majoritySide);
+        }
+
+        run.world.runFor(3 * SECOND);
+
+        assertThat(run.simulation.monitor.getOwnerHost(ScriptedRun.PAIR_ID)).isEqualTo(run.target.host());
+    }
+
+    @Test
+    void shouldStopChangingTheLeaderWhileMostGatewaysAndAPartitionAreUnreachable() {
+        ScriptedRun run = startRunWithThreeGateways();
+        run.world.runFor(3 * SECOND);
+        parseSide(run, "P1 G1 G2").forEach(member -> run.injectFault(member, NodeFault.CUT, 60 * SECOND));
+        run.world.runFor(6 * SECOND);
+        Member leader = run.cluster.findLeader();
+
+        for (int elapsedSeconds = 0; elapsedSeconds < 40; elapsedSeconds++) {
+            run.world.runFor(SECOND);
+            assertThat(run.cluster.findLeader()).isNotNull().isEqualTo(leader);
+        }
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"KILL", "PAUSE", "POWER_LOSS"})
     void shouldKeepOwnersWhileGatewaysThatMissTheLeaderStopAndReturn(NodeFault fault) {
