@@ -9,6 +9,8 @@
 - **Fix:** `MarketDataServer.startLoads` starts four loads, and then queues itself behind their tasks. In the same run the timer ran at least three
   times per second, and the other subscription continued. Books that were not loaded within `timeout_seconds`, 177 of 400, got the retryable
   `unavailable`; before, all 400 did.
+- **Limit:** With that feed, the other subscription continued in 3 of 4 runs, and in 0 of 2 before. The thread, at 7% of a core, still stalls for
+  1 to 2 s when the requests arrive, probably because it handles all 400 in one round. Above `max_staleness_millis`, subscriptions end as documented.
 - **Failed attempt:** Eight loads per round still added tasks faster than the loop ran them.
 - **Ruled out:** flow control for the polls of `CommittedLogReader`. In the failing run, every poll was answered within 233 ms.
 - **Test:** `SubscriptionLimitTest.shouldSpreadTheLoadsOfManyBooksOverTime`. The simulator has no cost per task, so it checks only the pacing.
