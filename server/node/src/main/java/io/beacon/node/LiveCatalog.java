@@ -3,6 +3,7 @@ package io.beacon.node;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.Role;
@@ -77,23 +78,34 @@ public final class LiveCatalog {
 
     /** Returns the newest committed catalog in the data directories of this machine, or null. */
     public static @Nullable Catalog findStoredCatalog(ClusterFile file) throws IOException {
-        List<Catalog> copies = new ArrayList<>();
-        for (Member member : file.getCatalog().members()) {
-            copies.add(readStoredCopy(file.getDataDirectory(member)));
-        }
-        Catalog newest = selectNewestCopy(copies);
+        Catalog newest = readNewestCopy(
+                file.getCatalog().members().stream().map(file::getDataDirectory).toList(), LiveCatalog::readStoredCopy);
         return newest.isCommitted() ? newest.withMembersOf(file.getCatalog()) : null;
     }
 
-    /** Returns the newest copy of the cluster that most copies name, because a leftover directory may be another cluster's. */
-    static Catalog selectNewestCopy(List<Catalog> copies) {
-        Map<String, Long> countsByClusterId = copies.stream()
-                .filter(Catalog::hasClusterId)
-                .collect(Collectors.groupingBy(Catalog::clusterId, Collectors.counting()));
-        return copies.stream()
-                .max(Comparator.comparingLong((Catalog copy) -> countsByClusterId.getOrDefault(copy.clusterId(), 0L))
-                        .thenComparingLong(Catalog::version))
-                .orElse(Catalog.EMPTY);
+    interface CopyReader {
+        Catalog readCopy(Path directory) throws IOException;
+    }
+
+    /**
+     * Returns the newest copy of the cluster that most copies name, because a leftover directory may be another cluster's. It holds one
+     * copy at a time, because each can have a million key digests.
+     */
+    static Catalog readNewestCopy(List<Path> directories, CopyReader reader) throws IOException {
+        record Summary(Path directory, String clusterId, long version) {}
+        List<Summary> summaries = new ArrayList<>();
+        for (Path directory : directories) {
+            Catalog copy = reader.readCopy(directory).withKeys(KeyState.EMPTY);
+            summaries.add(new Summary(directory, copy.clusterId(), copy.version()));
+        }
+        Map<String, Long> countsByClusterId = summaries.stream()
+                .filter(copy -> !copy.clusterId().equals(ClusterIdentity.NONE))
+                .collect(Collectors.groupingBy(Summary::clusterId, Collectors.counting()));
+        Summary newest = summaries.stream()
+                .max(Comparator.comparingLong((Summary copy) -> countsByClusterId.getOrDefault(copy.clusterId(), 0L))
+                        .thenComparingLong(Summary::version))
+                .orElse(null);
+        return newest == null ? Catalog.EMPTY : reader.readCopy(newest.directory());
     }
 
     /** Returns {@link Catalog#EMPTY} if directory has no readable copy. */

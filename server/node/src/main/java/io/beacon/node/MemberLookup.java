@@ -63,10 +63,8 @@ public final class MemberLookup {
             return Catalog.EMPTY;
         }
         try (Stream<Path> directories = Files.list(dataDirectory)) {
-            return LiveCatalog.selectNewestCopy(directories
-                    .filter(MemberLookup::isMemberDirectory)
-                    .map(MemberLookup::readCatalog)
-                    .toList());
+            return LiveCatalog.readNewestCopy(
+                    directories.filter(MemberLookup::isMemberDirectory).toList(), MemberLookup::readCatalog);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot list " + dataDirectory + ": " + e, e);
         }

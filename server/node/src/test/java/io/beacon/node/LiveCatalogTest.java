@@ -22,6 +22,7 @@ import io.beacon.runtime.NettyEnvironment;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,6 +49,24 @@ class LiveCatalogTest {
 
     @TempDir
     Path directory;
+
+    @Test
+    void shouldNotRetainEveryCopyToFindTheNewest() throws IOException {
+        List<WeakReference<Catalog>> copies = new ArrayList<>();
+
+        Catalog newest = LiveCatalog.readNewestCopy(
+                Stream.of("3", "9", "4", "5").map(Path::of).toList(), member -> {
+                    System.gc();
+                    assertThat(copies)
+                            .filteredOn(reference -> reference.get() != null)
+                            .hasSizeLessThan(2);
+                    Catalog copy = Catalog.EMPTY.withVersion(Long.parseLong(member.toString()));
+                    copies.add(new WeakReference<>(copy));
+                    return copy;
+                });
+
+        assertThat(newest.version()).isEqualTo(9);
+    }
 
     @Test
     void shouldRefuseACopyWithAnyFlippedBit() throws IOException {
@@ -149,11 +168,14 @@ class LiveCatalogTest {
     }
 
     @Test
-    void shouldNotSelectTheNewerCopyOfALeftoverDirectory() {
+    void shouldNotSelectTheNewerCopyOfALeftoverDirectory() throws IOException {
         Catalog own = CATALOG.withClusterId("00000000000000aa");
         Catalog foreign = CATALOG.withClusterId("00000000000000bb").withVersion(2_000);
 
-        assertThat(LiveCatalog.selectNewestCopy(List.of(own.withVersion(999), foreign, own, Catalog.EMPTY)))
+        List<Catalog> copies = List.of(own.withVersion(999), foreign, own, Catalog.EMPTY);
+        List<Path> members = Stream.of("0", "1", "2", "3").map(Path::of).toList();
+
+        assertThat(LiveCatalog.readNewestCopy(members, member -> copies.get(members.indexOf(member))))
                 .isEqualTo(own);
     }
 
