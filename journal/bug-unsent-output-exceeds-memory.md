@@ -10,4 +10,7 @@
 - **Tests:** `UnsentOutputTest` covers the last two changes. The shares were checked only on real processes, with the three runs above.
 - **Cost:** A feed with under 12.5 GiB of direct memory closes slow subscribers earlier. So does a gateway with under 768 MiB per shard.
 - **Regression:** A shard's share first assumed four shards, also where fewer were derived from the cores (independent model-run check, control6-2).
-  With under 192 MiB per shard, the transport can still close a session without `Disconnect` before `max_session_buffer_bytes` applies.
+  `GatewayRoleTest` covers the share.
+- **Not changed:** With under 192 MiB per shard, the transport closes a session without `Disconnect` before `max_session_buffer_bytes` applies. An earlier
+  `SLOW_CONSUMER` would only close it sooner: that message follows the unsent output, which the close must free. With 4 GiB and a session limit of 8 MiB, the
+  gateway logged `SLOW_CONSUMER` during the same list, and the client received no `Disconnect` either. The protocol says that it can be lost.

@@ -23,10 +23,9 @@ final class BufferBudget {
         slotPool = resources.slotPool();
         sessionTable = resources.sessionTable();
         maxBytes = resources.settings().maxShardBufferBytes();
-        // All shards share a quarter of the direct memory.
-        outputShareBytes = resources.environment().getDirectMemoryLimitBytes()
-                / 4
-                / resources.settings().shardCount();
+        outputShareBytes = resources
+                .settings()
+                .computeOutputShareBytes(resources.environment().getDirectMemoryLimitBytes());
     }
 
     /** The transport enforces this at once, and without a message to the client. */

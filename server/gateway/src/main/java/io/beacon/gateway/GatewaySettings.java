@@ -65,6 +65,11 @@ public record GatewaySettings(
                 feedTimeoutMillis);
     }
 
+    /** Returns one shard's limit for unsent output. All shards share a quarter of directMemoryLimitBytes. */
+    public long computeOutputShareBytes(long directMemoryLimitBytes) {
+        return directMemoryLimitBytes / 4 / shardCount;
+    }
+
     public GatewaySettings withShardCount(int count) {
         return new GatewaySettings(
                 count,

@@ -2,6 +2,7 @@ package io.beacon.node;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.fix.FixGateway;
 import io.beacon.fix.FixSettings;
@@ -34,8 +35,7 @@ final class GatewayRole implements NodeRole {
 
     @Override
     public void start(NodeContext context) throws IOException {
-        settings = readSettings(file, context.getBudgetScale())
-                .withShardCount(GatewayShards.chooseShardCount(file, context.getMember(), Machine.detectMachine()));
+        settings = readMemberSettings(file, context.getBudgetScale(), context.getMember(), Machine.detectMachine());
         fixSettings = readFixSettings(file, context.getBudgetScale());
         GatewayWarmUp.runWarmUp(
                 context.getMember(),
@@ -50,6 +50,10 @@ final class GatewayRole implements NodeRole {
     static GatewaySettings readSettings(ClusterFile file, double budgetScale) {
         return file.getSettings(
                 Role.GATEWAY.getLabel(), GatewaySettings.createDefault().scaleBudgets(budgetScale));
+    }
+
+    static GatewaySettings readMemberSettings(ClusterFile file, double budgetScale, Member member, Machine machine) {
+        return readSettings(file, budgetScale).withShardCount(GatewayShards.chooseShardCount(file, member, machine));
     }
 
     static FixSettings readFixSettings(ClusterFile file, double budgetScale) {
