@@ -183,10 +183,11 @@ class Matcher:
         session.cancel_on_disconnect = entry.cancel_on_disconnect == 1
         if entry.entry_type == p.SESSION_FENCE:
             self.record_timestamp()
-            timestamps = dict(remaining_quantity=self.largest_decrease_nanos, filled_quantity=self.highest_before_decrease_nanos,
-                              order_id=session.chain_end_timestamp_nanos)
+            fence_data = dict(remaining_quantity=self.largest_decrease_nanos, filled_quantity=self.highest_before_decrease_nanos,
+                              order_id=session.chain_end_timestamp_nanos,
+                              quantity=int(bool(self.account_orders[session.account_id])))
             self.emit_outcome(entry, False, outcome_type=p.CONTROL, previous_session_sequence=session.chain_end,
-                              **(timestamps if self.rules_version >= 3 else {}))
+                              **(fence_data if self.rules_version >= 3 else {}))
             if had_cancel_on_disconnect:
                 self.cancel_session_orders(entry.session_id)
         elif entry.entry_type == p.SESSION_END:

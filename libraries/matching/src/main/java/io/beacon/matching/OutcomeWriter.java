@@ -180,6 +180,10 @@ final class OutcomeWriter {
                 timestampBounds.getHighestBeforeDecreaseNanos());
     }
 
+    static void setAccountHasOrders(long fenceOutcome, boolean hasOrders) {
+        putLong(fenceOutcome + OutcomeEncoder.quantityEncodingOffset(), hasOrders ? 1 : 0);
+    }
+
     static void setRemainingQuantity(long outcome, long remainingQuantity) {
         putLong(outcome + OutcomeEncoder.remainingQuantityEncodingOffset(), remainingQuantity);
     }

@@ -34,6 +34,7 @@ final class SessionProcessor {
             OutcomeWriter.setPreviousSessionSequence(outcome, SessionTable.getChainEnd(session));
             if (controls.getRulesVersion() >= 3) {
                 outcomes.setFenceTimestamps(outcome, session);
+                OutcomeWriter.setAccountHasOrders(outcome, sessions.hasAccountOrders(session));
             }
             if (hadCancelOnDisconnect) {
                 scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);
@@ -56,7 +57,7 @@ final class SessionProcessor {
         long nonce = EntryRecord.getClientOrderId(entry);
         // The client selects a numbered login's nonce, so a repetition can be another connection's, which needs a
         // result.
-        boolean numbered = EntryRecord.getRelatedId(entry) != 0;
+        boolean numbered = EntryRecord.getRelatedId(entry) > 0;
         if (!numbered && SessionTable.hasLoginNonce(session, nonce)) {
             return;
         }
@@ -72,7 +73,7 @@ final class SessionProcessor {
         int previousGatewayId = SessionTable.getGatewayId(session);
         long requestSequence = createRequestSequence(previousGeneration + 1, 0);
         sessions.prepareWrite(session);
-        sessions.setLoginNonce(session, nonce);
+        sessions.setLoginNonce(session, nonce, EntryRecord.getRelatedId(entry) != 0);
         sessions.setRequestSequence(session, requestSequence);
         sessions.setConnection(session, EntryRecord.getGatewayId(entry), SessionTable.hasCancelOnDisconnect(session));
         OutcomeWriter.setRequestSequence(outcomes.appendControl(entry, OutcomeReason.NONE), requestSequence);
@@ -153,7 +154,9 @@ final class SessionProcessor {
             // attempts.
         }
         long nextGeneration = EntryRecord.getRelatedId(entry);
-        return nextGeneration > 1 && getGeneration(SessionTable.getRequestSequence(session)) >= nextGeneration;
+        return SessionTable.isInstanceKnown(session)
+                && nextGeneration > 1
+                && getGeneration(SessionTable.getRequestSequence(session)) >= nextGeneration;
     }
 
     /** A session whose chain is empty has no order here, so its login continues. */

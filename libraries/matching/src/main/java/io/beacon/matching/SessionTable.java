@@ -47,6 +47,7 @@ final class SessionTable extends RecordPool {
     private static final int FLAG_HAS_NONCE = 2;
     private static final int FLAG_REVOKED = 4;
     private static final int FLAG_DISABLED = 8;
+    private static final int FLAG_INSTANCE_KNOWN = 16;
     /** The account's. It is not in the state hash. */
     private static final int FLAG_LISTING_PARITY = Integer.MIN_VALUE;
 
@@ -117,6 +118,11 @@ final class SessionTable extends RecordPool {
         return getAccountIndex(session) == index ? session : getAccount(session);
     }
 
+    /** Includes cancelled orders with a pending report. */
+    boolean hasAccountOrders(long session) {
+        return getInt(getAccount(session) + ACCOUNT_ORDER_COUNT) > 0;
+    }
+
     static int getAccountIndex(long session) {
         return getInt(session + ACCOUNT_INDEX);
     }
@@ -171,6 +177,11 @@ final class SessionTable extends RecordPool {
         return hasNonce(session) ? getLong(session + LOGIN_NONCE) : 0;
     }
 
+    /** Returns false if the last login's gateway was older than 0.3.0, and so ignored the client's instanceId. */
+    static boolean isInstanceKnown(long session) {
+        return (getInt(session + FLAGS) & FLAG_INSTANCE_KNOWN) != 0;
+    }
+
     /** Negative nonces are ordered, and all others are not. */
     static boolean hasLaterLogin(long session, long nonce) {
         long lastNonce = getLastNonce(session);
@@ -223,10 +234,11 @@ final class SessionTable extends RecordPool {
         return replaceLong(session, CHAIN_END, CHAIN_END_FACTOR, outcomeSequence);
     }
 
-    void setLoginNonce(long session, long nonce) {
+    void setLoginNonce(long session, long nonce, boolean instanceKnown) {
         putLong(session + LOGIN_NONCE, getLastNonce(session)); // Removes a timestamp, which the hash lacks.
         replaceLong(session, LOGIN_NONCE, LOGIN_NONCE_FACTOR, nonce);
-        replaceInt(session, FLAGS, FLAGS_FACTOR, getInt(session + FLAGS) | FLAG_HAS_NONCE);
+        int otherFlags = (getInt(session + FLAGS) & ~FLAG_INSTANCE_KNOWN) | FLAG_HAS_NONCE;
+        replaceInt(session, FLAGS, FLAGS_FACTOR, otherFlags | (instanceKnown ? FLAG_INSTANCE_KNOWN : 0));
     }
 
     void setConnection(long session, int gatewayId, boolean cancelOnDisconnect) {

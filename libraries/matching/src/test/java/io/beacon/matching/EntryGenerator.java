@@ -220,7 +220,7 @@ final class EntryGenerator {
                 int nonce = random.nextInt(6) - 3;
                 yield entry.entryType(EntryType.SESSION_LOGIN)
                         .clientOrderId(nonce)
-                        .relatedId(nonce & 3);
+                        .relatedId(nonce == -3 ? -1 : nonce & 3);
             }
             case 7 -> entry.entryType(random.nextBoolean() ? EntryType.EPOCH_START : EntryType.SEAL);
             case 8, 9 -> {

@@ -25,6 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Examples of docs/matching-rules.md. An outcome is written "type reason session#clientOrderId quantity@price
@@ -59,6 +61,30 @@ class MatchingRulesTest {
                         "FILL 10#1 5@101 0 RESTING",
                         "FILL 20#9 5@101 2 NONE",
                         "RESTED 20#9 17@102 2 RESTING");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, CONTROL 10#", "-1, CONTROL DISCONNECTED", "1, CONTROL DISCONNECTED"})
+    void shouldRefuseAResumeOnlyIfTheLaterLoginIsKnownToBeAnotherClients(long laterRelatedId, String expectedPrefix) {
+        long instanceBits = 7L << Integer.SIZE;
+        applyEntry(createCommand(EntryType.SESSION_LOGIN, 10, instanceBits | 1).relatedId(1));
+        applyEntry(createCommand(EntryType.SESSION_LOGIN, 10, Long.MAX_VALUE).relatedId(laterRelatedId));
+
+        List<String> outcomes = applyEntry(
+                createCommand(EntryType.SESSION_LOGIN, 10, instanceBits | 3).relatedId(2));
+
+        assertThat(outcomes.get(0)).startsWith(expectedPrefix);
+    }
+
+    @Test
+    void shouldReportInAFenceWhetherTheAccountHasOrders() {
+        addOrder(10, 1, SELL, 5, 101);
+        addOrder(10, 2, SELL, 5, 101);
+
+        assertThat(applyEntry(createCommand(EntryType.SESSION_FENCE, 11, 0)))
+                .containsExactly("CONTROL 11#0 1@0 0 NONE");
+        assertThat(applyEntry(createCommand(EntryType.SESSION_FENCE, 20, 0)))
+                .containsExactly("CONTROL 20#0 0@0 0 NONE");
     }
 
     @Test
@@ -212,7 +238,7 @@ class MatchingRulesTest {
 
         assertThat(applyEntry(order)).isEmpty();
         assertThat(applyEntry(fence))
-                .containsExactly("CONTROL 10#0 0@0 0 NONE", "CANCELLED DISCONNECTED 10#1 5@99 0 RESTING");
+                .containsExactly("CONTROL 10#0 1@0 0 NONE", "CANCELLED DISCONNECTED 10#1 5@99 0 RESTING");
         assertThat(applyEntry(order)).containsExactly("SESSION_SUPERSEDED 10#0 0@0 0 NONE");
     }
 

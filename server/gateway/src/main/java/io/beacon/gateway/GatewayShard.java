@@ -68,7 +68,7 @@ public final class GatewayShard {
         resources.feedLinks().attachPartitionLinks(router.getPartitionLinks());
         sessionManager = new SessionManager(resources, router, apiKeys);
         binaryAdapter = new BinaryAdapter(sessionManager);
-        peerGateways = new PeerGateways(environment, router, self, catalog);
+        peerGateways = new PeerGateways(environment, router, resources.sessionTable(), self, catalog);
     }
 
     public void start() {

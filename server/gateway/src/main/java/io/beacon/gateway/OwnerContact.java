@@ -24,6 +24,10 @@ final class OwnerContact {
     long detachedTickCount;
 
     long localFaultTickCount;
+
+    /** Whether {@link PeerGateways} found that the pair may have outcomes which do not reach this gateway. */
+    boolean missingOutcomes;
+
     private long lastCursor;
     private long idleTickCount;
 

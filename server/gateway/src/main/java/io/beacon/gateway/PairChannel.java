@@ -49,7 +49,6 @@ final class PairChannel implements PairSubscription.Listener {
     private int offeredCount;
 
     private boolean cutOff;
-    private boolean reportsWithheld;
     private @Nullable Slot firstUnsent;
     private final GapRecovery gapRecovery;
 
@@ -109,16 +108,6 @@ final class PairChannel implements PairSubscription.Listener {
         }
     }
 
-    /** Ends the sessions whose orders may trade unseen. Those that come later wait or are refused, so {@link #setCutOff} covers them. */
-    void setReportsWithheld(boolean withheld) {
-        if (withheld && !reportsWithheld) {
-            resources.sessionTable().copySessions().stream()
-                    .filter(session -> session.usesPair(pairId))
-                    .forEach(this::disconnectSession);
-        }
-        reportsWithheld = withheld;
-    }
-
     boolean isCutOff() {
         return cutOff;
     }
@@ -137,7 +126,7 @@ final class PairChannel implements PairSubscription.Listener {
         }
     }
 
-    private void disconnectSession(Session session) {
+    void disconnectSession(Session session) {
         if (!session.isClosed()) {
             session.disconnect(
                     DisconnectReason.UNAVAILABLE,
@@ -300,6 +289,7 @@ final class PairChannel implements PairSubscription.Listener {
             long roundTripNanos = resources.clock().getNanos() - command.forwardNanos;
             resources.environment().recordLatency(LatencyStage.LINK_ROUND_TRIP, roundTripNanos, 1);
             ShortAcks.completeAck(receivedOutcomes, outcome.offset(), command.record);
+            command.getSessionPair().recordAck(outcome);
             command.getSessionPair().session.onAck(command, partitionId, epoch, outcome.buffer(), outcome.offset());
         }
     }
@@ -320,7 +310,7 @@ final class PairChannel implements PairSubscription.Listener {
     private void onOrderReport(int partitionId, long epoch) {
         Session session = resources.sessionTable().findSession(outcome.sessionId());
         if (session != null) {
-            session.onOrderReport(pairId, partitionId, epoch, outcome.buffer(), outcome.offset());
+            session.onOrderReport(pairId, partitionId, epoch, outcome);
         }
     }
 

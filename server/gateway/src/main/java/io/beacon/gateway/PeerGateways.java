@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -45,6 +46,7 @@ final class PeerGateways {
 
     private final Environment environment;
     private final Router router;
+    private final SessionTable sessionTable;
     private final Member self;
     private final MessageBuffer message = new MessageBuffer();
     /** Empty while no channel is overdue. */
@@ -57,9 +59,12 @@ final class PeerGateways {
     /** The successive ticks at which some partition was not connected. */
     private long missingLinkTickCount;
 
-    PeerGateways(Environment environment, Router router, Member self, Catalog catalog) {
+    private long nextIdleCheckTickCount;
+
+    PeerGateways(Environment environment, Router router, SessionTable sessionTable, Member self, Catalog catalog) {
         this.environment = environment;
         this.router = router;
+        this.sessionTable = sessionTable;
         this.self = self;
         updateCatalog(catalog);
     }
@@ -94,6 +99,7 @@ final class PeerGateways {
             needsAnswers |= checkChannel(channel);
         }
         checkLogins();
+        checkIdleSessions();
         if (!needsAnswers) {
             closeLinks();
         } else if (peers.isEmpty()) {
@@ -117,14 +123,42 @@ final class PeerGateways {
         boolean overdue =
                 detached || (contact.isActive() && (mayHaveMoved || channel.getWaitingNanos() >= TIMEOUT_NANOS));
         boolean localFault = overdue
-                && (isActiveOnPeer(channel.getPairId(), detached ? Epochs.NONE : contact.getEpoch())
-                        || (!reachesMajority() && tickCount >= quorumExpiryTickCount));
+                && (isActiveOnPeer(channel.getPairId(), detached ? Epochs.NONE : contact.getEpoch()) || isInMinority());
         contact.localFaultTickCount = localFault ? contact.localFaultTickCount + 1 : 0;
         boolean cutOff = contact.localFaultTickCount >= CONFIRMATION_TICK_COUNT;
         channel.setCutOff(
                 cutOff || (channel.isBlocked() && router.getRegistryChannel().isCutOff()));
-        channel.setReportsWithheld(cutOff && (detached || linkMissing));
+        contact.missingOutcomes = cutOff && (detached || linkMissing);
         return overdue;
+    }
+
+    private void checkIdleSessions() {
+        if (tickCount >= nextIdleCheckTickCount
+                && router.getTradingChannels().stream().anyMatch(channel -> channel.ownerContact.missingOutcomes)) {
+            nextIdleCheckTickCount = tickCount + TIMEOUT_TICK_COUNT;
+            peers.forEach(Peer::updateReachablePairs);
+            sessionTable.copySessions().forEach(this::checkIdleSession);
+        }
+    }
+
+    /** Ends a session that may be missing outcomes, unless its resume would only make its other pairs unavailable too. */
+    private void checkIdleSession(Session session) {
+        List<SessionPair> pairs = session.copyPairs();
+        for (SessionPair pair : pairs) {
+            if (pair.channel.ownerContact.missingOutcomes && pair.expectsOutcomes()) {
+                // The owner has ended a login with cancel-on-disconnect, which its client must learn.
+                if (session.hasCancelOnDisconnect()
+                        || isInMinority()
+                        || peers.stream().anyMatch(peer -> peer.canResume(pairs))) {
+                    pair.channel.disconnectSession(session);
+                }
+                return;
+            }
+        }
+    }
+
+    private boolean isInMinority() {
+        return !reachesMajority() && tickCount >= quorumExpiryTickCount;
     }
 
     /** A pending login loses nothing by trying another gateway, so it does not need evidence of a split. */
@@ -181,6 +215,9 @@ final class PeerGateways {
     private final class Peer implements ConnectionHandler {
         final Long2LongHashMap epochsByPairId = new Long2LongHashMap(Epochs.NONE);
         final Link link;
+        /** The trading pairs that a login on this peer can fence. */
+        private final IntHashSet reachablePairIds = new IntHashSet();
+
         private long expiryTickCount;
 
         Peer(Address address) {
@@ -189,6 +226,26 @@ final class PeerGateways {
 
         boolean isResponding() {
             return tickCount < expiryTickCount;
+        }
+
+        boolean canResume(List<SessionPair> pairs) {
+            return pairs.stream().allMatch(pair -> reachablePairIds.contains(pair.channel.getPairId()));
+        }
+
+        void updateReachablePairs() {
+            reachablePairIds.clear();
+            if (isResponding() && reachesOwner(router.getRegistryChannel())) {
+                router.getTradingChannels().stream()
+                        .filter(this::reachesOwner)
+                        .forEach(channel -> reachablePairIds.add(channel.getPairId()));
+            }
+        }
+
+        private boolean reachesOwner(PairChannel channel) {
+            long epoch = epochsByPairId.get(channel.getPairId());
+            return epoch > Epochs.NONE
+                    && epoch >= channel.ownerContact.getEpoch()
+                    && !isActiveOnPeer(channel.getPairId(), epoch);
         }
 
         void sendRequest() {

@@ -7,9 +7,11 @@ import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.Deque;
 import java.util.LinkedList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -109,6 +111,10 @@ public final class Session {
 
     boolean usesPair(int pairId) {
         return pairsById.containsKey(pairId);
+    }
+
+    List<SessionPair> copyPairs() {
+        return List.copyOf(pairsById.values());
     }
 
     long getBufferedBytes() {
@@ -410,15 +416,18 @@ public final class Session {
         recordOutput();
     }
 
-    void onOrderReport(int pairId, int partitionId, long epoch, DirectBuffer buffer, int offset) {
+    void onOrderReport(int pairId, int partitionId, long epoch, OutcomeDecoder report) {
         SessionPair sessionPair = pairsById.get(pairId);
         if (sessionPair == null || !sessionPair.attached) {
             return;
         }
+        if (report.outcomeType() == OutcomeType.OPEN_ORDER) {
+            sessionPair.recordListReport();
+        }
         if (login == null) {
-            reorderBuffer.addReport(sessionPair, partitionId, epoch, buffer, offset);
+            reorderBuffer.addReport(sessionPair, partitionId, epoch, report.buffer(), report.offset());
         } else {
-            login.deferReport(pairId, partitionId, epoch, buffer, offset);
+            login.deferReport(pairId, partitionId, epoch, report.buffer(), report.offset());
         }
         recordOutput();
         manager.getBudget().checkHeapUsage();

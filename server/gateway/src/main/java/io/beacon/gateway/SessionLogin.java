@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionLogin {
     private static final long NO_CURSOR = -1;
+    /** The relatedId of a login without an instanceId. Releases that ignored instanceId wrote 0. */
+    private static final long NO_INSTANCE = -1;
     /** An upper estimate of one message in any client protocol. */
     private static final int MESSAGE_BYTES = 512;
 
@@ -66,6 +68,7 @@ final class SessionLogin {
         PairChannel registry = manager.getRouter().getRegistryChannel();
         CommandFields fields = manager.getControlFields().reset(EntryType.SESSION_LOGIN, 0, registry.getPairId());
         long nonce = resources.environment().getRandom().nextLong(1, Long.MAX_VALUE);
+        fields.relatedId = NO_INSTANCE;
         if (request.instanceId() > 0) {
             nonce = ((long) request.instanceId() << Integer.SIZE) | request.attemptNumber();
             fields.relatedId = request.previousGeneration() + 1L;
@@ -139,6 +142,7 @@ final class SessionLogin {
                             + ", lastSequence=" + chainEnd);
             return;
         }
+        sessionPair.recordFence(fence);
         if (chainEnd == 0) {
             session.removeUnusedPair(pairId);
         } else if (cursor == NO_CURSOR) {

@@ -1,5 +1,8 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +34,40 @@ final class SessionPair {
     @Nullable
     Slot lastHeldOutcome;
 
+    private boolean mayHaveOrders;
+
+    /** The OPEN_ORDER reports that acknowledged lists have yet to yield. */
+    private int pendingListReportCount;
+
     SessionPair(Session session, PairChannel channel) {
         this.session = session;
         this.channel = channel;
+    }
+
+    void recordFence(OutcomeDecoder fence) {
+        mayHaveOrders = fence.quantity() != 0;
+    }
+
+    void recordAck(OutcomeDecoder ack) {
+        if (ack.outcomeType() != OutcomeType.ACCEPTED) {
+            return;
+        }
+        if (ack.entryType() == EntryType.NEW_ORDER) {
+            mayHaveOrders = true;
+        } else if (ack.entryType() == EntryType.LIST_ORDERS) {
+            pendingListReportCount += (int) ack.remainingQuantity();
+            mayHaveOrders &= ack.remainingQuantity() > 0;
+        }
+    }
+
+    void recordListReport() {
+        // The list may be that of an earlier login.
+        pendingListReportCount = Math.max(0, pendingListReportCount - 1);
+    }
+
+    /** Returns whether the pair can yield a report for this login, or end it, without a further command. */
+    boolean expectsOutcomes() {
+        return mayHaveOrders || pendingListReportCount > 0 || (forwarded && session.hasCancelOnDisconnect());
     }
 
     /** Returns true if it is a change. */

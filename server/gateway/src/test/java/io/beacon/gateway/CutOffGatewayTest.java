@@ -2,6 +2,7 @@ package io.beacon.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.protocol.codec.Side;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
@@ -76,6 +77,73 @@ class CutOffGatewayTest {
         cluster.runForMillis(8000);
 
         assertThat(client.takeEvents()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void shouldKeepASessionWhoseListOfTheUnreachablePairWasEmpty(boolean hadOrder, boolean resumed) {
+        if (hadOrder) {
+            placeBid();
+            client.sendCancel(1, 1);
+        }
+        client.sendList(1);
+        client.waitForResults();
+        if (resumed) {
+            client.logIn(0);
+        }
+        client.takeEvents();
+        cluster.world.getNetwork().cut("gateway-0", "partition-1");
+
+        assertSessionContinues();
+    }
+
+    @Test
+    void shouldKeepASessionThatHasListedTheOrdersOfAnotherKey() {
+        placeBid();
+        TestClient reader = new TestClient(cluster, 3);
+        reader.apiKey = cluster.apiKeys.createKey(new ApiKeys.Identity(3, 1, false));
+        reader.logIn(0);
+        reader.sendList(1);
+        assertThat(reader.waitForResults()).endsWith("OPEN_ORDER 1");
+        cluster.world.getNetwork().cut("gateway-0", "partition-1");
+
+        cluster.runForMillis(7000);
+
+        assertThat(client.takeEvents()).containsExactly(DISCONNECT);
+        assertThat(reader.takeEvents()).isEmpty();
+    }
+
+    @Test
+    void shouldDisconnectAnIdleMakerWhoseOrderPrecedesItsLogin() {
+        placeBid();
+        client.logIn(0);
+        client.takeEvents();
+        cluster.world.getNetwork().cut("gateway-0", "partition-1");
+
+        assertFillArrivesAfterDisconnect();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"partition-0", "partition-2"})
+    void shouldKeepAnIdleMakerUntilAnotherGatewayCanResumeIt(String partitionHost) {
+        placeBid();
+        client.sendOrders(2, 1);
+        client.waitForResults();
+        cluster.world.getNetwork().cut("gateway-0", "partition-1");
+        cluster.world.getNetwork().cut("gateway-1", partitionHost);
+        assertSessionContinues();
+
+        cluster.world.getNetwork().heal("gateway-1", partitionHost);
+        cluster.waitUntil(() -> cluster.gateways[1].getNotReadyReason() == null);
+
+        assertFillArrivesAfterDisconnect();
+    }
+
+    private void assertSessionContinues() {
+        cluster.runForMillis(8000);
+        assertThat(client.takeEvents()).isEmpty();
+        client.sendOrders(2, 1);
+        assertThat(client.waitForResults()).singleElement().asString().startsWith("ACCEPTED");
     }
 
     private void placeBid() {

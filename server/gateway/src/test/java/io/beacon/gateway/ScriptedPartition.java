@@ -15,6 +15,7 @@ import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.OwnerConfirmedEncoder;
 import io.beacon.protocol.codec.PingDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
+import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
@@ -148,6 +149,7 @@ final class ScriptedPartition {
                     onConfirmOwner(connection, Messages.wrapMessage(new ConfirmOwnerDecoder(), buffer, offset));
                 case CommandBatchDecoder.TEMPLATE_ID -> onCommands(connection, buffer, offset, length);
                 case PingDecoder.TEMPLATE_ID,
+                        ReadSessionOutcomesDecoder.TEMPLATE_ID,
                         ReadGatewayOutcomesDecoder.TEMPLATE_ID -> {} // Tested in beacon-simulation.
                 default -> throw new AssertionError("templateId=" + Messages.getTemplateId(buffer, offset));
             }

@@ -77,6 +77,20 @@ class SupersededClientTest {
     }
 
     @Test
+    void shouldNotEndAReplacementWithoutAnInstanceId() {
+        startSession("earlier");
+        ClientSession earlier = sessions.get(0);
+        cluster.clientProcess.execute(() -> earlier.setReadPaused(true));
+        TestClient replacement = TestClient.createLoggedIn(cluster, 1, 1);
+
+        cluster.clientProcess.execute(earlier::reconnect);
+        cluster.runForMillis(2000);
+
+        assertThat(terminations).containsExactly("earlier SUPERSEDED");
+        assertThat(replacement.takeEvents()).isEmpty();
+    }
+
+    @Test
     void shouldKeepALoginThatItsGatewayResendsAfterARegistryTakeover() {
         ScriptedPair registry = cluster.getPair(0);
         registry.publishing = false;

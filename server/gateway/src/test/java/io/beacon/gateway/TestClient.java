@@ -10,6 +10,7 @@ import io.beacon.protocol.codec.CancelOrderEncoder;
 import io.beacon.protocol.codec.DisconnectDecoder;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.HeartbeatDecoder;
+import io.beacon.protocol.codec.ListOrdersEncoder;
 import io.beacon.protocol.codec.LoginAcceptedDecoder;
 import io.beacon.protocol.codec.LoginEncoder;
 import io.beacon.protocol.codec.NewOrderEncoder;
@@ -131,6 +132,14 @@ final class TestClient implements ConnectionHandler {
                 .requestSequence(addCommand(pairId))
                 .pairId(pairId)
                 .clientOrderId(clientOrderId);
+        sendMessage();
+    }
+
+    void sendList(int pairId) {
+        message.beginMessage(new ListOrdersEncoder())
+                .requestSequence(addCommand(pairId))
+                .pairId(pairId)
+                .clientOrderId(0);
         sendMessage();
     }
 

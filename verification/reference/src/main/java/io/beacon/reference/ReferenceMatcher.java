@@ -118,7 +118,7 @@ public final class ReferenceMatcher {
 
     private void applySessionLogin() {
         Session session = getOrCreateSession();
-        boolean numbered = entry.relatedId() != 0;
+        boolean numbered = entry.relatedId() > 0;
         if (!numbered && session.lastLoginNonce != null && session.lastLoginNonce == entry.clientOrderId()) {
             return;
         }
@@ -135,7 +135,10 @@ public final class ReferenceMatcher {
         long lastNonce = session.lastLoginNonce == null ? 0 : session.lastLoginNonce;
         boolean sameInstance = entry.clientOrderId() >>> Integer.SIZE == lastNonce >>> Integer.SIZE;
         boolean late = numbered && sameInstance && entry.clientOrderId() <= lastNonce;
-        boolean replaced = entry.relatedId() > 1 && !sameInstance && session.getGeneration() >= entry.relatedId();
+        boolean replaced = entry.relatedId() > 1
+                && !sameInstance
+                && session.lastLoginHasRelatedId
+                && session.getGeneration() >= entry.relatedId();
         if (late || replaced) {
             publishControl(OutcomeReason.DISCONNECTED);
             return;
@@ -143,6 +146,7 @@ public final class ReferenceMatcher {
         int previousGeneration = session.getGeneration();
         int previousGatewayId = session.gatewayId;
         session.lastLoginNonce = entry.clientOrderId();
+        session.lastLoginHasRelatedId = entry.relatedId() != 0;
         session.gatewayId = entry.gatewayId();
         session.highestRequestSequence = RequestSequences.createRequestSequence(previousGeneration + 1, 0);
         publisher.beginHead(OutcomeType.CONTROL).requestSequence(session.highestRequestSequence);
@@ -158,10 +162,12 @@ public final class ReferenceMatcher {
         if (admitRequest(session)) {
             TimestampHistory reported =
                     rulesVersion < 3 ? TimestampHistory.EMPTY : timestamps.addTimestamp(entry.timestampNanos());
+            long orderFlag = book.listOrders(session.accountId).isEmpty() ? 0 : 1;
             publisher
                     .beginHead(OutcomeType.CONTROL)
                     .previousSessionSequence(session.chainEndSequence)
                     .orderId(rulesVersion < 3 || session.lastLoginNonce != null ? 0 : session.chainEndTimestampNanos)
+                    .quantity(rulesVersion < 3 ? entry.quantity() : orderFlag)
                     .remainingQuantity(reported.largestDecreaseNanos())
                     .filledQuantity(reported.highestBeforeDecreaseNanos());
             publisher.publishOutsideChain();

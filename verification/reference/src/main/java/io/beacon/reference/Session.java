@@ -18,6 +18,8 @@ final class Session {
     @Nullable
     Long lastLoginNonce;
 
+    boolean lastLoginHasRelatedId;
+
     Session(int sessionId, int accountId) {
         this.sessionId = sessionId;
         this.accountId = accountId;
