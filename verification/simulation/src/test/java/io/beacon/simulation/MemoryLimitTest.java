@@ -10,6 +10,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.AdminService;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
@@ -62,6 +63,19 @@ class MemoryLimitTest {
         assertThat(isAcknowledged(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.MASS_CANCEL, Side.NONE, 0)))
                 .isTrue();
         run.verifyRecovery();
+    }
+
+    @Test
+    void shouldNotKeepMigratingAFullBookBetweenPartitionsWithTheSameLimit() {
+        restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), LIMIT_BYTES);
+        fillBook();
+        run.world.runFor(60 * SECOND);
+
+        assertThat(isAcknowledged(createOrder(PAIR_ID, 1))).isFalse();
+        // One migration to the empty partition gains the memory of the other pair.
+        assertThat(run.cluster.callAdmin(AdminService::getMigrations))
+                .extracting(MigrationRecord::targetPartitionId)
+                .hasSizeLessThanOrEqualTo(1);
     }
 
     @Test

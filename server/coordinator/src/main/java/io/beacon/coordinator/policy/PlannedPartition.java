@@ -20,6 +20,9 @@ final class PlannedPartition {
     int arrivingCount;
     int leavingCount;
 
+    /** The largest pair's reserve for a snapshot. ownerAvailableBytes excludes it, but it does not lower a book's limit. */
+    private long headroomBytes;
+
     /** Also true while that pair is leaving. */
     boolean ownsHotPair;
 
@@ -40,6 +43,7 @@ final class PlannedPartition {
     void addPair(PairLoad pair) {
         pairs.add(pair);
         largestPairBytes = Math.max(largestPairBytes, pair.sizeBytes());
+        headroomBytes = Math.max(headroomBytes, pair.requiredBytes() - pair.sizeBytes());
         demand += pair.demand();
         expectedDemand += pair.expectedDemand();
     }
@@ -90,7 +94,7 @@ final class PlannedPartition {
 
     /** Returns how much memory remains until the largest pair here reaches its share and refuses orders, after the arrival of a pair of addedPairBytes. */
     long computeGrowthBytes(long addedPairBytes) {
-        return ownerAvailableBytes - addedPairBytes - Math.max(largestPairBytes, addedPairBytes);
+        return ownerAvailableBytes + headroomBytes - addedPairBytes - Math.max(largestPairBytes, addedPairBytes);
     }
 
     /** Returns whether pair, which this partition owns, refuses orders for lack of this partition's memory. */
