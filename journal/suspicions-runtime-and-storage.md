@@ -41,3 +41,25 @@ ten times a gateway's 3,000 sessions was not reached. The heap is the live total
 
 Other runs found three bugs: [replay buffers](bug-replay-buffers-exceed-memory.md), [unsent output](bug-unsent-output-exceeds-memory.md) and
 [queues](bug-session-queues-keep-capacity.md).
+
+## `memory-limit`, `crash` and a full migration history
+
+A model ran these on 32 cores with a load average of 30 to 120, so they say nothing about latency. Each run had no violation and no
+unresolved command. The first run of each scenario used 54e1128; the others had [the fix](bug-full-book-migrates-repeatedly.md) that it led to.
+
+| Scenario | Seed | Commands | Notes |
+|---|---|---|---|
+| `memory-limit` | 307076393 | 33M | 12 migrations |
+| `memory-limit` | 307076393 | 34M | 1 migration, to the spare |
+| `crash` | 238748572 | 184M | The load ended after 48 of the 81 faults |
+| `crash --scale 0.25` | 840235575 | 33M | The load ended after 67 faults |
+| The same with only the last 14 faults, at twice their intervals | 25532847 | 10M | All were injected |
+
+- **The 59,577 unresolved commands of `memory-limit` on 8a63c3d (K29)** did not recur. The generator lagged by at most 2.2 s at p99, within its drain timeout
+  of 8 s. That fits [the earlier explanation](memory-budgets.md#memory-limit-with-too-few-cores); the original data no longer exists to prove it.
+- **The report without a migration, of seed 307076393 (K29),** did not recur. In the first run the preload made the pair hot, and it moved 0.4 s before
+  the load began. The cause in the old run is not established.
+- **With `migration_history_count: 5000`, migrations are slow but do not stall.** 16 clients requested 9,008 in 212 s. The rate fell from 117/s to
+  about 31/s as the history filled, and then stayed there. No pair waited 1 s between two.
+- **`another member listens`, with `actualMember=journal-0`, at a restarting gateway's address** is harmless. The warm-up's temporary replica uses
+  that port, and the handshake refuses it.
