@@ -60,6 +60,10 @@ final class OrderBook extends RecordPool {
         return Math.min(segments.getUnusedBytes(), treeNodes.getUnusedBytes());
     }
 
+    long getReusableRecordCount() {
+        return Math.min(getUnusedCount(), Math.min(segments.getUnusedCount(), treeNodes.getUnusedCount()));
+    }
+
     long getStateHash() {
         return Hashes.appendValue(orderHashSum, priorityHash);
     }

@@ -137,6 +137,11 @@ public final class PairState implements AutoCloseable {
         return book.getUnusedLevelBytes();
     }
 
+    /** Returns the smallest number of unused records among the pools that a new order may need. */
+    public long getReusableRecordCount() {
+        return book.getReusableRecordCount();
+    }
+
     /** Returns the size of the state's pages. Freed records are reused, so it follows the largest size of the book. */
     public long getSizeBytes() {
         return store.getSizeBytes();

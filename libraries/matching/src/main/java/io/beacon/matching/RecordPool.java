@@ -29,9 +29,13 @@ class RecordPool extends PageTable {
         return endIndex;
     }
 
+    long getUnusedCount() {
+        return (long) getPageCount() * (LINES_PER_PAGE / linesPerRecord - 1) - usedCount;
+    }
+
     /** Returns the length of the unused records in the pool's pages, or Long.MAX_VALUE if they are at least half of all. */
     long getUnusedBytes() {
-        long unusedCount = (long) getPageCount() * (LINES_PER_PAGE / linesPerRecord - 1) - usedCount;
+        long unusedCount = getUnusedCount();
         return unusedCount >= usedCount ? Long.MAX_VALUE : unusedCount * linesPerRecord * PageAllocator.LINE_LENGTH;
     }
 

@@ -23,6 +23,7 @@ public final class PairAdmission {
 
     private final WorkMeter workMeter = new WorkMeter();
     private final FairShare fairShare = new FairShare();
+    private final OrderCreditShare creditShare = new OrderCreditShare();
     private final List<ShardDemand> shards = new ArrayList<>();
     private double grantedWork = Double.POSITIVE_INFINITY;
     private long windowNanos;
@@ -46,6 +47,10 @@ public final class PairAdmission {
         return workMeter;
     }
 
+    public OrderCreditShare getCreditShare() {
+        return creditShare;
+    }
+
     /** Forgets the limits and the latency of an epoch that has ended. */
     public void endEpoch() {
         commitLatencyNanos = 0;
@@ -59,6 +64,7 @@ public final class PairAdmission {
         shard.orderCount = orderCount;
         shard.cancelCount = cancelCount;
         shard.reportNanos = nowNanos;
+        creditShare.recordDemand(nowNanos, orderCount);
         offeredCommandCount += offeredCount;
         if (!shard.listed) {
             shard.listed = true;

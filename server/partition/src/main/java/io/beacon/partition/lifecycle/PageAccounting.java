@@ -64,7 +64,6 @@ public final class PageAccounting {
     public void enforceBudget() {
         checkedUsedBytes = allocator.getUsedBytes();
         long servingBytes = 0;
-        int ownedCount = 0;
         PairLifecycle standby = null;
         PairLifecycle incoming = null;
         PairLifecycle owned = null;
@@ -76,12 +75,11 @@ public final class PageAccounting {
             servingBytes += pair.getChargedBytes();
             if (pair.getState() instanceof OwnedPair) {
                 owned = selectLarger(owned, pair);
-                ownedCount++;
             } else {
                 incoming = selectLarger(incoming, pair);
             }
         }
-        limitGrowth(servingBytes, ownedCount);
+        limitGrowth(servingBytes);
         PairLifecycle excess = incoming != null ? incoming : owned;
         if (standby != null && getAvailableBytes() < 0) {
             LOG.warn(
@@ -97,13 +95,13 @@ public final class PageAccounting {
         }
     }
 
-    private void limitGrowth(long servingBytes, int ownedCount) {
+    private void limitGrowth(long servingBytes) {
         for (PairLifecycle pair : pairs.getPairs()) {
             if (pair.getState() instanceof OwnedPair owned) {
                 owned.setSizeLimitBytes(budget.computeBookLimitBytes(servingBytes, pair.getChargedBytes()));
-                pair.limitOrderCredits(servingBytes, ownedCount);
             }
         }
+        pairs.divideOrderCredits(budget.computeMaxOrderCredits(servingBytes));
     }
 
     private static PairLifecycle selectLarger(@Nullable PairLifecycle first, PairLifecycle second) {

@@ -1,6 +1,7 @@
 package io.beacon.partition.lifecycle;
 
 import io.beacon.cluster.PairDefinition;
+import io.beacon.partition.admission.OrderCreditShare;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.checkpoint.CheckpointSchedule;
 import io.beacon.partition.matcher.PairReplica;
@@ -8,6 +9,7 @@ import io.beacon.partition.migration.MigrationReport;
 import io.beacon.partition.migration.TargetMigration;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
 import io.beacon.protocol.codec.PairFailureEncoder;
 import io.beacon.protocol.codec.PairRole;
@@ -42,6 +44,9 @@ public final class PairLifecycle {
     private final Transitions transitions = new Transitions();
     private HostedPair state;
     private PairRole role = PairRole.LOADING;
+
+    /** The consumers that share the book's unused records while no page is free for orders, and otherwise 0. */
+    private int reusingConsumerCount;
 
     PairLifecycle(PairServices services, Listener listener, PairDefinition definition) {
         this.services = services;
@@ -166,6 +171,9 @@ public final class PairLifecycle {
         PairReplica replica = state.getReplica();
         RuntimeException failure = replica == null ? null : replica.getFailure();
         if (failure == null) {
+            if (reusingConsumerCount > 0 && replica != null) {
+                limitOrderCreditsToReuse(replica.getReusableRecordCount());
+            }
             return state.finishRound();
         }
         LOG.error("cannot apply an entry: pairId={}", definition.pairId(), failure);
@@ -182,11 +190,28 @@ public final class PairLifecycle {
         }
     }
 
-    /** A forwarded order cannot be refused, so those of all consumers and owned pairs must fit in the free memory. */
-    void limitOrderCredits(long totalBytes, int ownedPairCount) {
-        long streamCount =
-                (long) ownedPairCount * services.publishing().getRoutes().getConsumerCount();
-        admission.setMaxOrderCredits(services.context().getBudget().computeMaxOrderCredits(totalBytes, streamCount));
+    /** The session registry takes no orders. */
+    boolean isOwnedBook() {
+        return state instanceof OwnedPair && definition.pairId() != Records.SESSION_REGISTRY_PAIR_ID;
+    }
+
+    OrderCreditShare getCreditShare() {
+        return admission.getCreditShare();
+    }
+
+    /** Applies the credit share, which is per consumer. */
+    void limitOrderCredits(int consumerCount) {
+        long creditCount = getCreditShare().getCreditCount();
+        reusingConsumerCount = creditCount == 0 ? consumerCount : 0;
+        if (creditCount > 0) {
+            admission.setMaxOrderCredits(creditCount);
+        }
+    }
+
+    /** Reuse allocates no page, so {@link PageAccounting} does not notice it. */
+    private void limitOrderCreditsToReuse(long recordCount) {
+        admission.setMaxOrderCredits(
+                recordCount == 0 ? 0 : Long.highestOneBit(Math.max(1, recordCount / reusingConsumerCount)));
     }
 
     /** Drops a copy that cannot continue here, and tells the coordinators. The other pairs are unaffected. */

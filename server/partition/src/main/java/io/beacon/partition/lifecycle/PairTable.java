@@ -1,6 +1,7 @@
 package io.beacon.partition.lifecycle;
 
 import io.beacon.cluster.PairDefinition;
+import io.beacon.partition.admission.OrderCreditShare;
 import io.beacon.partition.admission.PartitionAdmission;
 import io.beacon.partition.checkpoint.CheckpointPermits;
 import io.beacon.partition.checkpoint.FinalCheckpoints;
@@ -13,7 +14,9 @@ import io.beacon.partition.publisher.PublisherResources;
 import io.beacon.partition.publisher.RouteAnnouncer;
 import io.beacon.partition.publisher.SessionRegeneration;
 import io.beacon.protocol.codec.PairRole;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.ArrayUtil;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -22,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The pairs of a partition, and the round that takes them through the stages. */
 public final class PairTable implements PairLifecycle.Listener, MemoryReserve.Demand, SessionRegeneration.OwnedPairs {
     private final PairServices services;
+    private final List<OrderCreditShare> creditShares = new ArrayList<>();
     private final SessionRegeneration sessionRegeneration;
     private final Int2ObjectHashMap<PairLifecycle> pairsById = new Int2ObjectHashMap<>();
 
@@ -131,6 +135,24 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
         }
         sessionRegeneration.onTick();
         services.memory().refill();
+    }
+
+    /** A forwarded order cannot be refused, so all consumers and owned pairs share totalCount credits. */
+    void divideOrderCredits(long totalCount) {
+        int consumerCount = Math.max(1, services.publishing().getRoutes().getConsumerCount());
+        creditShares.clear();
+        for (PairLifecycle pair : pairs) {
+            if (pair.isOwnedBook()) {
+                creditShares.add(pair.getCreditShare());
+            }
+        }
+        OrderCreditShare.divideCredits(
+                services.context().getNanos(), (totalCount + consumerCount - 1) / consumerCount, creditShares);
+        for (PairLifecycle pair : pairs) {
+            if (pair.isOwnedBook()) {
+                pair.limitOrderCredits(consumerCount);
+            }
+        }
     }
 
     public SessionRegeneration getSessionRegeneration() {

@@ -20,6 +20,7 @@ final class PairProgress {
     long restingOrderCount;
     long unusedOrderBytes;
     long unusedLevelBytes;
+    long reusableRecordCount;
     long sizeBytes;
     boolean hasQueuedScans;
 
@@ -37,6 +38,7 @@ final class PairProgress {
         restingOrderCount = state.getRestingOrderCount();
         unusedOrderBytes = state.getUnusedOrderBytes();
         unusedLevelBytes = state.getUnusedLevelBytes();
+        reusableRecordCount = state.getReusableRecordCount();
         hasQueuedScans = state.hasQueuedScans();
         sizeBytes = state.getSizeBytes();
         cancelOnDisconnectGatewayIds.clear();

@@ -234,6 +234,10 @@ public final class PairReplica {
         return progress.unusedLevelBytes;
     }
 
+    public long getReusableRecordCount() {
+        return progress.reusableRecordCount;
+    }
+
     public long getSizeBytes() {
         return progress.sizeBytes;
     }

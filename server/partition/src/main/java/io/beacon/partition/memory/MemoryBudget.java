@@ -53,13 +53,13 @@ public record MemoryBudget(long pageBytes, long entryCount, long outcomeCount, l
         return Math.min(computeConsumerLimit(pageBytes, totalBytes, ownBytes), Math.max(0, remainingBytes));
     }
 
-    /** Returns the orders that each of streamCount command streams may have in flight. It is a power of two, so it rarely changes.
-     * It is 0 once half of the reserve is used, because small books still add pages above their limits. */
-    public long computeMaxOrderCredits(long totalBytes, long streamCount) {
-        if (pageBytes - totalBytes < pageBytes / RESERVE_DIVISOR / 2) {
-            return 0;
-        }
-        return Long.highestOneBit(Math.max(1, (pageBytes - totalBytes) / MAX_ORDER_BYTES / Math.max(1, streamCount)));
+    /**
+     * Returns the number of orders in flight that fit in the free pages. It is 0 once half of the reserve is used, because
+     * small books still add pages above their limits.
+     */
+    public long computeMaxOrderCredits(long totalBytes) {
+        long freeBytes = pageBytes - totalBytes;
+        return freeBytes < pageBytes / RESERVE_DIVISOR / 2 ? 0 : freeBytes / MAX_ORDER_BYTES;
     }
 
     /** Returns how large one consumer of a share may become. totalUsage includes its ownUsage. */

@@ -1,0 +1,91 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static io.beacon.simulation.Choices.SECOND;
+import static io.beacon.simulation.ScriptedRun.PAIR_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The order credits of a partition without free pages. */
+class OrderCreditTest {
+    private static final int PAIR_COUNT = 16;
+    private static final int BURST_ORDER_COUNT = 500;
+
+    private final ScriptedRun run = new ScriptedRun(1, createPlan());
+    private int commandCount;
+
+    @Test
+    void shouldAcceptOrdersThatReuseTheRecordsOfAnEmptiedBook() {
+        for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
+            run.world.getHost(partition.host()).setDirectMemoryLimitBytes(6 << 20);
+            run.cluster.getProcess(partition).kill();
+            run.cluster.startMember(partition);
+        }
+        run.world.runFor(3 * SECOND);
+        run.simulation.waitUntilReady();
+        run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
+        Member owner = run.cluster.findOwner(PAIR_ID);
+        int firstOrderCount = fillBook(PAIR_ID);
+        for (int pairId = 2; pairId < PAIR_COUNT; pairId++) {
+            fillBook(pairId);
+        }
+        assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1))
+                .as("an order that needs a new page")
+                .isFalse();
+
+        assertThat(trySendCommands(PAIR_ID, EntryType.MASS_CANCEL, 1)).isTrue();
+        run.world.runFor(SECOND);
+
+        assertThat(fillBook(PAIR_ID)).isBetween(BURST_ORDER_COUNT, firstOrderCount);
+        assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(owner);
+    }
+
+    /** Returns the number of orders in the bursts that had no refusal. */
+    private int fillBook(int pairId) {
+        int orderCount = 0;
+        while (orderCount < 20_000 && trySendCommands(pairId, EntryType.NEW_ORDER, BURST_ORDER_COUNT)) {
+            orderCount += BURST_ORDER_COUNT;
+        }
+        return orderCount;
+    }
+
+    /** Returns false if a command is refused. */
+    private boolean trySendCommands(int pairId, EntryType type, int count) {
+        long refusalCount = run.trader.getRefusalCount();
+        for (int index = 0; index < count; index++) {
+            commandCount++;
+            run.trader.sendCommand(new Trader.Command(
+                    pairId,
+                    type,
+                    Side.SELL,
+                    OrderType.GOOD_TILL_CANCELLED,
+                    SelfTradePrevention.CANCEL_TAKER,
+                    5_000_000 + commandCount,
+                    1_000 + commandCount,
+                    1,
+                    0));
+        }
+        run.world.runFor(200 * MILLISECOND);
+        return run.trader.getRefusalCount() == refusalCount;
+    }
+
+    private static ClusterPlan createPlan() {
+        Catalog fixed = ClusterPlan.createFixed().catalog();
+        List<PairDefinition> pairs = new ArrayList<>(fixed.pairs());
+        for (int pairId = 2; pairId <= PAIR_COUNT; pairId++) {
+            pairs.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0));
+        }
+        return TestPlans.createPlan(new Catalog(0, fixed.members(), pairs, 1, List.of(), List.of()), "{}");
+    }
+}
