@@ -12,3 +12,13 @@ A model-run reading asked what each of them may hide.
 The same reading suspected four faults of memory and waiting. All were bugs: the [message index and stalled
 loads](bug-fix-index-and-stalled-loads.md), [fills that starve a cancel](bug-fix-fills-exceed-memory.md), and the [delayed
 cancel-on-disconnect](bug-fix-logout-delays-cancellation.md).
+
+## Stored sessions after the budget has shrunk
+
+A small heap [lowers](bug-budgets-exceed-heap.md) `max_memory_bytes`. A model's reading found no loss of a stored session's own state:
+
+- `max_open_order_count` does not shrink. Only the [limit on orders of other protocols](../docs/fix.md) does, as documented.
+- Loading an earlier checkpoint removes only such orders
+  (`TradingCheckpointTest.shouldLimitTheOrdersOfOtherProtocolsInAVersion2Checkpoint`).
+- A replay with another limit may count other order numbers, but each request logs its `clientOrderId`, and later ones are above it.
+- A session that no longer fits is disconnected with `SESSION_MEMORY_LIMIT`, and its log remains. The changelog's upgrade step keeps the budget.

@@ -20,6 +20,14 @@ public interface Connection extends FrameOutput {
         return true;
     }
 
+    /**
+     * Returns the queued bytes at which a sender that can wait should stop, so that the thread's output stays within the
+     * budget of {@link #tryAdmit}. It is positive.
+     */
+    default long getSendLimitBytes() {
+        return Long.MAX_VALUE;
+    }
+
     boolean isOpen();
 
     /**

@@ -25,6 +25,12 @@ final class ConnectionBudget {
     /** Lets clients and nodes authenticate on this thread while another thread's connections fill the process. */
     private static final int MIN_ANONYMOUS_COUNT = 64;
 
+    /** A full socket retains two partly used buffers, and each may have eight times the length of its content. */
+    private static final int MAX_BUFFER_OVERHEAD_FACTOR = 16;
+
+    /** Fits in the smallest buffer, with a message header. */
+    private static final int MIN_SEND_LIMIT_BYTES = 512;
+
     private final ConnectionLimit limit;
 
     /** In the order of their acceptance. */
@@ -34,6 +40,7 @@ final class ConnectionBudget {
     private long totalInputBytes;
     private long totalOutputBytes;
     private long maxOutputBytes;
+    private int sendingAccountCount;
     private long nextLogNanos = System.nanoTime();
 
     ConnectionBudget(ConnectionLimit limit) {
@@ -144,6 +151,7 @@ final class ConnectionBudget {
             if (closed) {
                 return;
             }
+            sendingAccountCount += Long.signum(outputBytes + bytes) - Long.signum(outputBytes);
             outputBytes += bytes;
             if (admitted) {
                 totalOutputBytes += bytes;
@@ -157,6 +165,16 @@ final class ConnectionBudget {
             return totalOutputBytes - maxOutputBytes > maxOutputBytes / 4
                     && admitted
                     && outputBytes * admittedAccounts.size() > maxOutputBytes;
+        }
+
+        /** The accounts with unsent output and one more share what is free, so idle connections do not lower the limit. */
+        long getSendLimitBytes() {
+            long shareBytes = (maxOutputBytes - totalOutputBytes) / (sendingAccountCount + 1);
+            return Math.max(MIN_SEND_LIMIT_BYTES, shareBytes / MAX_BUFFER_OVERHEAD_FACTOR);
+        }
+
+        void logOutputExcess() {
+            logExcess("maxOutputBytes", maxOutputBytes);
         }
 
         void close() {

@@ -79,9 +79,9 @@ final class FrameWriter {
         }
         passBufferToChannel();
         channel.flush();
+        nextPoolIndex = 0;
         if (getChannelBytes() == 0) {
             channelEmpty = directSocket != null;
-            nextPoolIndex = 0;
             passedCapacityBytes = 0;
         } else {
             blocked = true;

@@ -112,6 +112,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
 
     @Override
+    public long getSendLimitBytes() {
+        return account == null ? Long.MAX_VALUE : account.getSendLimitBytes();
+    }
+
+    @Override
     public long getQueuedBytes() {
         long queuedBytes = open ? writer.getQueuedBytes() + (link == null ? 0 : link.getPendingBlockLength()) : 0;
         queuedBytesObserved |= queuedBytes > 0;
@@ -332,6 +337,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         if (charged != null && charged.isAboveOutputShare()) {
             flush();
             if (charged.isAboveOutputShare()) {
+                charged.logOutputExcess();
                 close();
                 writer.discardBuffer();
                 charged.close();

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 class UnsentOutputTest {
     private static final long BUDGET_BYTES = 1 << 20;
 
+    private final ConnectionBudget budget = new ConnectionBudget(new ConnectionLimit(2000));
     private final UnsafeBuffer message = new UnsafeBuffer(new byte[4096]);
 
     @Test
@@ -44,17 +45,53 @@ class UnsentOutputTest {
 
     @Test
     void shouldChargeWholeBuffersWhileTheSocketIsFull() {
-        EmbeddedChannel channel = new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
-            @Override
-            public void flush(ChannelHandlerContext context) {}
-        });
-        FrameWriter writer = new FrameWriter(channel, List.of(new BufferPool(64 << 10, 0)), () -> {});
+        FrameWriter writer = new FrameWriter(createFullChannel(), List.of(new BufferPool(64 << 10, 0)), () -> {});
 
         writer.writeBytes(message, 0, 1);
         writer.flush();
         writer.writeBytes(message, 0, 1);
 
         assertThat(writer.getRetainedBytes()).isEqualTo(128 << 10);
+    }
+
+    @Test
+    void shouldStayWithinTheBudgetIfSendersStopAtTheSendLimit() {
+        long budgetBytes = 8 * BUDGET_BYTES;
+        List<BufferPool> pools =
+                List.of(new BufferPool(1 << 10, 0), new BufferPool(8 << 10, 0), new BufferPool(64 << 10, 0));
+        long retainedBytes = 0;
+        for (int index = 0; index < 1000; index++) {
+            FrameWriter writer = new FrameWriter(createFullChannel(), pools, () -> {});
+            ConnectionBudget.Account account = budget.openAccount(writer::getRetainedBytes, () -> {});
+            assertThat(account.tryAdmit(budgetBytes)).isTrue();
+            while (writer.getQueuedBytes() < account.getSendLimitBytes()) {
+                writer.writeBytes(message, 0, (int) Math.min(message.capacity(), account.getSendLimitBytes() / 2));
+                writer.flush();
+                account.setOutputBytes(writer.getRetainedBytes());
+            }
+            retainedBytes += writer.getRetainedBytes();
+        }
+
+        assertThat(retainedBytes).isLessThan(budgetBytes);
+    }
+
+    @Test
+    void shouldNotLowerTheSendLimitForIdleConnections() {
+        for (int index = 0; index < 1000; index++) {
+            ConnectionBudget.Account account = budget.openAccount(() -> 0, () -> {});
+            assertThat(account.tryAdmit(BUDGET_BYTES)).isTrue();
+            account.addOutputBytes(100);
+            account.setOutputBytes(0);
+
+            assertThat(account.getSendLimitBytes()).isEqualTo(BUDGET_BYTES / 16);
+        }
+    }
+
+    private static EmbeddedChannel createFullChannel() {
+        return new EmbeddedChannel(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void flush(ChannelHandlerContext context) {}
+        });
     }
 
     private long measureMaxQueuedBytes(Connection connection) {

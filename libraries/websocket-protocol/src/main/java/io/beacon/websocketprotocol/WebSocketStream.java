@@ -140,6 +140,11 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
         return connection != null && connection.tryAdmit(outputBudgetBytes);
     }
 
+    /** See {@link Connection#getSendLimitBytes}. */
+    public long getSendLimitBytes() {
+        return connection == null ? Long.MAX_VALUE : connection.getSendLimitBytes();
+    }
+
     public long getQueuedBytes() {
         return connection == null ? 0 : connection.getQueuedBytes();
     }

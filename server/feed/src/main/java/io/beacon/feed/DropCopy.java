@@ -21,10 +21,10 @@ final class DropCopy {
         this.message = message;
     }
 
-    /** Sends the acks and order reports of accountId in block from firstSequence on, if it has any. */
-    void sendOutcomes(Connection connection, int accountId, Block block, long firstSequence) {
+    /** Sends the acks and order reports of accountId in block from firstSequence to before endSequence, if it has any. */
+    void sendOutcomes(Connection connection, int accountId, Block block, long firstSequence, long endSequence) {
         int count = 0;
-        for (long sequence = firstSequence; sequence < block.getEndSequence(); sequence++) {
+        for (long sequence = firstSequence; sequence < endSequence; sequence++) {
             outcome.wrap(block.outcomes, block.getOffset(sequence));
             if (outcome.accountId() == accountId
                     && outcome.outcomeType() != OutcomeType.CONTROL

@@ -157,7 +157,7 @@ final class SubscriberConnection implements ConnectionHandler {
             Subscription subscription = subscriptions.get(nextSubscriptionIndex);
             PairStream stream = subscription.stream;
             if (stream != null && canReadOutcome(subscription, stream)) {
-                if (getConnection().getQueuedBytes() >= SEND_LIMIT_BYTES || sentBytes >= SEND_LIMIT_BYTES) {
+                if (getSendableBytes() <= 0 || sentBytes >= SEND_LIMIT_BYTES) {
                     // The next poll starts with this subscription, so that a busy pair cannot starve it.
                     hasMoreOutcomes = sentBytes > 0;
                     break;
@@ -241,9 +241,7 @@ final class SubscriberConnection implements ConnectionHandler {
         if (subscription.nextSequence > stream.getLastSequence() + 1) {
             return "has no outcome after lastSequence=" + stream.getLastSequence();
         }
-        return subscription.awaitingBlock && getConnection().getQueuedBytes() < SEND_LIMIT_BYTES
-                ? "is reading or regenerating outcomes"
-                : null;
+        return subscription.awaitingBlock && getSendableBytes() > 0 ? "is reading or regenerating outcomes" : null;
     }
 
     /** The pair will reuse sequence numbers, so a subscriber must not continue from its position. */
@@ -406,10 +404,13 @@ final class SubscriberConnection implements ConnectionHandler {
             return 0;
         }
         subscription.waitNanos = 0;
-        int outcomeCount = (int) (block.getEndSequence() - subscription.nextSequence);
+        int outcomeCount = (int) Math.min(
+                block.getEndSequence() - subscription.nextSequence, Math.max(1, getSendableBytes() / OUTCOME_LENGTH));
+        long endSequence = subscription.nextSequence + outcomeCount;
         int length = outcomeCount * OUTCOME_LENGTH;
         if (identity != null && identity.readOnly()) {
-            server.dropCopy.sendOutcomes(getConnection(), identity.accountId(), block, subscription.nextSequence);
+            server.dropCopy.sendOutcomes(
+                    getConnection(), identity.accountId(), block, subscription.nextSequence, endSequence);
         } else {
             // The elements of the group are the outcome records themselves, so they follow as the payload.
             message.beginMessage(outcomesEncoder)
@@ -421,7 +422,7 @@ final class SubscriberConnection implements ConnectionHandler {
             getConnection().send(message.getBuffer(), message.getLength(), block.outcomes, offset, length);
         }
         silentSeconds = 0;
-        subscription.nextSequence = block.getEndSequence();
+        subscription.nextSequence = endSequence;
         hasMoreOutcomes |= subscription.nextSequence <= stream.getLastSequence();
         return length;
     }
@@ -434,6 +435,11 @@ final class SubscriberConnection implements ConnectionHandler {
                 .text(text);
         getConnection().send(message.getBuffer(), message.getLength());
         getConnection().close();
+    }
+
+    private long getSendableBytes() {
+        Connection connection = getConnection();
+        return Math.min(SEND_LIMIT_BYTES, connection.getSendLimitBytes()) - connection.getQueuedBytes();
     }
 
     private boolean isOutputAboveLimit() {

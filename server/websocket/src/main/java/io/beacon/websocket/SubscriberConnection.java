@@ -135,7 +135,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             nextIndex %= subscriptions.size();
             Subscription subscription = subscriptions.get(nextIndex);
             if (subscription.hasMessage()) {
-                if (stream.getQueuedBytes() >= SEND_LIMIT_BYTES) {
+                if (stream.getQueuedBytes() >= Math.min(SEND_LIMIT_BYTES, stream.getSendLimitBytes())) {
                     break;
                 }
                 try {
