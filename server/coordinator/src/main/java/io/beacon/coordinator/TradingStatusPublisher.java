@@ -7,7 +7,7 @@ import java.util.TreeMap;
 
 /** Copies the trading statuses that the owners report into the catalog, for pair lists and for a log that loses the entry. */
 final class TradingStatusPublisher {
-    /** For a status that an earlier release has set without a revision. It is below that of every request, also a pending one. */
+    /** For a status in the catalog of an earlier release. It is below that of every request, also a pending one. */
     private static final long LEGACY_REVISION = 1;
 
     private TradingStatusPublisher() {}
@@ -25,12 +25,21 @@ final class TradingStatusPublisher {
             }
             if (owner.statusRevision < revision) {
                 context.instructions.sendTradingStatus(owner, catalog.getTradingStatus(pair.getId()), revision);
-            } else if (owner.statusRevision > 0 || status != TradingStatus.OPEN) {
-                revisions.put(pair.getId(), Math.max(owner.statusRevision, LEGACY_REVISION));
+            } else if (owner.statusRevision == 0
+                    && statuses.containsKey(pair.getId())
+                    && !revisions.containsKey(pair.getId())) {
+                revisions.put(pair.getId(), LEGACY_REVISION);
+                if (status == TradingStatus.DELISTED) {
+                    statuses.put(pair.getId(), status);
+                }
+            } else {
+                // A stored revision of 0 marks a status that only the log has, which may be an older one from a backup.
+                revisions.put(pair.getId(), owner.statusRevision);
                 statuses.put(pair.getId(), status);
-                statuses.remove(pair.getId(), TradingStatus.OPEN); // The catalog omits the default value.
-            } else if (statuses.containsKey(pair.getId())) {
-                revisions.put(pair.getId(), LEGACY_REVISION); // The log has lost the entry before the upgrade.
+                // The catalog omits the default values.
+                if (statuses.remove(pair.getId(), TradingStatus.OPEN)) {
+                    revisions.remove(pair.getId(), 0L);
+                }
             }
         }
         if (!statuses.equals(catalog.tradingStatusesByPairId())

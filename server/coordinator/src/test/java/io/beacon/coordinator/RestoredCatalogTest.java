@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster runs on a backup without any newer copy of the catalog. Then its newer journal disks are put back. */
@@ -152,10 +153,10 @@ class RestoredCatalogTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldRepeatALostHaltOfAnEarlierRelease(boolean lostBeforeUpgrade) {
+    @EnumSource(names = {"OPEN", "CANCEL_ONLY", "HALTED"})
+    void shouldRepeatALostHaltOfAnEarlierRelease(TradingStatus statusAtUpgrade) {
         writeReleasedCatalog(createCatalog().withTradingStatuses(Map.of(1, TradingStatus.HALTED), Map.of()));
-        cluster.getLog(1).tradingStatus = lostBeforeUpgrade ? TradingStatus.OPEN : TradingStatus.HALTED;
+        cluster.getLog(1).tradingStatus = statusAtUpgrade;
         startOtherMembers();
         cluster.runMillis(1_000);
         assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.HALTED);
@@ -204,6 +205,27 @@ class RestoredCatalogTest {
         Catalog merged = cluster.gatewayShards.get(0).getCatalog();
         assertThat(merged.disabledAccountIds()).containsExactly(ACCOUNT_ID);
         assertThat(merged.members()).contains(replacement);
+    }
+
+    @Test
+    void shouldNotRepeatABackupsHaltThatAnEarlierReleaseHasEnded() {
+        writeReleasedCatalog(createCatalog());
+        cluster.getLog(1).tradingStatus = TradingStatus.HALTED;
+        startOtherMembers();
+        cluster.runMillis(1_000);
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.waitUntilReady();
+        cluster.runMillis(1_000);
+        assertThat(cluster.gatewayShards.get(0).getCatalog().getTradingStatus(1))
+                .isEqualTo(TradingStatus.HALTED);
+
+        cluster.getLog(1).tradingStatus = TradingStatus.OPEN;
+        cluster.getLog(1).statusRevision = 0;
+        cluster.runMillis(1_000);
+
+        assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.OPEN);
+        assertThat(cluster.gatewayShards.get(0).getCatalog().getTradingStatus(1))
+                .isEqualTo(TradingStatus.OPEN);
     }
 
     private void startOtherMembers() {
