@@ -63,4 +63,5 @@ filled before their list began, and were listed as filled. The check now permits
 A second model compared these with their versions at 39e2cb36, and found no weaker assertion: `MarketDataMemoryTest`, `MovedMemberTest`,
 `AdminServiceTest`, `ReplicationTest`, `ThrottleTest`, `WebSocketClientsIT`, `GatewayWarmUpTest`, `RecoveryCheck`, the scripted fixtures and
 promise-check. It read both reference matchers' changes from 0.2.0 to 90e86efd against the matching rules, and found no difference.
-promise-check has two gaps: it no longer revokes the key of a session that has been stalled for 2 s, and it does not report a FIX mass status that never ends.
+It found two gaps in promise-check, which are closed. The recorder postponed the revocation of a stalled session; it now revokes on schedule, and
+records the lag that the checker exempts. A FIX mass status that never ended was not reported; it is now `fix_mass_status_incomplete`.

@@ -5,6 +5,7 @@ from decimal import Decimal
 
 import fix_protocol as fix
 import protocol as p
+from fix_mass_status_check import MassStatusCompletionCheck
 from fix_sequence_check import FixSequenceCheck
 from session_check import SessionCheck
 
@@ -20,6 +21,7 @@ class FixSessionCheck(SessionCheck):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.sequence_check = FixSequenceCheck(self.report_violation)
+        self.completion_check, self.command_count = MassStatusCompletionCheck(self.report_violation), 0
         self.requests = {}  # The unanswered requests, by key.
         self.order_ids, self.last_reports, self.notionals = {}, {}, Counter()  # By ClOrdID, OrderID and OrderID.
         self.alias_order_ids = {}  # The ClOrdID of a failed replace may still identify its order.
@@ -36,6 +38,10 @@ class FixSessionCheck(SessionCheck):
         super().check_records(records)
         self.sequence_check.check_complete(self.due_sequence_number)
 
+    def end_connection(self):
+        super().end_connection()
+        self.completion_check.end_connection()
+
     def add_sent_message(self, data):
         message = fix.decode_message(data)
         if message[fix.MSG_TYPE] == fix.LOGON:
@@ -44,6 +50,8 @@ class FixSessionCheck(SessionCheck):
             return
         elif message[fix.MSG_TYPE] == fix.MASS_STATUS_REQUEST:
             self.mass_statuses.setdefault(message[fix.MASS_STATUS_REQ_ID], (self.current_time, self.find_open_order_ids(), set()))
+            if fix.POSS_DUP_FLAG not in message:
+                self.completion_check.add_request(message[fix.MASS_STATUS_REQ_ID], self.command_count, self.current_time)
         elif fix.POSS_DUP_FLAG in message:
             self.count_event("resent_requests")
             self.command_login_indexes[fix.get_request_key(message)] = len(self.login_end_times)
@@ -56,6 +64,7 @@ class FixSessionCheck(SessionCheck):
             self.add_request(message)
 
     def add_request(self, message):
+        self.command_count += 1
         self.requests[fix.get_request_key(message)] = message
         self.submit_command(fix.get_request_key(message), self.pairs[message[fix.SYMBOL]].pair_id)
 
@@ -72,10 +81,13 @@ class FixSessionCheck(SessionCheck):
             self.add_application_message(ordered_message)
         if self.current_time < self.exemption_time:
             self.due_sequence_number = self.sequence_check.highest_sequence_number
+        self.completion_check.check_progress(self.command_count - len(self.unresolved), self.progress_time, self.current_time)
 
     def add_application_message(self, message):
         self.count_event("reports")
         is_for_all_pairs = message.get(fix.CL_ORD_ID) in self.all_pairs_keys
+        if message.get(fix.REF_MSG_TYPE) == fix.MASS_STATUS_REQUEST:
+            self.completion_check.add_response(message.get(fix.BUSINESS_REJECT_REF_ID), True, self.current_time)
         if fix.MASS_STATUS_REQ_ID in message:
             self.add_mass_status_report(message)
         elif is_for_all_pairs and message.get(fix.SYMBOL) in self.pairs:
@@ -98,7 +110,9 @@ class FixSessionCheck(SessionCheck):
             if order_id in listed_ids or order_id not in open_ids and self.report_times.get(order_id, 0) <= request_time:
                 self.report_violation("fix_mass_status_differs", f"repeated or not open: {message}")
             listed_ids.add(order_id)
-        if message.get(fix.LAST_RPT_REQUESTED) == "Y":
+        is_last = message.get(fix.LAST_RPT_REQUESTED) == "Y"
+        self.completion_check.add_response(message[fix.MASS_STATUS_REQ_ID], is_last, self.current_time)
+        if is_last:
             self.count_event("mass_statuses")
             # The list omits the orders of an accepted mass cancel, whose reports a scan yields later.
             omitted_ids = (open_ids - listed_ids) & self.find_open_order_ids()

@@ -3,7 +3,7 @@ import fix_protocol as fix
 import protocol as p
 from example_history import FIRST_REQUEST, OTHER_PAIR, STREAM, HistoryTestCase
 from fix_check import FixSessionCheck
-from recording import RECEIVED, SENT
+from recording import CLOSED, RECEIVED, RETURNED, SENT
 from revocation import Revocation
 
 ORDER = "55=BTC-USD|54=2|40=2|59=1|38=1.0|44=50.0"
@@ -18,15 +18,20 @@ SECOND_LISTED = "< 35=8|34=6|584=m|11=b|37=1-4|150=I|39=0|151=1|14=0|6=0|911=2|9
 MASS_CANCEL_REFUSAL = "< 35=r|11=m|530=7|531=0|58=NOT_SEQUENCED retryable=true"
 
 
+def encode_record(line, unix_time=0.0):
+    message = dict(field.split("=", 1) for field in line[2:].split("|"))
+    return SENT if line[0] == ">" else RECEIVED, unix_time, fix.encode_message(message)
+
+
 class FixCheckTest(HistoryTestCase):
     def setUp(self):
         super().setUp()
         self.lines = ["> 35=A", "< 35=A|34=1", f"> 35=D|11=a|{ORDER}|7928=T", f"> 35=D|11=b|{ORDER}|7928=T",
                       FIRST_ACK, SECOND_ACK, FILL]
+        self.later_records = []
 
     def check_clients(self, streams, findings):
-        records = [(SENT if line[0] == ">" else RECEIVED, 0.0,
-                    fix.encode_message(dict(field.split("=", 1) for field in line[2:].split("|")))) for line in self.lines]
+        records = [encode_record(line) for line in self.lines] + self.later_records
         self.check_session(FixSessionCheck, 1, records, streams)
 
     def test_correct_history(self):
@@ -61,6 +66,33 @@ class FixCheckTest(HistoryTestCase):
 
     def test_complete_mass_status_is_correct(self):
         self.lines += [MASS_STATUS_REQUEST, FIRST_LISTED + "|911=2", SECOND_LISTED]
+        self.assert_no_violation()
+
+    def test_mass_status_times_out_after_first_report(self):
+        self.lines.append(MASS_STATUS_REQUEST)
+        self.later_records = [encode_record(FIRST_LISTED + "|911=2", 7), encode_record("< 35=0|34=6", 14.9)]
+        self.assert_no_violation()
+        self.later_records.append(encode_record("< 35=0|34=7", 15.1))
+        self.assert_violation("fix_mass_status_incomplete")
+
+    def test_mass_status_timeout_excludes_read_pause_and_closed_connection(self):
+        self.lines.append(MASS_STATUS_REQUEST)
+        heartbeat = encode_record("< 35=0|34=5", 9)
+        self.later_records = [heartbeat]
+        self.assert_violation("fix_mass_status_incomplete")
+        for direction in RETURNED, CLOSED:
+            self.later_records = [(direction, 4, b""), heartbeat]
+            self.assert_no_violation()
+
+    def test_mass_status_waits_for_earlier_answer(self):
+        self.lines += [STATUS_REQUEST, MASS_STATUS_REQUEST]
+        self.later_records = [encode_record("< 35=0|34=5", 9), encode_record(STATUS.replace("34=5", "34=6"), 10)]
+        self.assert_no_violation()
+
+    def test_later_answer_precedes_end_of_mass_status(self):
+        self.lines += [MASS_STATUS_REQUEST, STATUS_REQUEST, FIRST_LISTED + "|911=2", STATUS.replace("34=5", "34=6")]
+        self.assert_violation("fix_mass_status_incomplete")
+        self.lines[-2] = "< 35=j|34=5|372=AF|379=m|58=PAIR_UNAVAILABLE retryable=true"
         self.assert_no_violation()
 
     def test_mass_status_omits_open_order(self):
