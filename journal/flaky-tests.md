@@ -9,6 +9,7 @@
 | All system tests | A timeout only interrupted the test. Detached nodes outlived the test JVM. `PairRulesIT` timed out before the cluster's start did. | Timeouts use a separate thread, and a shutdown hook stops the nodes. |
 | `CatalogSizeIT` | It slept for 5 s after a revocation. | The response now confirms the revocation. |
 | `LostEntriesIT` | It slept for two flush intervals. | It waits until the feed's files have the last ack. |
+| `CrashIT` | Its nine faults had to fit into 50 s of load, and did not at a load average of about 200 on 32 cores. Their order depended on threads that started 1 s apart. | The load lasts at least 50 s, and until the cluster is ready after the last fault (`max_extension_seconds`). Each step waits for its predecessor. The assertions and the timeout are unchanged. |
 | `.ci/run` | A low limit of open files failed `ConnectionFloodIT` late, and npm could revalidate cached packages. | It checks the limit first, and prefers npm's cache. |
 
 `SecretWatcher` now logs a `RuntimeException` and continues. `FixIT` fails if a gateway has logged an exception of a FIX session.
@@ -16,8 +17,7 @@
 ## Unchanged
 
 - `TranscriptTest` and `BitstampIT` are skipped without their data, which the repository cannot contain.
-- Real-process tests use the default failure detector, so a stall of the machine can abort a migration that a test expects to complete. `CrashIT`'s
-  faults must still fit into 50 s, because a scenario's load has a fixed duration. They did not at a load average of about 200 on 32 cores.
+- Real-process tests use the default failure detector, so a stall of the machine can abort a migration that a test expects to complete.
 - Property tests and `bench` draw a seed, and print it. A failing seed is a defect, as [one was](bug-bench-preload-exceeds-account-limit.md).
 - `SimulationTest` is deterministic, so it can lose a required event only with a change of the code.
 - `WarmUpCluster`, `StoredSession` and `FixConnection` log the exceptions that they catch, and `MemberLookup` logs an unreachable coordinator.

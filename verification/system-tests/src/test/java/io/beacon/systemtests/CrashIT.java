@@ -27,9 +27,10 @@ class CrashIT {
              settings: {gateway: {shard_count: 1}, partition: {warm_up_millis: 0, spare_reserve_mebibytes: 32}}}
             """;
 
-    /** Each step waits for its predecessor, so the times only give their order. The load outlasts them on 2 cores. */
+    /** Each step waits for its predecessor, so the times only give their order. The load continues until the last has ended. */
     private static final String SCENARIO = """
             duration_seconds: 50
+            max_extension_seconds: 600
             warmup_seconds: 1
             drain_timeout_seconds: 120
             sessions: [{count: 12, pairs_per_session: 2}]

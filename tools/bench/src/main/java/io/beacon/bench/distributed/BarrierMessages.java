@@ -19,6 +19,7 @@ final class BarrierMessages {
         PRELOAD,
         PREPARATION,
         LOAD,
+        LOAD_END,
         DRAIN,
         RECORDING_END,
         STREAMS_STOPPED,

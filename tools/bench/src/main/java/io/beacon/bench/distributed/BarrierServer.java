@@ -114,6 +114,11 @@ public final class BarrierServer implements LoadSource {
     }
 
     @Override
+    public void endLoad() {
+        advancePhase(Phase.LOAD_END);
+    }
+
+    @Override
     public boolean isLoadFinished() {
         return pollProgress().stream().allMatch(Progress::loadFinished);
     }

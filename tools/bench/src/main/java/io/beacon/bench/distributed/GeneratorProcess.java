@@ -124,6 +124,7 @@ public final class GeneratorProcess implements AutoCloseable {
             case PRELOAD -> generator.startPreload();
             case PREPARATION -> generator.prepareLoad();
             case LOAD -> generator.startLoad(barrier.originEpochNanos());
+            case LOAD_END -> generator.endLoad();
             case STREAMS_STOPPED -> generator.stopStreams();
             case FINISHED -> generator.stopClients();
             case LOGIN, DRAIN, RECORDING_END -> {}

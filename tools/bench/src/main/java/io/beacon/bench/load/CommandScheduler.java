@@ -29,7 +29,7 @@ final class CommandScheduler {
 
     private final PriorityQueue<PairSource> sources = new PriorityQueue<>(
             Comparator.comparingLong(source -> source.arrivals().getNextNanos()));
-    private final long endNanos;
+    private long endNanos;
 
     CommandScheduler(ShardContext context, CommandTracker tracker, SplittableRandom random) {
         this.context = context;
@@ -37,7 +37,7 @@ final class CommandScheduler {
         scheduleRandom = random.split();
         contentRandom = random.split();
         Scenario scenario = context.plan.getScenario();
-        endNanos = (long) (scenario.durationSeconds * 1e9);
+        endNanos = (long) ((scenario.durationSeconds + scenario.maxExtensionSeconds) * 1e9);
         long startMillis = -(long) (scenario.warmupSeconds * 1000);
         context.traders.stream()
                 .collect(groupingBy(trader -> trader.pairIndex, TreeMap::new, toList()))
@@ -50,6 +50,12 @@ final class CommandScheduler {
         return sources.isEmpty()
                 ? Long.MAX_VALUE
                 : context.originNanos + sources.element().arrivals().getNextNanos();
+    }
+
+    /** Removes the events from the monotonic time nowNanos on. Commands that are already due are still sent. */
+    void endSchedule(long nowNanos) {
+        endNanos = Math.min(endNanos, nowNanos - context.originNanos);
+        sources.removeIf(source -> source.arrivals().getNextNanos() >= endNanos);
     }
 
     /** Returns whether commands are still due. */

@@ -116,6 +116,11 @@ public final class LoadGenerator implements LoadSource {
     }
 
     @Override
+    public void endLoad() {
+        runOnEach(shards, LoadShard::endLoad);
+    }
+
+    @Override
     public boolean isLoadFinished() {
         return !callOnEach(shards, LoadShard::isLoadFinished).contains(false);
     }

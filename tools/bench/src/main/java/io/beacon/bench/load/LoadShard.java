@@ -75,6 +75,10 @@ final class LoadShard {
         new ClientEvents(context, tracker).scheduleEvents();
     }
 
+    void endLoad() {
+        scheduler.endSchedule(context.environment.getMonotonicNanos());
+    }
+
     /** Returns whether the last scheduled command has been created. */
     boolean isLoadFinished() {
         return scheduler.getNextNanos() == Long.MAX_VALUE;

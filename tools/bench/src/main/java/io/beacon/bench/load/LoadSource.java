@@ -17,6 +17,9 @@ public interface LoadSource extends AutoCloseable {
     /** Starts the schedule. originEpochNanos is the end of the warm-up, which must not have begun yet. */
     void startLoad(long originEpochNanos);
 
+    /** Ends the schedule at the current time, unless it has ended earlier. */
+    void endLoad();
+
     boolean isLoadFinished();
 
     LoadCounters sumCounters();

@@ -18,9 +18,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -45,7 +45,10 @@ final class FaultInjector implements AutoCloseable {
     private final Timeline timeline;
     private final Consumer<String> progress;
     private final @Nullable SignalSender signals;
-    private final Semaphore stepPermit = new Semaphore(1, true);
+
+    /** Each is released MIN_STEP_INTERVAL_MILLIS after its step. */
+    private final List<CountDownLatch> stepCompletions = new ArrayList<>();
+
     private final AtomicInteger activeFaultCount = new AtomicInteger();
     private final List<InjectedFault> injected = new ArrayList<>();
     private @Nullable Breakpoints breakpoints;
@@ -77,12 +80,25 @@ final class FaultInjector implements AutoCloseable {
             breakpoints = new Breakpoints(cluster.getFaultControl());
             timeline.startBackgroundTask(breakpoints::watchBreakpoints);
         }
-        Map<Double, List<Fault>> steps = faults.stream().collect(Collectors.groupingBy(fault -> fault.atSeconds));
-        steps.forEach((atSeconds, step) -> timeline.scheduleAction(
-                atSeconds,
-                "fault",
-                step.stream().map(FaultInjector::describeFault).collect(Collectors.joining(", ")),
-                () -> runStep(step)));
+        Map<Double, List<Fault>> steps = faults.stream()
+                .collect(Collectors.groupingBy(fault -> fault.atSeconds, TreeMap::new, Collectors.toList()));
+        CountDownLatch predecessor = new CountDownLatch(0);
+        for (List<Fault> step : steps.values()) {
+            CountDownLatch completion = scheduleStep(step, predecessor);
+            stepCompletions.add(completion);
+            if (isSequential(step)) {
+                predecessor = completion;
+            }
+        }
+    }
+
+    /** Returns whether every step has run, every fault has ended and the cluster is ready. */
+    boolean isRecoveryComplete() {
+        if (stepCompletions.stream().anyMatch(completion -> completion.getCount() > 0) || activeFaultCount.get() > 0) {
+            return false;
+        }
+        ClusterStatus status = refreshStatus();
+        return status != null && status.leader() && status.ready();
     }
 
     synchronized List<InjectedFault> listFaults() {
@@ -99,32 +115,45 @@ final class FaultInjector implements AutoCloseable {
         }
     }
 
-    private void runStep(List<Fault> step) throws InterruptedException {
-        if (step.stream().noneMatch(fault -> fault.migrate || fault.waitUntilReady || fault.drain)) {
+    private CountDownLatch scheduleStep(List<Fault> step, CountDownLatch predecessor) {
+        CountDownLatch completion = new CountDownLatch(1);
+        String subject = step.stream().map(FaultInjector::describeFault).collect(Collectors.joining(", "));
+        timeline.scheduleAction(step.get(0).atSeconds, "fault", subject, () -> {
+            try {
+                runStep(step, predecessor);
+            } finally {
+                CompletableFuture.delayedExecutor(MIN_STEP_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+                        .execute(completion::countDown);
+            }
+        });
+        return completion;
+    }
+
+    private static boolean isSequential(List<Fault> step) {
+        return step.stream().anyMatch(fault -> fault.migrate || fault.waitUntilReady || fault.drain);
+    }
+
+    private void runStep(List<Fault> step, CountDownLatch predecessor) throws InterruptedException {
+        if (!isSequential(step)) {
             refreshStatus();
             injectFaults(step);
             return;
         }
-        stepPermit.acquire();
-        try {
-            if (step.stream().anyMatch(fault -> fault.waitUntilReady)) {
-                waitUntilReady();
-            }
-            List<Integer> drainedIds = step.stream()
-                    .filter(fault -> fault.drain)
-                    .map(fault -> FaultVictims.getIndexedMember(fault, cluster.getCatalog())
-                            .index())
-                    .toList();
-            drainedIds.forEach(partitionId -> admin.setDraining(partitionId, true));
-            waitForStatus(status -> drainedIds.stream().allMatch(status::isDrained));
-            injectFaults(step);
-            if (!drainedIds.isEmpty()) {
-                waitUntilReady();
-                drainedIds.forEach(partitionId -> admin.setDraining(partitionId, false));
-            }
-        } finally {
-            CompletableFuture.delayedExecutor(MIN_STEP_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
-                    .execute(stepPermit::release);
+        predecessor.await();
+        if (step.stream().anyMatch(fault -> fault.waitUntilReady)) {
+            waitUntilReady();
+        }
+        List<Integer> drainedIds = step.stream()
+                .filter(fault -> fault.drain)
+                .map(fault -> FaultVictims.getIndexedMember(fault, cluster.getCatalog())
+                        .index())
+                .toList();
+        drainedIds.forEach(partitionId -> admin.setDraining(partitionId, true));
+        waitForStatus(status -> drainedIds.stream().allMatch(status::isDrained));
+        injectFaults(step);
+        if (!drainedIds.isEmpty()) {
+            waitUntilReady();
+            drainedIds.forEach(partitionId -> admin.setDraining(partitionId, false));
         }
     }
 

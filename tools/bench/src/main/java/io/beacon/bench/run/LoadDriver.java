@@ -77,7 +77,7 @@ final class LoadDriver {
             clock.sleepUntil(0);
             first = generator.sumCounters();
             CpuTimes startTimes = CpuTimes.readTimes();
-            usage = runLoad(clock, first, resources);
+            usage = runLoad(clock, first, resources, faults);
             stealFraction = CpuTimes.readTimes().computeStealFraction(startTimes);
         }
         new LoadDrain(generator, monitor, cluster.isAttached(), scenario.drainTimeoutSeconds)
@@ -161,7 +161,8 @@ final class LoadDriver {
         }
     }
 
-    private RunRecord.GeneratorUsage runLoad(RunClock clock, LoadCounters first, ResourceMonitor resources)
+    private RunRecord.GeneratorUsage runLoad(
+            RunClock clock, LoadCounters first, ResourceMonitor resources, FaultInjector faults)
             throws InterruptedException {
         LoadSource.Usage firstUsage = generator.getUsage();
         resources.recordSample(0);
@@ -185,6 +186,9 @@ final class LoadDriver {
             resources.recordSample(seconds);
         }
         clock.sleepUntil(scenario.durationSeconds);
+        if (scenario.maxExtensionSeconds > 0) {
+            extendLoad(clock, faults);
+        }
         LoadSource.Usage lastUsage = generator.getUsage();
         int threadCount = lastUsage.busyNanos().size();
         long maxBusyNanos = IntStream.range(0, threadCount)
@@ -197,6 +201,16 @@ final class LoadDriver {
                 maxBusyNanos / 1e9 / clock.getSeconds(),
                 lastUsage.collectionCount() - firstUsage.collectionCount(),
                 lastUsage.collectionMillis() - firstUsage.collectionMillis());
+    }
+
+    /** Continues the load until the faults have ended, and sets scenario.durationSeconds to its length for the report. */
+    private void extendLoad(RunClock clock, FaultInjector faults) throws InterruptedException {
+        double maxSeconds = scenario.durationSeconds + scenario.maxExtensionSeconds;
+        while (clock.getSeconds() < maxSeconds && !faults.isRecoveryComplete()) {
+            TimeUnit.MILLISECONDS.sleep(POLL_MILLIS);
+        }
+        generator.endLoad();
+        scenario.durationSeconds = Math.min(maxSeconds, clock.getSeconds());
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.

@@ -27,6 +27,10 @@ public final class Scenario {
     public JsonNode cluster = JsonNodeFactory.instance.objectNode();
 
     public double durationSeconds = 30;
+
+    /** How long the load may continue after durationSeconds, until all faults have ended and the cluster is ready. */
+    public double maxExtensionSeconds;
+
     public double warmupSeconds = 5;
     public double drainTimeoutSeconds = 30;
     public List<SessionGroup> sessions = List.of(new SessionGroup());
@@ -81,6 +85,7 @@ public final class Scenario {
     private void validateValues() {
         requireCondition(cluster.isObject(), "cluster must be a mapping");
         requireRange("duration_seconds", durationSeconds, 1, MAX_SECONDS);
+        requireRange("max_extension_seconds", maxExtensionSeconds, 0, MAX_SECONDS - durationSeconds);
         requireRange("warmup_seconds", warmupSeconds, 0, MAX_SECONDS);
         requireRange("drain_timeout_seconds", drainTimeoutSeconds, 1, MAX_SECONDS);
         requireCondition(!sessions.isEmpty(), "sessions must have at least one group");

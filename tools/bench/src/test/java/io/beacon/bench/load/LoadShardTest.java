@@ -65,6 +65,19 @@ class LoadShardTest {
     }
 
     @Test
+    void shouldExtendTheLoadUntilItIsEnded() {
+        startLoad(STEADY_LOAD.replace("duration_seconds: 2,", "duration_seconds: 2, max_extension_seconds: 10,"));
+        runForMillis(3000);
+        assertThat(shards).noneMatch(LoadShard::isLoadFinished);
+        shards.forEach(LoadShard::endLoad);
+        runForMillis(1000);
+
+        assertThat(shards).allMatch(LoadShard::isLoadFinished);
+        assertThat(countResults(2000, 3000, result -> true)).isCloseTo(2000, withinPercentage(10));
+        assertThat(countResults(3001, 4000, result -> true)).isZero();
+    }
+
+    @Test
     void shouldKeepItsScheduleAndCountTheWaitWhileTheGatewayIsPaused() {
         startLoad(STEADY_LOAD);
         runForMillis(500);
