@@ -13,6 +13,7 @@ import io.beacon.runtime.Environment;
 import io.beacon.snapshot.CheckpointClient;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The journal links and the replays of one thread of a feed process. */
@@ -25,6 +26,9 @@ public final class FeedResources {
 
     final LossReporter losses;
     final ReplayResources replays;
+    /** The journal groups for which a {@link JournalFollower} is checking a stored entry. Each has one check at a time. */
+    final IntHashSet groupsWithEntryCheck = new IntHashSet();
+
     private final Environment environment;
     private final Supplier<Catalog> catalogSource;
     private final Int2ObjectHashMap<JournalClient> journalsByGroup = new Int2ObjectHashMap<>();

@@ -18,10 +18,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Continues a stream from the journal while its feed hears no owner. It loads the book only once the journal has an entry
- * after the stream's last complete one, so a pair without an owner costs no memory.
+ * after the stream's last complete one, so a pair without an owner costs no memory. If the last entry may or may not be
+ * complete, it replays that far and releases the book.
  * Used on the environment's thread.
  */
 final class JournalFollower implements OutcomeSink {
+    /** Whether a stream has every outcome of its last entry. Stored blocks do not record it. */
+    enum EntryCompleteness {
+        COMPLETE,
+        INCOMPLETE,
+        UNKNOWN
+    }
+
     private final PairDefinition pair;
     private final FeedResources resources;
     private final long startSequence;
@@ -32,6 +40,8 @@ final class JournalFollower implements OutcomeSink {
     private @Nullable CheckpointReplay replay;
     private @Nullable JournalReplayer replayer;
     private boolean hasLaterEntry;
+    private boolean needsEntryCheck;
+    private boolean holdsCheckPermit;
     private long replayedSequence;
 
     /** The first batches for listener may repeat outcomes of the stream, or leave a gap after lastEntry. */
@@ -39,7 +49,7 @@ final class JournalFollower implements OutcomeSink {
             PairDefinition pair,
             StreamServices services,
             EntryMark lastEntry,
-            boolean lastEntryIncomplete,
+            EntryCompleteness completeness,
             BooleanSupplier isReplayDeferred,
             Consumer<StreamBatch> listener) {
         this.isReplayDeferred = isReplayDeferred;
@@ -50,7 +60,8 @@ final class JournalFollower implements OutcomeSink {
         probe = resources
                 .getJournal(pair)
                 .read(pair.pairId(), lastEntry, (sequence, entries, offset, count) -> recordLaterEntry());
-        if (lastEntryIncomplete) {
+        needsEntryCheck = completeness == EntryCompleteness.UNKNOWN && startSequence > 0;
+        if (completeness == EntryCompleteness.INCOMPLETE) {
             recordLaterEntry();
         }
         poller = services.environment().addPoller(this::poll);
@@ -58,6 +69,9 @@ final class JournalFollower implements OutcomeSink {
 
     /** Returns an age such that every outcome that was committed longer ago has been passed on, or Long.MAX_VALUE. */
     long computeStalenessNanos() {
+        if (needsEntryCheck) {
+            return Long.MAX_VALUE;
+        }
         return replayer == null ? probe.computeStalenessNanos(startSequence) : replayer.computeStalenessNanos();
     }
 
@@ -73,6 +87,7 @@ final class JournalFollower implements OutcomeSink {
     void close() {
         probe.close();
         poller.cancel();
+        releaseCheckPermit();
         if (replay != null) {
             replay.close();
         }
@@ -121,7 +136,10 @@ final class JournalFollower implements OutcomeSink {
 
     /** Returns true after new outcomes, so that their readers are polled. */
     private boolean poll() {
-        if (hasLaterEntry && replay == null && !isReplayDeferred.getAsBoolean()) {
+        if (replay == null
+                && (hasLaterEntry || needsEntryCheck)
+                && !isReplayDeferred.getAsBoolean()
+                && (hasLaterEntry || tryAcquireCheckPermit())) {
             startReplay();
         }
         if (replayer == null || hasFailed()) {
@@ -129,7 +147,33 @@ final class JournalFollower implements OutcomeSink {
         }
         boolean hasOutcomes = replayer.findOutcomes() != null;
         replayer.emitOutcomes(this);
+        if (needsEntryCheck && replayer.getAppliedSequence() >= startSequence) {
+            finishEntryCheck();
+            return true;
+        }
         replayer.submitEntries(Long.MAX_VALUE, JournalReplayer.MAX_WORK_BUDGET);
         return hasOutcomes;
+    }
+
+    private void finishEntryCheck() {
+        needsEntryCheck = false;
+        releaseCheckPermit();
+        if (!hasLaterEntry && replay != null) {
+            replay.close();
+            replay = null;
+            replayer = null;
+        }
+    }
+
+    private boolean tryAcquireCheckPermit() {
+        holdsCheckPermit = resources.groupsWithEntryCheck.add(pair.journalGroup());
+        return holdsCheckPermit;
+    }
+
+    private void releaseCheckPermit() {
+        if (holdsCheckPermit) {
+            holdsCheckPermit = false;
+            resources.groupsWithEntryCheck.remove(pair.journalGroup());
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.beacon.feed;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
+import io.beacon.feed.JournalFollower.EntryCompleteness;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Records;
 import io.beacon.runtime.PeerLiveness;
@@ -50,7 +51,7 @@ final class LiveSource implements PairSubscription.Listener {
     private @Nullable JournalFollower follower;
     private long cursor;
     private EntryMark lastEntry;
-    private boolean lastEntryIncomplete;
+    private EntryCompleteness completeness = EntryCompleteness.UNKNOWN;
     private boolean cursorRejected;
     private boolean hasHeardOwner;
     private long deliveryNanos;
@@ -119,7 +120,7 @@ final class LiveSource implements PairSubscription.Listener {
         }
         if (follower == null && isOwnerSilent() && services.resources().canStartReplay(pair.pairId())) {
             follower = new JournalFollower(
-                    pair, services, lastEntry, lastEntryIncomplete, this::isSuccessorReplaying, this::onJournalBatch);
+                    pair, services, lastEntry, completeness, this::isSuccessorReplaying, this::onJournalBatch);
         }
     }
 
@@ -218,7 +219,9 @@ final class LiveSource implements PairSubscription.Listener {
         deliveryNanos = batch.outcomeCount() == 0
                 ? 0
                 : Math.max(0, services.clock().getEpochNanos() - batch.entry().timestampNanos());
-        lastEntryIncomplete = batch.cursor() >= cursor ? batch.entryIncomplete() : lastEntryIncomplete;
+        if (batch.cursor() >= cursor) {
+            completeness = batch.entryIncomplete() ? EntryCompleteness.INCOMPLETE : EntryCompleteness.COMPLETE;
+        }
         cursor = Math.max(cursor, batch.cursor());
         lastEntry = batch.entry().sequence() > lastEntry.sequence() ? batch.entry() : lastEntry;
         listener.onBatch(batch);

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two feeds store the pair. Its first feed relays the owner's outcomes to the second. */
 class FeedRelayTest {
@@ -110,9 +109,6 @@ class FeedRelayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a stored stream does not say whether its last entry is complete",
-            withExceptions = BrokenPromiseException.class)
     void shouldCompleteAnEntryFromJournalAfterARestartInsideIt() {
         cutFeedsInsideSweep();
         run.world.runFor(500 * MILLISECOND);
