@@ -8,4 +8,4 @@
   are refused once half of that reserve is used.
 - **Test:** `FullPartitionTest`.
 - **Cost and limits:** A nearly full partition admits shorter bursts. Logins still grow a pair's session table without a check, so
-  enough new sessions use up that sixteenth; that was not run.
+  enough new sessions [use up that sixteenth](bug-logins-evict-largest-book.md).

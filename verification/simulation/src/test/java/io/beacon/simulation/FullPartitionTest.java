@@ -5,6 +5,7 @@ import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
@@ -13,9 +14,11 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bursts fill the books of one partition in turn. */
 class FullPartitionTest {
@@ -23,9 +26,53 @@ class FullPartitionTest {
     private static final int BURST_ORDER_COUNT = 4_000;
 
     private final ScriptedRun run = new ScriptedRun(1, createPlan());
+    private int nextSessionId = 10_000;
 
     @Test
     void shouldKeepEveryPairWhenEachBookReachesItsLimit() {
+        Member owner = restartPartitionsWithLimit();
+
+        fillBooks();
+
+        checkOwners(owner);
+    }
+
+    @Test
+    void shouldKeepEveryPairWhenFewNewKeysLogIn() {
+        checkLoginsOnFullPartition(50);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a login's fence cannot be refused", withExceptions = BrokenPromiseException.class)
+    void shouldKeepEveryPairWhenManyNewKeysLogIn() {
+        checkLoginsOnFullPartition(2_000);
+    }
+
+    private void checkLoginsOnFullPartition(int keyCount) {
+        Member owner = restartPartitionsWithLimit();
+        logInNewKeys(1, owner); // Allocates the first pages of each session table.
+        fillBooks();
+
+        logInNewKeys(keyCount, owner);
+    }
+
+    /** A key's second login without state fences every pair, which adds the session to its table. */
+    private void logInNewKeys(int keyCount, Member expectedOwner) {
+        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+            int sessionId = nextSessionId++;
+            for (int loginIndex = 0; loginIndex < 2; loginIndex++) {
+                Trader trader =
+                        run.simulation.workload.startReservedTrader(new ApiKeys.Identity(sessionId, sessionId, false));
+                boolean loggedIn = run.world.runUntil(trader::canSend, 2 * SECOND);
+                checkOwners(expectedOwner);
+                assertThat(loggedIn).as("sessionId=%d", sessionId).isTrue();
+                trader.stopProcess(false);
+            }
+        }
+    }
+
+    /** Returns the owner of all pairs. */
+    private Member restartPartitionsWithLimit() {
         for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
             run.world.getHost(partition.host()).setDirectMemoryLimitBytes(6 << 20);
             run.cluster.getProcess(partition).kill();
@@ -34,14 +81,19 @@ class FullPartitionTest {
         run.world.runFor(3 * SECOND);
         run.simulation.waitUntilReady();
         run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
-        Member owner = run.cluster.findOwner(PAIR_ID);
+        return run.cluster.findOwner(PAIR_ID);
+    }
 
+    private void fillBooks() {
         for (int pairId = 1; pairId <= PAIR_COUNT; pairId++) {
             fillBook(pairId);
         }
+    }
 
+    private void checkOwners(Member expectedOwner) {
         for (int pairId = 1; pairId <= PAIR_COUNT; pairId++) {
-            assertThat(run.cluster.findOwner(pairId)).as("pairId=%d", pairId).isEqualTo(owner);
+            Member owner = run.cluster.findOwner(pairId);
+            BrokenPromiseException.checkPromise(expectedOwner.equals(owner), "pairId=" + pairId + ", owner=" + owner);
         }
     }
 
