@@ -104,6 +104,9 @@
        owns, and sends another whenever it activates or seals a pair. A feed's gatewayId is 0. -->
   <sbe:message name="ConsumerHello" id="100">
     <field name="gatewayId" id="1" type="int32"/>
+    <!-- -1 unless the consumer stores outcome streams. Owners keep that feed's books small enough for it to replay. -->
+    <field name="feedIndex" id="2" type="int32"/>
+    <field name="directMemoryBytes" id="3" type="int64"/>
   </sbe:message>
 
   <!-- Partition to consumer. The highest epoch wins. -->
@@ -137,8 +140,6 @@
     <field name="entrySequence" id="70" type="int64"/>
     <field name="entryTimestampNanos" id="71" type="int64"/>
     <field name="gatewayId" id="5" type="int32"/>
-    <!-- The subscriber's limit. The owner keeps the book small enough for a feed to replay it. -->
-    <field name="directMemoryBytes" id="6" type="int64"/>
   </sbe:message>
 
   <!-- Gateway to partition; the payload is entries. Commands are numbered from 0 in each subscription, and may

@@ -47,9 +47,12 @@ public final class PartitionLinks {
         void onFrame(int partitionId, boolean pingResponse);
     }
 
+    public static final int NO_FEED_INDEX = -1;
+
     private final Environment environment;
     private final Connector connector;
     private final int gatewayId;
+    private final int feedIndex;
     private final Int2ObjectHashMap<PartitionLink> linksByPartitionId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Route> routesByPairId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<PairSubscription> subscriptionsByPairId = new Int2ObjectHashMap<>();
@@ -81,11 +84,23 @@ public final class PartitionLinks {
     }
 
     public PartitionLinks(Environment environment, Connector connector, Catalog catalog, int gatewayId) {
+        this(environment, connector, catalog, gatewayId, NO_FEED_INDEX);
+    }
+
+    private PartitionLinks(
+            Environment environment, Connector connector, Catalog catalog, int gatewayId, int feedIndex) {
         this.environment = environment;
         this.connector = connector;
         this.gatewayId = gatewayId;
+        this.feedIndex = feedIndex;
         accessLists = AccessLists.copyFromCatalog(catalog);
         updateCatalog(catalog);
+    }
+
+    /** Creates the links of a feed's outcome streams, which report its direct memory to every partition. */
+    public static PartitionLinks createFeedLinks(Environment environment, Catalog catalog, int feedIndex) {
+        return new PartitionLinks(
+                environment, Connector.createDirect(environment), catalog, Records.NO_GATEWAY_ID, feedIndex);
     }
 
     /** Returns the newest lists of any catalog or partition. */
@@ -234,8 +249,7 @@ public final class PartitionLinks {
                 .cursor(cursor)
                 .entrySequence(cursorEntry.sequence())
                 .entryTimestampNanos(cursorEntry.timestampNanos())
-                .gatewayId(gatewayId)
-                .directMemoryBytes(environment.getDirectMemoryLimitBytes());
+                .gatewayId(gatewayId);
         connection.send(message.getBuffer(), message.getLength());
         return lastSubscriptionId;
     }
@@ -292,7 +306,10 @@ public final class PartitionLinks {
         @Override
         public void onOpen(Connection connection) {
             pingOutstanding = false;
-            message.beginMessage(new ConsumerHelloEncoder()).gatewayId(gatewayId);
+            message.beginMessage(new ConsumerHelloEncoder())
+                    .gatewayId(gatewayId)
+                    .feedIndex(feedIndex)
+                    .directMemoryBytes(environment.getDirectMemoryLimitBytes());
             connection.send(message.getBuffer(), message.getLength());
             for (PairSubscription subscription : getRoutedSubscriptions()) {
                 subscription.onConnect();

@@ -7,7 +7,6 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
-import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CommittedEntryEncoder;
 import io.beacon.runtime.Environment;
 import java.util.Collections;
@@ -37,7 +36,7 @@ final class PairStreams {
         this.services = services;
         environment.scheduleRepeating(
                 LiveSource.TICK_NANOS, () -> streamsByPairId.values().forEach(PairStream::onTick));
-        links = new PartitionLinks(environment, catalog, Records.NO_GATEWAY_ID);
+        links = PartitionLinks.createFeedLinks(environment, catalog, member.index());
         updateCatalog(catalog);
     }
 

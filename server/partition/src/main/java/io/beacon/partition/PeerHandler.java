@@ -1,6 +1,7 @@
 package io.beacon.partition;
 
 import io.beacon.cluster.GatewayIds;
+import io.beacon.cluster.PartitionLinks;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.OwnedPair;
 import io.beacon.partition.lifecycle.PageAccounting;
@@ -141,6 +142,9 @@ final class PeerHandler implements ConnectionHandler {
 
     private void onConsumerHello(Connection connection, ConsumerHelloDecoder hello) {
         gatewayIndex = GatewayIds.getMemberIndex(hello.gatewayId());
+        if (hello.feedIndex() != PartitionLinks.NO_FEED_INDEX) {
+            context.getFeedLimits().recordFeedMemory(hello.feedIndex(), hello.directMemoryBytes());
+        }
         routes.addConsumer(connection, hello.gatewayId());
         for (PairLifecycle pair : pairs.getPairs()) {
             if (pair.getState() instanceof OwnedPair) {

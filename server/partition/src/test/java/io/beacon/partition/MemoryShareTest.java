@@ -94,8 +94,7 @@ class MemoryShareTest {
                 MessageBuffer message = new MessageBuffer();
                 message.beginMessage(new SubscribeEncoder())
                         .pairId(ScriptedCoordinator.PAIR_ID)
-                        .epoch(coordinator.getEpoch(OWNER_ID))
-                        .directMemoryBytes(LIMIT_BYTES);
+                        .epoch(coordinator.getEpoch(OWNER_ID));
                 connection.send(message.getBuffer(), message.getLength());
                 connection.setReadPaused(true);
             }

@@ -152,7 +152,7 @@ class FeedRelayTest {
                 .isEqualTo(run.simulation.monitor.getLastOutcomeSequence(PAIR_ID));
     }
 
-    private static ClusterPlan createPlan() {
+    static ClusterPlan createPlan() {
         Catalog catalog = ClusterPlan.createFixed().catalog();
         List<Member> members = new ArrayList<>(catalog.members());
         members.add(new Member(

@@ -172,9 +172,6 @@ class MemoryLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an owner learns the limit from a subscription",
-            withExceptions = BrokenPromiseException.class)
     void shouldLimitABookToWhatItsStoppedFeedCanReplay() {
         restartWithLimit(run.cluster.catalog.getMembers(Role.FEED), LIMIT_BYTES);
         run.injectFault(run.cluster.getMember(Role.FEED, 0), NodeFault.KILL, 100 * SECOND);

@@ -10,6 +10,7 @@ import io.beacon.journal.JournalClient;
 import io.beacon.journal.JournalClientSettings;
 import io.beacon.matching.PageAllocator;
 import io.beacon.partition.PartitionSettings;
+import io.beacon.partition.memory.FeedLimits;
 import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.RecordQueue;
@@ -37,6 +38,7 @@ public final class PartitionContext {
     private final long incarnation;
 
     private final MemoryBudget budget;
+    private final FeedLimits feedLimits = new FeedLimits();
     private final PageAllocator allocator;
     private final RecordQueue.ChunkPool entryPool;
     private final RecordQueue.ChunkPool outcomePool;
@@ -77,6 +79,7 @@ public final class PartitionContext {
     /** Adopts the access lists of catalog, and opens links to its new journal groups. */
     public void applyCatalog(Catalog catalog) {
         spareConnections.applyCatalog(catalog);
+        feedLimits.applyCatalog(catalog);
         accessRules = AccessRules.createFromLists(AccessLists.copyFromCatalog(catalog));
         for (int group = journals.size(); group < catalog.getJournalGroupCount(); group++) {
             journals.add(new JournalClient(environment, coordinators::getCatalog, group, journalSettings));
@@ -164,6 +167,10 @@ public final class PartitionContext {
 
     public long getIncarnation() {
         return incarnation;
+    }
+
+    public FeedLimits getFeedLimits() {
+        return feedLimits;
     }
 
     public MemoryBudget getBudget() {

@@ -2,34 +2,29 @@ package io.beacon.partition.lifecycle;
 
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.memory.FeedLimits;
 import io.beacon.partition.memory.GrowthLimit;
-import io.beacon.partition.memory.MemoryBudget;
 
 /** Feeds an owned pair's commit latency and size to its admission controller, which derives the gateways' credits. */
 final class CreditUpdater {
 
     private final PairReplica replica;
     private final PairAdmission admission;
+    private final FeedLimits feedLimits;
     private final GrowthLimit growthLimit;
 
     private long sizeLimitBytes = Long.MAX_VALUE;
-    private long feedLimitBytes = Long.MAX_VALUE;
 
-    CreditUpdater(PairAdmission admission, PairReplica replica) {
+    CreditUpdater(PairAdmission admission, PairReplica replica, FeedLimits feedLimits) {
         this.admission = admission;
         this.replica = replica;
+        this.feedLimits = feedLimits;
 
         growthLimit = new GrowthLimit(replica.getPairId());
     }
 
     void setSizeLimitBytes(long limitBytes) {
         sizeLimitBytes = limitBytes;
-    }
-
-    /** The pair's feed must be able to replay the book, to regenerate outcomes that it has missed. */
-    void setFeedMemoryBytes(long directMemoryBytes) {
-        feedLimitBytes = MemoryBudget.computeConsumerLimit(
-                MemoryBudget.divideLimit(directMemoryBytes).pageBytes(), 0, 0);
     }
 
     boolean isOutOfMemory() {
@@ -43,7 +38,7 @@ final class CreditUpdater {
                 replica.getSizeBytes(),
                 replica.getUnusedOrderBytes(),
                 replica.getUnusedLevelBytes(),
-                Math.min(sizeLimitBytes, feedLimitBytes));
+                Math.min(sizeLimitBytes, feedLimits.getLimitBytes(replica.getPairId())));
         boolean changed = admission.takeMaxOrderCreditsChanged();
         return admission.setRefusingOrders(growthLimit.isReached()) || changed;
     }

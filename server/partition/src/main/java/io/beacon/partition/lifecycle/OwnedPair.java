@@ -86,7 +86,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         epoch = events.getEpoch();
         epochStartSequence = events.getEpochStartSequence();
         confirmer = new OwnerConfirmer(context, replica, writer, epochStartSequence);
-        credits = new CreditUpdater(admission, replica);
+        credits = new CreditUpdater(admission, replica, context.getFeedLimits());
         sequencer = new Sequencer(context, replica, writer, admission);
         scanContinuation = new ScanContinuation(replica, sequencer);
         settingsReconciler = new SettingsReconciler(replica, sequencer);
@@ -142,9 +142,6 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
                         : SubscriptionRejection.WRONG_EPOCH;
         if (rejection == null) {
             regeneration.removeRequest(connection);
-        }
-        if (request.gatewayId() == Records.NO_GATEWAY_ID) {
-            credits.setFeedMemoryBytes(request.directMemoryBytes());
         }
         return rejection;
     }
