@@ -58,6 +58,7 @@ final class FixConnection implements ConnectionHandler {
     private long drainedBytes;
 
     private boolean readPaused;
+    private boolean outputEnded;
     private boolean closed;
     private boolean failed;
     private boolean framingFailed;
@@ -175,7 +176,16 @@ final class FixConnection implements ConnectionHandler {
         return heldMessage == null ? 0 : heldMessage.getHeapBytes();
     }
 
+    /** Discards later messages, as a close does. */
+    void endOutput() {
+        outputEnded = true;
+        requireNonNull(connection).flush();
+    }
+
     void writeText(String message) {
+        if (outputEnded) {
+            return;
+        }
         writtenBytes += message.length();
         requireNonNull(connection).send(new UnsafeBuffer(message.getBytes(ISO_8859_1)), message.length());
     }

@@ -66,6 +66,11 @@ final class FixSession {
     private boolean stateLoaded;
     private boolean closing;
 
+    /** Whether the connection has the answer to the client's Logout, and stays open until its socket has accepted that. */
+    private boolean draining;
+
+    private long drainIdleMillis;
+
     FixSession(FixAcceptor acceptor, FixConnection connection, int sessionId, InboundMessage logon) {
         this.connection = connection;
         this.sessionId = sessionId;
@@ -169,12 +174,12 @@ final class FixSession {
 
     /** Returns whether the session waits for the cluster or for its last output, and is subject to the logon timeout. */
     boolean isWaiting() {
-        return !stateLoaded || closing || output.isReadingLog() || application.isReadingLog();
+        return !stateLoaded || (closing && !draining) || output.isReadingLog() || application.isReadingLog();
     }
 
     /** Returns whether the session may have work once the connection's output has drained. */
     boolean needsPolling() {
-        return isWaiting() || output.isResendActive() || application.isSending() || isWritingCheckpoint();
+        return isWaiting() || draining || output.isResendActive() || application.isSending() || isWritingCheckpoint();
     }
 
     void recordHeldLogout() {
@@ -184,6 +189,7 @@ final class FixSession {
     }
 
     void recordInput() {
+        drainIdleMillis = 0;
         heartbeats.recordInput();
     }
 
@@ -235,10 +241,11 @@ final class FixSession {
         if (!logonAnswered) {
             return false;
         }
-        boolean workCreated = application.poll();
+        boolean workCreated = !draining && application.poll();
         output.continueOutput();
         boolean checkpointContinued = stored.isWritingCheckpoint();
         stored.commitChanges();
+        closeIfDrained();
         return workCreated || checkpointContinued || stored.isWritingCheckpoint();
     }
 
@@ -263,14 +270,22 @@ final class FixSession {
         if (((readPaused && readPauseAllowed) || output.isResendActive()) && !outputStalled) {
             heartbeats.recordInput();
         }
-        if (closing) {
+        // A list advances only as the client reads. Cancel-on-disconnect must not wait for that.
+        boolean waitingForClient = !application.hasCancelOnDisconnect() && connection.getQueuedBytes() > 0;
+        if (draining) {
+            application.close();
+            drainIdleMillis = outputStalled ? drainIdleMillis + FixAcceptor.TICK_MILLIS : 0;
+            if (drainIdleMillis > heartbeats.getTimeoutMillis()) {
+                disconnectSilentClient(false);
+            }
+        } else if (closing) {
             // Requests that precede the gateway's Logout are submitted once durable. Cancel-on-disconnect waits one
             // tick for that.
             closingMillis += FixAcceptor.TICK_MILLIS;
             if (application.hasCancelOnDisconnect() && closingMillis > FixAcceptor.TICK_MILLIS) {
                 application.close();
             }
-        } else if (logoutDelay.advanceWait()
+        } else if (logoutDelay.advanceWait(waitingForClient)
                 >= (application.hasCancelOnDisconnect() ? JOURNAL_TIMEOUT_MILLIS : commitTimeoutMillis)) {
             logOut("UNAVAILABLE retryable=true: " + logoutDelay.describeMissingAnswers());
         } else if (stateLoaded && heartbeats.advanceSilence()) {
@@ -398,7 +413,20 @@ final class FixSession {
     private void closeAfterOutput() {
         if (!closing) {
             closing = true;
-            output.runInOrder(connection::closeConnection);
+            output.runInOrder(logoutDelay.isLogoutReceived() ? this::startDraining : connection::closeConnection);
+        }
+    }
+
+    private void startDraining() {
+        draining = true;
+        connection.endOutput();
+        closeIfDrained();
+        connection.schedulePoll();
+    }
+
+    private void closeIfDrained() {
+        if (draining && connection.getQueuedBytes() == 0) {
+            connection.closeConnection();
         }
     }
 

@@ -4,6 +4,7 @@ package io.beacon.fix;
 final class LogoutDelay {
     private final TradingState state;
     private final FixApplication application;
+    private boolean logoutReceived;
     private boolean holding;
     private long lastAnswerCount;
     private int waitMillis;
@@ -14,19 +15,27 @@ final class LogoutDelay {
     }
 
     boolean tryAdmitLogout() {
+        logoutReceived = true;
         holding = state.getUnansweredCount() > 0 || application.isSendingList();
         return !holding;
     }
 
     /** Starts the timeout for a Logout that flow control holds. */
     void startWait() {
+        logoutReceived = true;
         holding = true;
     }
 
+    boolean isLogoutReceived() {
+        return logoutReceived;
+    }
+
     /** Counts one tick, and returns for how long a Logout has been held without any answer or message of a list. */
-    int advanceWait() {
+    int advanceWait(boolean waitingForClient) {
         long answerCount = state.getAnswerCount() + application.getListMessageCount();
-        waitMillis = holding && answerCount == lastAnswerCount ? waitMillis + FixAcceptor.TICK_MILLIS : 0;
+        waitMillis = holding && !waitingForClient && answerCount == lastAnswerCount
+                ? waitMillis + FixAcceptor.TICK_MILLIS
+                : 0;
         lastAnswerCount = answerCount;
         return waitMillis;
     }

@@ -90,10 +90,44 @@ class FlowControlTest extends VenueTest {
         placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
         seller.expectMessage("150=4|58=UNFILLED");
         client.setReadPaused(false);
-        // The close discards the gateway's Logout, because the socket buffer is full.
+        String message = client.readMessage();
+        for (; message.contains("|150=I|"); message = client.readMessage()) {
+            assertThat(message).contains("|912=N|");
+        }
+        assertThat(message).contains("|35=5|", "|58=UNAVAILABLE");
+        client.expectClose();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1500, 3000, 6000, ORDER_COUNT})
+    void shouldConfirmALogoutToAClientWhoseSocketIsFullForLongerThanTheLogonTimeout(int orderCount) {
+        RawClient client = logOn(1);
+        placeBids(client, orderCount);
+        client.setReadPaused(true);
+        client.sendText(client.formatMessage("AF", "584=all|585=7") + client.formatMessage("5", ""));
+        venue.runForMillis(15_000);
+
+        client.setReadPaused(false);
+
+        IntStream.range(1, orderCount)
+                .forEach(index -> assertThat(client.readMessage()).contains("|150=I|"));
+        client.expectMessage("150=I|912=Y");
+        assertThat(client.expectMessage("35=5")).doesNotContain("|58=");
+        client.expectClose();
+    }
+
+    @Test
+    void shouldCloseAClientThatNeitherReadsNorSendsAfterItsLogout() {
+        RawClient client = sendMassStatusAndLogout(ORDER_COUNT);
+        client.setReadPaused(true);
+        venue.runForMillis(90_000);
+
+        client.setReadPaused(false);
+
         for (String message = client.readMessage(); message != null; message = client.readMessage()) {
             assertThat(message).contains("|150=I|", "|912=N|");
         }
+        assertThat(client.isClosed()).isTrue();
     }
 
     @Test
