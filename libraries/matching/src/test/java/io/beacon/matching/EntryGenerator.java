@@ -217,10 +217,12 @@ final class EntryGenerator {
             case 6 -> {
                 startLogin(session);
                 entry.accountId(random.nextInt(4) == 0 ? -1 : session % profile.accountCount());
-                int nonce = random.nextInt(6) - 3;
+                // Each combination of an instance from -1 to 2, three attempts, and a relatedId from -1 to 3.
+                int combination = random.nextInt(60);
+                long nonce = ((combination % 4 - 1L) << Integer.SIZE) | (combination % 3);
                 yield entry.entryType(EntryType.SESSION_LOGIN)
                         .clientOrderId(nonce)
-                        .relatedId(nonce == -3 ? -1 : nonce & 3);
+                        .relatedId(combination % 5 - 1L);
             }
             case 7 -> entry.entryType(random.nextBoolean() ? EntryType.EPOCH_START : EntryType.SEAL);
             case 8, 9 -> {
