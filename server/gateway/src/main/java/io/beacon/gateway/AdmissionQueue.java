@@ -195,6 +195,9 @@ final class AdmissionQueue {
         // While the owner pauses, a refusal would wait for the earlier results, which may free enough credits.
         if (subscription.getExpectedDelayMicros() > 0 && (creditReturned || isOverloaded())) {
             waitNanos -= marginNanos + getOwnerDelayNanos();
+        } else if (subscription.getExpectedDelayMicros() > 0) {
+            // A shard with few credits gets its results in bursts. The measured round trip shows that this is no pause.
+            waitNanos -= Math.min(marginNanos, roundTripNanos) + roundTripNanos;
         }
         if (isOverloaded() && subscription.isActive()) {
             waitNanos -= (resources.clock().getNanos() - overloadStartNanos) / WAIT_REDUCTION_DIVISOR;
