@@ -35,7 +35,7 @@ No fix was attempted for these.
 
 | Test | Why | Replacement |
 |---|---|---|
-| `PairRulesIT` with a queue timeout of 50 ms | It required no refusal from cold processes in real time, although a refusal after 40 ms is the promised behavior. | `OrderBurstTest`: 3,000 and 8,000 orders at once, no refusal, in simulated time. Its first version also forbade a refusal among 10,000, whose last ack then took 53.5 ms; with 368 refusals it still takes 51.8 ms, because an idle pair grants 8,192 credits. That case is an expected failure, on a slower partition for a wide margin. A further 4,000 orders 28 ms after a burst of 5,000 replace `shouldKeepTheDefaultThroughAShortBacklog`; they are refused if the gateway's queue timeout is 0. A first version sent them after 0 and 12 ms, when their results take up to 51 ms; 6 of 16 runs then refuse 161 to 953. |
+| `PairRulesIT` with a queue timeout of 50 ms | It required no refusal from cold processes in real time, although a refusal after 40 ms is the promised behavior. | `OrderBurstTest`: 3,000 and 8,000 orders at once, no refusal, in simulated time. Its first version also forbade a refusal among 10,000, whose last ack then took 53.5 ms; with 368 refusals it still takes 51.8 ms, because an idle pair grants 8,192 credits. That case is an expected failure, on a slower partition for a wide margin. A further 4,000 orders 20 or 28 ms after a burst of 5,000 replace `shouldKeepTheDefaultThroughAShortBacklog`; they are refused if the gateway's queue timeout is 0. A first version sent them after 0 and 12 ms, when their results take up to 51 ms; 6 of 16 runs then refuse 161 to 953. The 20 ms case was removed with those two by mistake, and is restored: none of 16 seeds refuses an order, and results take at most 36 ms. It also asserts that the first burst still has a backlog, which on one of the four seeds has ended at 28 ms. Both cases assert that later orders wait in the gateway; 3,488 do. |
 | `FeedStorageTest`, a restart without a journal | A feed that does not compare its files with the journal can serve outcomes that a restore has removed. | `SubscriberSilenceTest.shouldServeFromDiskAfterRestartsWithoutJournalOnceItReturns` has the earlier faults. |
 | A preload or bulk load is no surge | That rule never migrated `growing-book`, a real surge of 80% new orders. | `AutomaticMigrationTest.shouldGiveASurgeASpareThatPreloadsHaveJustOccupied`, with the same 200 ms |
 | `shouldDetectOverloadBelowTheRateThreshold` | Overload is now a trigger of the policy, not a state of the detector. | `AutomaticMigrationTest.shouldMoveAPairThatSaturatesItsPartitionBelowItsThreshold`, with the same 200 ms |

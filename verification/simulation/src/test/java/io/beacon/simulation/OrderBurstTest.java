@@ -6,7 +6,11 @@ import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CommandBatchDecoder;
+import io.beacon.protocol.codec.MessageHeaderDecoder;
 import io.beacon.simulatedruntime.BrokenPromiseException;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,7 +18,37 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One session's burst on an idle pair, with the default max_queue_delay_millis. */
 class OrderBurstTest {
+    /** Derives the length of one gateway shard's admission queue from its batches. Refused orders count as queued. */
+    private static final class QueueObserver {
+        private final CommandBatchDecoder batch = new CommandBatchDecoder();
+        private long initialCommandNumber = -1;
+        private long offeredCount;
+        private long maxQueuedCount;
+
+        /** The first ignoredCount orders do not count toward maxQueuedCount. */
+        private long ignoredCount;
+
+        void recordFrame(DirectBuffer buffer, int offset) {
+            if (Messages.getTemplateId(buffer, offset) != CommandBatchDecoder.TEMPLATE_ID
+                    || batch.wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
+                                    .pairId()
+                            != ScriptedRun.PAIR_ID) {
+                return;
+            }
+            if (initialCommandNumber < 0) {
+                initialCommandNumber = batch.firstCommandNumber();
+            }
+            long forwardedCount = batch.firstCommandNumber() - initialCommandNumber;
+            maxQueuedCount = Math.max(maxQueuedCount, offeredCount - Math.max(forwardedCount, ignoredCount));
+            offeredCount += batch.offeredCount();
+        }
+    }
+
+    private final QueueObserver queueObserver = new QueueObserver();
     private ScriptedRun run = new ScriptedRun(1);
+
+    /** The orders of the first burst without an ack when the later orders are sent. */
+    private long backlogCount;
 
     @ParameterizedTest
     @ValueSource(ints = {3_000, 8_000})
@@ -27,12 +61,25 @@ class OrderBurstTest {
     /** The later orders exceed the credits, so they wait in the gateway. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
+    void shouldRefuseNoOrderThatArrivesDuringAShortBacklog(long seed) {
+        run = new ScriptedRun(seed);
+
+        sendBurst(5_000, MICROSECOND, 4_000, 20);
+
+        assertThat(run.trader.getRefusalCount()).isZero();
+        assertThat(backlogCount).isPositive();
+        assertThat(queueObserver.maxQueuedCount).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
     void shouldRefuseNoOrderWhileAShortBacklogReducesTheCredits(long seed) {
         run = new ScriptedRun(seed);
 
         sendBurst(5_000, MICROSECOND, 4_000, 28);
 
         assertThat(run.trader.getRefusalCount()).isZero();
+        assertThat(queueObserver.maxQueuedCount).isPositive();
     }
 
     @Test
@@ -55,9 +102,15 @@ class OrderBurstTest {
                 .setRoundDelayNanos(run.cluster.plan.partition().roundWorkUnits() * workUnitNanos);
         run.world.runFor(SECOND);
         long ackCount = run.trader.getAckCount();
+        queueObserver.ignoredCount = orderCount;
+        run.world
+                .getNetwork()
+                .addSendObserver(
+                        (sender, receiver, buffer, offset, length) -> queueObserver.recordFrame(buffer, offset));
 
         run.sendOrders(orderCount);
         run.world.runFor(delayMillis * MILLISECOND);
+        backlogCount = orderCount - (run.trader.getAckCount() - ackCount);
         run.sendOrders(laterCount);
         run.world.runFor(SECOND);
 
