@@ -1,12 +1,16 @@
 package io.beacon.websocket;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request reaches a node after a pair has opened, and before any announcement of that pair. */
 class DelayedAnnouncementTest {
@@ -53,6 +57,30 @@ class DelayedAnnouncementTest {
 
         assertThat(client.expectMessage("{'type':'pairs'}").get("pairs")).hasSize(2);
         client.expectMessage("{'type':'accepted','request_id':1}");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a resume repeats only results and reports", withExceptions = BrokenPromiseException.class)
+    void shouldListTheAddedPairBeforeTheLastResultOfAResumedMassCancel() {
+        JsonClient client = venue.logIn(1);
+        addPairWithDelayTo("gateway-0");
+        client.sendText("{'type':'mass_cancel','request_id':1,'pair_count':2}");
+        venue.runForMillis(150); // The commands are sequenced after 100 ms, and their results arrive after 200 ms.
+        client.close();
+        assertThat(client.messages).isEmpty();
+
+        JsonClient resumedClient = venue.connectClient(Role.GATEWAY, 1);
+        resumedClient.sendText("{'type':'login','api_key':'" + venue.createKey(1) + "','previous_generation':1,"
+                + "'first_unresolved_request_id':1,'unresolved_count':2,'cursors':{'BTC-USD':0,'WIDE-USD':0}}");
+        venue.runForMillis(1000);
+
+        List<String> messageTypes = resumedClient.messages.stream()
+                .map(message -> message.get("type").asText())
+                .toList();
+        assertThat(messageTypes).containsSubsequence("accepted", "accepted", "login_accepted");
+        checkPromise(
+                messageTypes.subList(0, messageTypes.lastIndexOf("accepted")).contains("pairs"),
+                "messageTypes=" + messageTypes);
     }
 
     @Test

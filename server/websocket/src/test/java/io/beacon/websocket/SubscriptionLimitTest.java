@@ -1,19 +1,29 @@
 package io.beacon.websocket;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.ListCheckpointsDecoder;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SubscriptionLimitTest {
     private static final String SUBSCRIBE = "{'type':'subscribe','symbol':'BTC-USD','channel':'%s'}";
+
+    /** A feed with 7% of a core stalls for up to 2 s on 400 subscriptions. */
+    private static final int SUBSCRIPTION_COST_MILLIS = 5;
 
     @Test
     void shouldGrantOnlyFirstSubscriptionsUntilOthersEnd() {
@@ -64,6 +74,25 @@ class SubscriptionLimitTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "the feed handles all received requests in one round",
+            withExceptions = BrokenPromiseException.class)
+    void shouldKeepASubscriptionWhileASlowFeedReceivesManyAtOnce() {
+        List<JsonNode> messages = subscribeInBatchesOnSlowFeed(400);
+
+        checkPromise(
+                messages.stream()
+                        .noneMatch(message -> message.path("code").asText().equals("unavailable")),
+                "messages=" + messages);
+        assertThat(messages).isEmpty();
+    }
+
+    @Test
+    void shouldKeepASubscriptionWhileASlowFeedReceivesManyInSmallBatches() {
+        assertThat(subscribeInBatchesOnSlowFeed(20)).isEmpty();
+    }
+
+    @Test
     void shouldAcceptARequestBehindALongPairList() {
         SimulatedVenue venue = new SimulatedVenue(1);
         venue.world.getNetwork().setSocketBufferBytes(1 << 10);
@@ -80,5 +109,44 @@ class SubscriptionLimitTest {
         venue.runForMillis(200);
 
         assertThat(venue.marketDataServers[1].subscriptionCount).isEqualTo(1);
+    }
+
+    /**
+     * Subscribes to 400 books, batchSize at a time, and returns the messages that an earlier subscriber receives meanwhile.
+     * Simulated callbacks take no time, so the feed is paused for SUBSCRIPTION_COST_MILLIS per book that an event opens.
+     */
+    private static List<JsonNode> subscribeInBatchesOnSlowFeed(int batchSize) {
+        int bookCount = 400;
+        SimulatedVenue venue = new SimulatedVenue(1, "{}", "{max_staleness_millis: 500}");
+        venue.addPairsToMarketData(1, 3 * bookCount);
+        JsonClient earlierSubscriber = venue.connectClient(Role.FEED, 1);
+        earlierSubscriber.sendText(SUBSCRIBE.formatted("trades"));
+        earlierSubscriber.expectMessage("{'type':'subscribed'}");
+        JsonClient client = venue.connectClient(Role.FEED, 1);
+        SimulatedProcess feed = venue.getProcess(Role.FEED, 1);
+        MarketDataServer server = venue.marketDataServers[1];
+        List<DecimalPair> pairs = server.pairs.listPairs().stream()
+                .filter(pair ->
+                        pair.getPairId() != SimulatedVenue.BTC_PAIR_ID && server.isPairServed(pair.definition()))
+                .toList();
+
+        for (int endIndex = batchSize; endIndex <= bookCount; endIndex += batchSize) {
+            for (DecimalPair pair : pairs.subList(endIndex - batchSize, endIndex)) {
+                client.sendText("{'type':'subscribe','symbol':'" + pair.getSymbol() + "','channel':'book'}");
+            }
+            while (server.getBookCount() < 1 + endIndex) {
+                int previousBookCount = server.getBookCount();
+                assertThat(venue.world.runUntil(
+                                () -> server.getBookCount() > previousBookCount, MILLISECONDS.toNanos(1000)))
+                        .as("a book is opened after previousBookCount=%d", previousBookCount)
+                        .isTrue();
+                feed.pause();
+                venue.runForMillis((long) SUBSCRIPTION_COST_MILLIS * (server.getBookCount() - previousBookCount));
+                feed.resume();
+            }
+            venue.runForMillis(10);
+        }
+        venue.runForMillis(1000);
+        return List.copyOf(earlierSubscriber.messages);
     }
 }
