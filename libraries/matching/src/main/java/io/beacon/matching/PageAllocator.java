@@ -30,8 +30,7 @@ public final class PageAllocator {
 
     private static final int MAX_SLAB_PAGE_COUNT = 2048;
     private static final int MALLOC_OVERHEAD_BYTES = 1024;
-    private static final long MAX_CACHE_BYTES =
-            Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 8);
+    private static final long MAX_CACHE_BYTES = 32 << 20;
 
     /** One cache may grow by this part of the free budget, so large caches stop growing first. */
     private static final int CACHE_GROWTH_DIVISOR = 64;
@@ -40,6 +39,7 @@ public final class PageAllocator {
     private final List<ByteBuffer> slabs = new ArrayList<>();
 
     private final long hashSeed;
+    private final long maxCacheBytes;
     private long[] freePages = new long[0];
     private int freePageCount;
     private int totalPageCount;
@@ -54,10 +54,16 @@ public final class PageAllocator {
 
     /** hashSeed keys the indexes of new pair states. It affects no outcome, and must be unknown to clients. */
     public PageAllocator(long hashSeed) {
+        this(hashSeed, Long.MAX_VALUE);
+    }
+
+    /** The caches of its pairs get at most an eighth of heapLimitBytes. */
+    public PageAllocator(long hashSeed, long heapLimitBytes) {
         if (ByteOrder.nativeOrder() != ByteOrder.LITTLE_ENDIAN) {
             throw new UnsupportedOperationException("the matcher requires a little-endian processor");
         }
         this.hashSeed = hashSeed;
+        maxCacheBytes = Math.min(MAX_CACHE_BYTES, heapLimitBytes / 8);
     }
 
     /** Allocates and touches memory until byteCount bytes are free. Other threads can use the pool meanwhile. */
@@ -92,7 +98,7 @@ public final class PageAllocator {
 
     /** Charges heap memory for a cache, which affects only speed. Returns false if the cache must keep its size. */
     synchronized boolean tryReserveCacheBytes(long byteCount) {
-        boolean fits = byteCount <= (MAX_CACHE_BYTES - cacheBytes) / CACHE_GROWTH_DIVISOR;
+        boolean fits = byteCount <= (maxCacheBytes - cacheBytes) / CACHE_GROWTH_DIVISOR;
         cacheBytes += fits ? byteCount : 0;
         return fits;
     }

@@ -81,6 +81,8 @@ public interface Environment extends LatencyRecorder {
     /** Returns the process's limit on direct buffers, beyond which an allocation fails. */
     long getDirectMemoryLimitBytes();
 
+    long getHeapLimitBytes();
+
     /** Offers a source for periodic sampling on this thread. An environment without monitoring ignores it. */
     default void addMetricSource(MetricSource source) {}
 

@@ -236,6 +236,11 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public long getHeapLimitBytes() {
+        return Runtime.getRuntime().maxMemory();
+    }
+
+    @Override
     public long getDirectMemoryLimitBytes() {
         return PlatformDependent.maxDirectMemory();
     }

@@ -36,7 +36,8 @@ public final class FeedResources {
     public FeedResources(Environment environment, Supplier<Catalog> catalogSource, Member member) {
         this.environment = environment;
         this.catalogSource = catalogSource;
-        PageAllocator allocator = new PageAllocator(environment.getRandom().nextLong());
+        PageAllocator allocator =
+                new PageAllocator(environment.getRandom().nextLong(), environment.getHeapLimitBytes());
         losses = new LossReporter(environment, catalogSource.get(), member);
         replays = new ReplayResources(
                 environment,

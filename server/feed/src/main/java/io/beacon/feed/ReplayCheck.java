@@ -71,7 +71,7 @@ public final class ReplayCheck {
         this.timeoutSeconds = timeoutSeconds;
         this.onResult = onResult;
         startNanos = environment.getMonotonicNanos();
-        allocator = new PageAllocator(environment.getRandom().nextLong());
+        allocator = new PageAllocator(environment.getRandom().nextLong(), environment.getHeapLimitBytes());
         memoryWorker = environment.createWorker("replay-memory");
         replay = new JournalReplayer(
                 new JournalClient(environment, catalog, pair.journalGroup()),

@@ -31,7 +31,7 @@ final class SegmentLog {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
-    static final long MAX_INDEX_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4);
+    static final long MAX_INDEX_BYTES = 128 << 20;
     private static final int BATCH_COUNT = 4;
     private static final int MAX_BATCH_BLOCK_COUNT = 16;
     private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -181,7 +181,7 @@ final class SegmentLog {
             indexBytes += addedBytes;
             indexBytesBySegment.put(segmentNumber, indexBytesBySegment.get(segmentNumber) + addedBytes);
         }
-        while (indexBytes > MAX_INDEX_BYTES) {
+        while (indexBytes > Math.min(MAX_INDEX_BYTES, environment.getHeapLimitBytes() / 4)) {
             deleteSegments(segmentNumbers.size() - 1);
         }
     }

@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The voting part of a replica: it grants promises and accepts appends. */
 final class Acceptor {
-    /** Fits the default heap of a replica of group 0, and half of a smaller heap. */
-    static final int MAX_LOG_COUNT =
-            (int) Math.min(700_000, Runtime.getRuntime().maxMemory() / 512);
+    /** Fits the default heap of a replica of group 0. */
+    static final int MAX_LOG_COUNT = 700_000;
+
+    /** Also fits half of a smaller heap. */
+    private final long maxLogCount;
 
     private final JournalStorage storage;
     private final DurableReplies replies;
@@ -27,7 +29,13 @@ final class Acceptor {
     private final MessageBuffer message = new MessageBuffer();
     private final JournalAppendRefusedEncoder refusedEncoder = new JournalAppendRefusedEncoder();
 
-    Acceptor(JournalStorage storage, DurableReplies replies, CatchUp catchUp, BooleanSupplier isRecovered) {
+    Acceptor(
+            JournalStorage storage,
+            DurableReplies replies,
+            CatchUp catchUp,
+            BooleanSupplier isRecovered,
+            long heapLimitBytes) {
+        maxLogCount = Math.min(MAX_LOG_COUNT, heapLimitBytes / 512);
         this.storage = storage;
         this.replies = replies;
         this.catchUp = catchUp;
@@ -36,9 +44,9 @@ final class Acceptor {
 
     @Nullable
     String getLimitReason() {
-        return storage.getState().getLogCount() < MAX_LOG_COUNT
+        return storage.getState().getLogCount() < maxLogCount
                 ? null
-                : "it admits no new FIX session: maxLogCount=" + MAX_LOG_COUNT;
+                : "it admits no new FIX session: maxLogCount=" + maxLogCount;
     }
 
     void onFence(Connection connection, JournalFenceDecoder fence) {

@@ -79,7 +79,7 @@ final class Replica {
         catchUp = new CatchUp(environment, storage, routes, settings);
         history = new DiskHistory(self, storage, replies, environment);
         recovery = new Recovery(group, storage, replies, peers, routes, catchUp, history, settings.readEntryCount());
-        acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered);
+        acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered, environment.getHeapLimitBytes());
         readServer = new ReadServer(
                 environment, storage, settings, files, history, recovery::isRecovered, this::onDamagedArchive);
         repair = new ArchiveRepair(

@@ -39,7 +39,8 @@ final class JournalScanner implements AutoCloseable {
     }
 
     private final NettyEnvironment environment = NettyEnvironment.start("export");
-    private final PageAllocator allocator = new PageAllocator(System.nanoTime());
+    private final PageAllocator allocator =
+            new PageAllocator(System.nanoTime(), Runtime.getRuntime().maxMemory());
     private final Map<Integer, JournalClient> journalsByGroup = new HashMap<>();
     private final Worker worker = CompletableFuture.supplyAsync(
                     () -> environment.createWorker("export-matcher"), environment::execute)

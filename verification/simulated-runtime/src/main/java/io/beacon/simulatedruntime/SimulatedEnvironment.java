@@ -110,6 +110,12 @@ final class SimulatedEnvironment implements Environment {
         return new SimulatedStage(this, step);
     }
 
+    /** Constant, so that no run depends on the heap of the simulator. */
+    @Override
+    public long getHeapLimitBytes() {
+        return 4L << 30;
+    }
+
     @Override
     public long getDirectMemoryLimitBytes() {
         return process.getHost().getDirectMemoryLimitBytes();

@@ -64,8 +64,8 @@ public final class PartitionContext {
         this.journalSettings = journalSettings;
         partitionId = member.index();
         incarnation = environment.getRandom().nextLong(1, Long.MAX_VALUE);
-        budget = MemoryBudget.divideLimit(environment.getDirectMemoryLimitBytes());
-        allocator = new PageAllocator(environment.getRandom().nextLong());
+        budget = MemoryBudget.divideLimit(environment.getDirectMemoryLimitBytes(), environment.getHeapLimitBytes());
+        allocator = new PageAllocator(environment.getRandom().nextLong(), environment.getHeapLimitBytes());
         entryPool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.queueChunkShift());
         outcomePool = new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, settings.queueChunkShift());
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
