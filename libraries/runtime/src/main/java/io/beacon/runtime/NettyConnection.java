@@ -272,7 +272,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         } else if (reader.endsWithPartial(TlsProtocol.PLAINTEXT_ALERT)) {
             callHandler(opened -> opened.onHandshakeFailed("the server requires TLS", true));
         }
-        callHandler(opened -> opened.onClose(this));
+        detachHandler();
     }
 
     @Override
