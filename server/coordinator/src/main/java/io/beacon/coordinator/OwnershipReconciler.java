@@ -263,7 +263,25 @@ final class OwnershipReconciler {
         if (successorId < 0) {
             successorId = selectedPlan.assignSuccessor(pair.getId(), suspect, filter);
         }
-        return context.view.findPartition(successorId);
+        return successorId < 0 && stalledOwner == null
+                ? findFullPreviousOwner(pair, filter)
+                : context.view.findPartition(successorId);
+    }
+
+    /**
+     * Books may grow into the headroom that a placement requires, so a restarted partition would not get all of them back.
+     * It gets one at a time, so that its report includes each before the next.
+     */
+    private @Nullable PartitionView findFullPreviousOwner(PairView pair, IntPredicate filter) {
+        PartitionView previous = pair.lastOwner == null ? null : pair.lastOwner.partition;
+        return previous != null
+                        && failures.isReady(previous)
+                        && pair.fitsOnlyWithoutHeadroom(previous)
+                        && pair.quarantine.isPartitionAllowed(previous.getId())
+                        && filter.test(previous.getId())
+                        && recoveries.values().stream().noneMatch(recovery -> recovery.target == previous)
+                ? previous
+                : null;
     }
 
     /** A partition loads one suspect at a time, so that its loss can be attributed. */

@@ -74,6 +74,18 @@ final class PairView {
                         + partition.ownerAvailableBytes;
     }
 
+    /** The headroom of a copy is requiredBytes - sizeBytes. A partition subtracts the largest from its available memory. */
+    boolean fitsOnlyWithoutHeadroom(PartitionView partition) {
+        long headroomBytes = partition.copies.stream()
+                .filter(copy -> copy.role == PairRole.OWNER)
+                .mapToLong(copy -> copy.requiredBytes - copy.sizeBytes)
+                .max()
+                .orElse(0);
+        return lastOwner != null
+                && describeMissingMemory(partition) != null
+                && lastOwner.sizeBytes <= partition.ownerAvailableBytes + headroomBytes;
+    }
+
     /** Returns why no partition is ordered to take the pair over, or null if neither failures nor memory prevent it. */
     @Nullable
     String describeMissingSuccessor(List<PartitionView> readyPartitions) {

@@ -15,9 +15,10 @@ import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The order credits of a partition without free pages. */
+/** The order credits and the restart of a partition without free pages. */
 class OrderCreditTest {
     private static final int PAIR_COUNT = 16;
     private static final int BURST_ORDER_COUNT = 500;
@@ -25,8 +26,8 @@ class OrderCreditTest {
     private final ScriptedRun run = new ScriptedRun(1, createPlan());
     private int commandCount;
 
-    @Test
-    void shouldAcceptOrdersThatReuseTheRecordsOfAnEmptiedBook() {
+    @BeforeEach
+    void limitMemory() {
         for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
             run.world.getHost(partition.host()).setDirectMemoryLimitBytes(6 << 20);
             run.cluster.getProcess(partition).kill();
@@ -35,6 +36,32 @@ class OrderCreditTest {
         run.world.runFor(3 * SECOND);
         run.simulation.waitUntilReady();
         run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
+    }
+
+    @Test
+    void shouldServeEveryPairAfterARestart() {
+        Member owner = run.cluster.findOwner(PAIR_ID);
+        for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
+            if (!partition.equals(owner)) {
+                run.cluster.getProcess(partition).pause();
+            }
+        }
+        run.world.runFor(3 * SECOND);
+        for (int pairId = 1; pairId <= PAIR_COUNT; pairId++) {
+            fillBook(pairId);
+        }
+
+        run.cluster.getProcess(owner).kill();
+        run.cluster.startMember(owner);
+        run.world.runFor(20 * SECOND);
+
+        for (int pairId = 1; pairId <= PAIR_COUNT; pairId++) {
+            assertThat(run.cluster.findOwner(pairId)).as("pairId=%d", pairId).isEqualTo(owner);
+        }
+    }
+
+    @Test
+    void shouldAcceptOrdersThatReuseTheRecordsOfAnEmptiedBook() {
         Member owner = run.cluster.findOwner(PAIR_ID);
         int firstOrderCount = fillBook(PAIR_ID);
         for (int pairId = 2; pairId < PAIR_COUNT; pairId++) {
@@ -49,6 +76,17 @@ class OrderCreditTest {
 
         assertThat(fillBook(PAIR_ID)).isBetween(BURST_ORDER_COUNT, firstOrderCount);
         assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(owner);
+    }
+
+    @Test
+    void shouldAcceptAnOrderOnASmallBookThatRetainsItsEmptyLevels() {
+        assertThat(trySendCommands(PAIR_ID, EntryType.NEW_ORDER, 150)).isTrue();
+        assertThat(trySendCommands(PAIR_ID, EntryType.MASS_CANCEL, 1)).isTrue();
+        for (int pairId = 2; pairId <= PAIR_COUNT; pairId++) {
+            fillBook(pairId);
+        }
+
+        assertThat(trySendCommands(PAIR_ID, EntryType.NEW_ORDER, 1)).isTrue();
     }
 
     /** Returns the number of orders in the bursts that had no refusal. */

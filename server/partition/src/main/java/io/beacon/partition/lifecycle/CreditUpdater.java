@@ -23,7 +23,8 @@ final class CreditUpdater {
         growthLimit = new GrowthLimit(replica.getPairId());
     }
 
-    void setSizeLimitBytes(long limitBytes) {
+    void setSizeLimitBytes(long limitBytes, long reserveLimitBytes) {
+        growthLimit.setReserveLimitBytes(reserveLimitBytes);
         sizeLimitBytes = limitBytes;
     }
 

@@ -308,8 +308,8 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
     }
 
-    void setSizeLimitBytes(long limitBytes) {
-        credits.setSizeLimitBytes(limitBytes);
+    void setSizeLimitBytes(long limitBytes, long reserveLimitBytes) {
+        credits.setSizeLimitBytes(limitBytes, reserveLimitBytes);
     }
 
     public boolean isOutOfMemory() {

@@ -98,7 +98,9 @@ public final class PageAccounting {
     private void limitGrowth(long servingBytes) {
         for (PairLifecycle pair : pairs.getPairs()) {
             if (pair.getState() instanceof OwnedPair owned) {
-                owned.setSizeLimitBytes(budget.computeBookLimitBytes(servingBytes, pair.getChargedBytes()));
+                owned.setSizeLimitBytes(
+                        MemoryBudget.computeConsumerLimit(budgetBytes, servingBytes, pair.getChargedBytes()),
+                        budget.computeReserveLimitBytes(servingBytes, pair.getChargedBytes()));
             }
         }
         pairs.divideOrderCredits(budget.computeMaxOrderCredits(servingBytes));

@@ -48,6 +48,8 @@ public final class PairLifecycle {
     /** The consumers that share the book's unused records while no page is free for orders, and otherwise 0. */
     private int reusingConsumerCount;
 
+    private long reuseStartBytes;
+
     PairLifecycle(PairServices services, Listener listener, PairDefinition definition) {
         this.services = services;
         this.listener = listener;
@@ -202,16 +204,22 @@ public final class PairLifecycle {
     /** Applies the credit share, which is per consumer. */
     void limitOrderCredits(int consumerCount) {
         long creditCount = getCreditShare().getCreditCount();
+        if (reusingConsumerCount == 0 || role != PairRole.OWNER) {
+            reuseStartBytes = getChargedBytes();
+        }
         reusingConsumerCount = creditCount == 0 ? consumerCount : 0;
         if (creditCount > 0) {
             admission.setMaxOrderCredits(creditCount);
         }
     }
 
-    /** Reuse allocates no page, so {@link PageAccounting} does not notice it. */
+    /**
+     * Reuse allocates no page, so {@link PageAccounting} does not notice it. With fewer records than consumers, each has one
+     * credit until the book has grown.
+     */
     private void limitOrderCreditsToReuse(long recordCount) {
-        admission.setMaxOrderCredits(
-                recordCount == 0 ? 0 : Long.highestOneBit(Math.max(1, recordCount / reusingConsumerCount)));
+        long minCount = recordCount > 0 && getChargedBytes() <= reuseStartBytes ? 1 : 0;
+        admission.setMaxOrderCredits(Long.highestOneBit(Math.max(minCount, recordCount / reusingConsumerCount)));
     }
 
     /** Drops a copy that cannot continue here, and tells the coordinators. The other pairs are unaffected. */

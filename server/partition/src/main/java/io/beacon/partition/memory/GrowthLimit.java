@@ -15,6 +15,7 @@ public final class GrowthLimit {
     private static final int LEVEL_ALLOWANCE_DIVISOR = 8;
 
     private final int pairId;
+    private long reserveLimitBytes = Long.MAX_VALUE;
     private boolean reached;
     private boolean logged;
 
@@ -22,18 +23,24 @@ public final class GrowthLimit {
         this.pairId = pairId;
     }
 
+    /** This limit ignores price levels, because an emptied book retains some. The order credits bound their growth. */
+    public void setReserveLimitBytes(long limitBytes) {
+        reserveLimitBytes = limitBytes;
+    }
+
     public void recordSize(long sizeBytes, long unusedOrderBytes, long unusedLevelBytes, long limitBytes) {
         long excessBytes = Math.max(0, sizeBytes - limitBytes);
-        reached =
-                unusedOrderBytes < excessBytes || unusedLevelBytes < excessBytes - limitBytes / LEVEL_ALLOWANCE_DIVISOR;
+        long orderExcessBytes = Math.max(excessBytes, sizeBytes - reserveLimitBytes);
+        reached = unusedOrderBytes < orderExcessBytes
+                || unusedLevelBytes < excessBytes - limitBytes / LEVEL_ALLOWANCE_DIVISOR;
         if (reached && !logged) {
             LOG.warn(
                     "the book has reached its share of direct_memory_mebibytes, so new orders are refused: pairId={}, sizeBytes={}, limitBytes={}",
                     pairId,
                     sizeBytes,
-                    limitBytes);
+                    Math.min(limitBytes, reserveLimitBytes));
         }
-        logged = reached || (logged && excessBytes > 0);
+        logged = reached || (logged && orderExcessBytes > 0);
     }
 
     public boolean isReached() {

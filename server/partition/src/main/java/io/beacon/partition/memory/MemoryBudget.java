@@ -47,10 +47,9 @@ public record MemoryBudget(long pageBytes, long entryCount, long outcomeCount, l
         return sizeBytes + computeHeadroomBytes(sizeBytes);
     }
 
-    /** Returns the size at which a book's orders are refused. totalBytes includes its ownBytes. */
-    public long computeBookLimitBytes(long totalBytes, long ownBytes) {
-        long remainingBytes = pageBytes - pageBytes / RESERVE_DIVISOR - (totalBytes - ownBytes);
-        return Math.min(computeConsumerLimit(pageBytes, totalBytes, ownBytes), Math.max(0, remainingBytes));
+    /** Returns the size at which a book reaches the reserve. totalBytes includes its ownBytes. */
+    public long computeReserveLimitBytes(long totalBytes, long ownBytes) {
+        return Math.max(0, pageBytes - pageBytes / RESERVE_DIVISOR - (totalBytes - ownBytes));
     }
 
     /**
