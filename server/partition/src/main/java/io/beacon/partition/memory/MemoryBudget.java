@@ -24,7 +24,7 @@ public record MemoryBudget(long pageBytes, long entryCount, long outcomeCount, l
     private static final int MAX_ORDER_BYTES = 256;
 
     public static MemoryBudget divideLimit(long limitBytes) {
-        return divideLimit(limitBytes, Runtime.getRuntime().maxMemory());
+        return divideLimit(limitBytes, Long.MAX_VALUE);
     }
 
     /** Frames that wait for a gateway thread's window are on the heap. */
