@@ -417,3 +417,31 @@ weak-source errors=0 worst=120/63/78.8/54.3 p50=1.83 refused%=0.287 recovery=36 
 slow-owner errors=0 worst=121/97.8/118/5.92 p50=2.02 refused%=0 recovery=109 cores=10.8 steal%=0 moves/reversed=2/0 delay=- cutover=7.39 response=7.39 duration=201 pause=1.04
 crash errors=0 worst=1376/1212/1360/1155 p50=3.42 refused%=0.69 recovery=54/128/9/5/166/11/3/152/11/7/13/157/12/7/145/11/112/144/9/7/436/140/11/57/147/10/6/123/7/10/26/130/7/130/140/10/95/124/7/131/28/6/8/134/3/12/103/4/8/124/16/39/8/39/3/6/36/4/44/47/1393/143/3/142/158/405/361/8/7/1278/8/128/128/366/366/401/401/535/535/19/19 cores=13.3 steal%=3 moves/reversed=198/7 delay=253 cutover=1393 response=1180 duration=2614 pause=2.57
 ```
+
+`0aabf4a` (0.2.0), alternately with the next runs:
+
+```
+slice errors=0 worst=17.9/20/20.4/21.2 p50=2.22 refused%=0 cores=14.6 steal%=0 moves/reversed=2/0 delay=219 cutover=11.7 response=11.7 duration=188 pause=1.45
+choke errors=0 worst=14.4/11.3/22.5/23.4 p50=5.34 refused%=0 cores=15.2 steal%=0 moves/reversed=1/0 delay=73.4 cutover=15 response=15 duration=7.8 pause=0
+capacity errors=0 worst=-/-/-/inf p50=9.6 refused%=5.32 cores=11.9 steal%=0 rate=2200499
+slice errors=0 worst=10.8/11.2/10.2/11.1 p50=2.17 refused%=0 cores=14.4 steal%=0 moves/reversed=2/0 delay=212 cutover=12.8 response=12.8 duration=172 pause=0.315
+choke errors=0 worst=18.7/12.4/18.3/10.6 p50=5.73 refused%=0 cores=14.7 steal%=1 moves/reversed=1/0 delay=82 cutover=20.1 response=20.1 duration=9.65 pause=0
+capacity errors=0 worst=-/-/-/inf p50=14.6 refused%=1.88 cores=11.8 steal%=1 rate=1800488
+slice errors=0 worst=22.9/19.7/22.4/19.6 p50=2.29 refused%=0 cores=14.3 steal%=0 moves/reversed=2/0 delay=245 cutover=8.38 response=8.38 duration=170 pause=0.604
+choke errors=0 worst=52.5/16.1/51.5/10.8 p50=5.02 refused%=0 cores=14.9 steal%=0 moves/reversed=1/0 delay=77.9 cutover=58.6 response=58.6 duration=44.7 pause=0
+capacity errors=0 worst=-/-/-/inf p50=14.6 refused%=9.02 cores=11.5 steal%=0 rate=1799587
+```
+
+`54e11280`:
+
+```
+slice errors=0 worst=14.2/14.3/14.5/14.3 p50=2.38 refused%=0 cores=14.5 steal%=1 moves/reversed=2/0 delay=241 cutover=10.3 response=10.3 duration=192 pause=2.97
+choke errors=0 worst=41.2/12.3/34/10 p50=5.38 refused%=0.054 cores=14.9 steal%=0 moves/reversed=1/0 delay=89.5 cutover=53.5 response=50.7 duration=15.9 pause=0
+capacity errors=0 worst=-/-/-/inf p50=11.8 refused%=4.17 cores=11.6 steal%=1 rate=1801132
+slice errors=0 worst=13.6/10.2/15/12.9 p50=2.17 refused%=0 cores=14.6 steal%=0 moves/reversed=2/0 delay=199 cutover=6.14 response=6.14 duration=205 pause=0.465
+choke errors=0 worst=20.7/10.6/20.1/9.34 p50=5.44 refused%=0 cores=14.9 steal%=0 moves/reversed=1/0 delay=90 cutover=20 response=20 duration=13.7 pause=0
+capacity errors=0 worst=-/-/-/inf p50=13.3 refused%=6.39 cores=11.5 steal%=2 rate=2201093
+slice errors=0 worst=9.28/13.1/9.34/9.41 p50=2.13 refused%=0 cores=14.5 steal%=0 moves/reversed=2/0 delay=223 cutover=7.33 response=7.33 duration=191 pause=0.765
+choke errors=0 worst=22.3/15/19.8/12.2 p50=6.14 refused%=0 cores=14.8 steal%=1 moves/reversed=1/0 delay=84.6 cutover=25.7 response=25.7 duration=7.08 pause=0
+capacity errors=0 worst=-/-/-/inf p50=17 refused%=6.31 cores=11.7 steal%=1 rate=1800749
+```
