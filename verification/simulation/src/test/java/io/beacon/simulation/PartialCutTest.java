@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** L is the leader, and C1 and C2 follow it. Partition P0 owns the pair, P2 the session registry, and P1 nothing. */
 class PartialCutTest {
@@ -146,6 +148,25 @@ class PartialCutTest {
         run.world.runFor(3 * SECOND);
 
         assertThat(run.simulation.monitor.getOwnerHost(ScriptedRun.PAIR_ID)).isEqualTo(run.target.host());
+    }
+
+    @Test
+    @ExpectedToFail(value = "a coordinator resigns only once per cut", withExceptions = BrokenPromiseException.class)
+    void shouldKeepTheMajoritysOwnerIfACutOffCoordinatorIsElectedAgain() {
+        ScriptedRun run = startRunWithThreeGateways();
+        run.world.runFor(3 * SECOND);
+        List<Member> majoritySide = parseSide(run, "P1 G1 G2");
+        for (Member member : parseSide(run, "L C1 P0 P2 G0")) {
+            run.injectFault(member, NodeFault.CUT, 90 * SECOND, majoritySide);
+        }
+        run.world.runFor(10 * SECOND);
+        assertThat(run.simulation.monitor.getOwnerHost(ScriptedRun.PAIR_ID)).isEqualTo(run.target.host());
+
+        run.injectFault(run.cluster.findLeader(), NodeFault.PAUSE, 5 * SECOND);
+        run.world.runFor(30 * SECOND);
+
+        String ownerHost = run.simulation.monitor.getOwnerHost(ScriptedRun.PAIR_ID);
+        checkPromise(run.target.host().equals(ownerHost), "ownerHost=" + ownerHost);
     }
 
     @Test
