@@ -6,4 +6,5 @@
 - **Cause:** A retired address counts as known, so it was neither applied nor refused.
 - **Fix:** `journal restore` refuses it, and says that another port of that machine works. Applying it was rejected:
   `restored_journals` stays in the cluster file, so it would undo a later `member replace` at the next start.
+- **Failed attempt:** The first version also refused a former port of the replica's current host, which works. `JournalOperationsIT` showed that.
 - **Test:** `RestoredMembersTest`.

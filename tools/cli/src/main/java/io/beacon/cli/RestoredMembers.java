@@ -52,6 +52,10 @@ final class RestoredMembers {
                 .filter(replica -> stored.hasLogs(replica.index() / Catalog.JOURNAL_GROUP_SIZE)
                         && stored.memberChanges().removed().stream().anyMatch(replica::hasSameRoleAndAddress)
                         && stored.members().stream().noneMatch(replica::hasSameRoleAndAddress))
+                // On the same host, the stored replica finds the restored files.
+                .filter(replica -> stored.members().stream()
+                        .noneMatch(current -> current.getName().equals(replica.getName())
+                                && current.host().equals(replica.host())))
                 // This machine's copy of the catalog may have moved the replica back.
                 .filter(replica ->
                         file.getDeclaredCatalog().memberChanges().added().contains(replica)

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Before the backup, member replace has moved journal-0 from port 7100 to port 7400. */
+/** Before the backup, member replace has moved journal-0 from 127.0.0.1:7100 to port 7400 of some host. */
 class RestoredMembersTest {
     @TempDir
     Path directory;
@@ -24,7 +24,7 @@ class RestoredMembersTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void shouldRefuseAFormerAddress(boolean restored) throws IOException {
-        Catalog stored = createStoredCatalog();
+        Catalog stored = createStoredCatalog("127.0.0.2");
         ClusterFile file = writeFile(7100, restored);
 
         assertThatThrownBy(() -> RestoredMembers.verifyMembers(stored, file))
@@ -32,20 +32,28 @@ class RestoredMembersTest {
     }
 
     @Test
-    void shouldAcceptTheStoredAddressAndAnUnusedPort() throws IOException {
-        Catalog stored = createStoredCatalog();
+    void shouldAcceptAnUnusedPortOfAFormerHost() throws IOException {
+        Catalog stored = createStoredCatalog("127.0.0.2");
+        ClusterFile file = writeFile(7500, true);
 
-        for (ClusterFile file : List.of(writeFile(7400, false), writeFile(7500, true))) {
+        assertThatCode(() -> RestoredMembers.verifyMembers(stored, file)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void shouldAcceptTheStoredAddressAndAFormerPortOfItsHost() throws IOException {
+        Catalog stored = createStoredCatalog("127.0.0.1");
+
+        for (ClusterFile file : List.of(writeFile(7400, false), writeFile(7100, false))) {
             assertThatCode(() -> RestoredMembers.verifyMembers(stored, file)).doesNotThrowAnyException();
         }
     }
 
-    private Catalog createStoredCatalog() throws IOException {
+    private Catalog createStoredCatalog(String host) throws IOException {
         ClusterFile original = writeFile(7100, false);
         return original.getCatalog()
                 .changeMembers(
                         List.of(original.getMember("journal-0")),
-                        List.of(new Member(Role.JOURNAL, 0, "127.0.0.1", 7400, false)))
+                        List.of(new Member(Role.JOURNAL, 0, host, 7400, false)))
                 .withVersion(Catalog.MIN_COMMITTED_VERSION);
     }
 
