@@ -11,6 +11,6 @@
   subscriber during the new bids, because a feed without one retains nothing to resume from.
 - **Open:** `shouldNotResumeAtAReusedSequenceOnAnEmptiedFeed` is expected to fail. A lost cursor and a valid one are the same number, and without
   the lost data nothing bounds the lost ones. An outcome stream, drop copy or session has no snapshot to fall back on, so refusing the ambiguous range
-  would refuse its valid cursors for ever. A fix needs a history identifier in each request, which released clients do not send.
+  would refuse its valid cursors for ever. A fix needs a history identifier in each request, which released clients do not send. Outcome streams and drop copies [now can](bug-subscriber-continues-after-restore.md).
   Two clients, one of each history, send an emptied cluster the same bytes and need different answers, so no change of the server alone is correct. Skipping sequences after a
   loss would separate them, but outcome sequences are promised to have no gaps.

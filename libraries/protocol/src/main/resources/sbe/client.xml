@@ -381,6 +381,8 @@
   <sbe:message name="SubscribeOutcomes" id="31">
     <field name="pairId" id="1" type="int32"/>
     <field name="firstSequence" id="2" type="int64"/>
+    <!-- Optional. The timestampNanos that the subscriber has for the outcome before firstSequence, or 0. -->
+    <field name="previousTimestampNanos" id="3" type="int64"/>
   </sbe:message>
 
   <!-- Feed to subscriber: consecutive outcomes, with the partition and epoch that emitted them. -->
@@ -400,12 +402,16 @@
     <field name="firstSequence" id="2" type="int64"/>
     <!-- Optional. With firstSequence 0: how long ago the subscriber first requested this drop copy from any feed. -->
     <field name="ageMillis" id="3" type="int32"/>
+    <!-- Optional. As in SubscribeOutcomes. -->
+    <field name="previousTimestampNanos" id="4" type="int64"/>
   </sbe:message>
 
   <!-- Feed to subscriber: StreamOutcomes has carried all of the account's outcomes before nextSequence. -->
   <sbe:message name="DropCopyPosition" id="34">
     <field name="pairId" id="1" type="int32"/>
     <field name="nextSequence" id="2" type="int64"/>
+    <!-- The timestampNanos of the outcome before nextSequence, or 0. A feed of 0.2.0 omits it. -->
+    <field name="previousTimestampNanos" id="3" type="int64"/>
   </sbe:message>
 
   <!-- Never sent. SBE generates codecs only for the types that a message uses. -->

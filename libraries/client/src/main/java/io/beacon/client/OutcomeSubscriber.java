@@ -43,6 +43,9 @@ public final class OutcomeSubscriber {
     private final StreamOutcomesDecoder batch = new StreamOutcomesDecoder();
     private final boolean dropCopy;
     private long nextSequence;
+    /** The timestampNanos of the outcome before nextSequence, or 0. A feed detects a reused sequence number by it. */
+    private long previousTimestampNanos;
+
     private long requiredSequence;
     /** The time of the application's call, which may be long before the environment's thread runs {@link #start}. */
     private final long startNanos;
@@ -124,7 +127,8 @@ public final class OutcomeSubscriber {
                 .beginMessage(new SubscribeDropCopyEncoder())
                 .pairId(pairId)
                 .firstSequence(nextSequence)
-                .ageMillis((int) Math.min(ageMillis, Integer.MAX_VALUE));
+                .ageMillis((int) Math.min(ageMillis, Integer.MAX_VALUE))
+                .previousTimestampNanos(previousTimestampNanos);
         link.sendMessage();
     }
 
@@ -143,6 +147,7 @@ public final class OutcomeSubscriber {
                 return;
             }
             nextSequence = outcome.sequence() + 1;
+            previousTimestampNanos = outcome.timestampNanos();
             link.recordProgress();
             listener.onOutcome(pairId, partitionId, epoch, outcome);
         }
@@ -163,7 +168,8 @@ public final class OutcomeSubscriber {
                 context.message
                         .beginMessage(new SubscribeOutcomesEncoder())
                         .pairId(pairId)
-                        .firstSequence(nextSequence);
+                        .firstSequence(nextSequence)
+                        .previousTimestampNanos(previousTimestampNanos);
                 link.sendMessage();
             }
         }
@@ -188,8 +194,11 @@ public final class OutcomeSubscriber {
                 Messages.wrapMessage(batch, buffer, offset);
                 deliverBatch();
             } else if (dropCopy && templateId == DropCopyPositionDecoder.TEMPLATE_ID) {
-                nextSequence = Messages.wrapMessage(new DropCopyPositionDecoder(), buffer, offset)
-                        .nextSequence();
+                DropCopyPositionDecoder position = Messages.wrapMessage(new DropCopyPositionDecoder(), buffer, offset);
+                nextSequence = position.nextSequence();
+                previousTimestampNanos = length < Messages.HEADER_LENGTH + DropCopyPositionDecoder.BLOCK_LENGTH
+                        ? 0
+                        : position.previousTimestampNanos();
             }
         }
 

@@ -42,8 +42,11 @@ final class DropCopy {
         }
     }
 
-    void sendPosition(Connection connection, int pairId, long nextSequence) {
-        message.beginMessage(new DropCopyPositionEncoder()).pairId(pairId).nextSequence(nextSequence);
+    void sendPosition(Connection connection, int pairId, long nextSequence, long previousTimestampNanos) {
+        message.beginMessage(new DropCopyPositionEncoder())
+                .pairId(pairId)
+                .nextSequence(nextSequence)
+                .previousTimestampNanos(previousTimestampNanos);
         connection.send(message.getBuffer(), message.getLength());
     }
 }

@@ -15,6 +15,7 @@ import io.beacon.protocol.codec.HeartbeatDecoder;
 import io.beacon.protocol.codec.HeartbeatEncoder;
 import io.beacon.protocol.codec.ListPairsDecoder;
 import io.beacon.protocol.codec.MessageHeaderDecoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.StreamOutcomesEncoder;
 import io.beacon.protocol.codec.SubscribeDropCopyDecoder;
 import io.beacon.protocol.codec.SubscribeOutcomesDecoder;
@@ -55,8 +56,16 @@ final class SubscriberConnection implements ConnectionHandler {
         private int unknownSeconds;
         private boolean absenceConfirmed;
 
+        /** The timestampNanos of the outcome before nextSequence, or 0 if it is unknown. */
+        private long previousTimestampNanos;
+
+        /** Whether previousTimestampNanos is the subscriber's, and has yet to be compared with the stream. */
+        private boolean comparingHistory;
+
         /** The last position that a drop copy was sent. */
         private long reportedSequence;
+
+        private long reportedTimestampNanos;
 
         /** For how long the subscriber may have lacked an outcome through no fault of its own. */
         private long waitNanos;
@@ -70,12 +79,17 @@ final class SubscriberConnection implements ConnectionHandler {
         private Subscription(int pairId) {
             this.pairId = pairId;
         }
+
+        private long getReadSequence() {
+            return comparingHistory ? nextSequence - 1 : nextSequence;
+        }
     }
 
     private final SubscriberServer server;
     private final MessageBuffer message;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final StreamOutcomesEncoder outcomesEncoder = new StreamOutcomesEncoder();
+    private final OutcomeDecoder outcome = new OutcomeDecoder();
     private final List<Subscription> subscriptions = new ArrayList<>();
     private @Nullable Connection openConnection;
     private ApiKeys.@Nullable Identity identity;
@@ -127,17 +141,23 @@ final class SubscriberConnection implements ConnectionHandler {
         } else if (header.templateId() == FeedLoginDecoder.TEMPLATE_ID && identity == null) {
             authenticateKey(buffer, Messages.getPayloadOffset(buffer, offset), offset + length);
         } else if (header.templateId() == SubscribeOutcomesDecoder.TEMPLATE_ID
-                && header.blockLength() >= SubscribeOutcomesDecoder.BLOCK_LENGTH
+                && header.blockLength() >= SubscribeOutcomesDecoder.previousTimestampNanosEncodingOffset()
                 && identity != null
                 && !isDropCopy()) {
             SubscribeOutcomesDecoder request = Messages.wrapMessage(new SubscribeOutcomesDecoder(), buffer, offset);
-            addSubscription(request.pairId(), request.firstSequence(), 0);
+            long timestampNanos =
+                    header.blockLength() < SubscribeOutcomesDecoder.BLOCK_LENGTH ? 0 : request.previousTimestampNanos();
+            addSubscription(request.pairId(), request.firstSequence(), 0, timestampNanos);
         } else if (header.templateId() == SubscribeDropCopyDecoder.TEMPLATE_ID
                 && header.blockLength() >= SubscribeDropCopyDecoder.ageMillisEncodingOffset()
                 && isDropCopy()) {
             SubscribeDropCopyDecoder request = Messages.wrapMessage(new SubscribeDropCopyDecoder(), buffer, offset);
-            int ageMillis = header.blockLength() < SubscribeDropCopyDecoder.BLOCK_LENGTH ? 0 : request.ageMillis();
-            addSubscription(request.pairId(), request.firstSequence(), ageMillis);
+            int ageMillis = header.blockLength() < SubscribeDropCopyDecoder.previousTimestampNanosEncodingOffset()
+                    ? 0
+                    : request.ageMillis();
+            long timestampNanos =
+                    header.blockLength() < SubscribeDropCopyDecoder.BLOCK_LENGTH ? 0 : request.previousTimestampNanos();
+            addSubscription(request.pairId(), request.firstSequence(), ageMillis, timestampNanos);
         } else if (header.templateId() == ListPairsDecoder.TEMPLATE_ID && identity != null) {
             requestPairList();
         } else {
@@ -163,6 +183,9 @@ final class SubscriberConnection implements ConnectionHandler {
                     break;
                 }
                 sentBytes += sendBlock(subscription, stream);
+                if (subscriptions.isEmpty()) {
+                    break; // The subscriber was disconnected.
+                }
             }
             nextSubscriptionIndex = (nextSubscriptionIndex + 1) % subscriptions.size();
         }
@@ -267,16 +290,37 @@ final class SubscriberConnection implements ConnectionHandler {
     /** A feed that has just started may have missed the revocation of this key. */
     private boolean canReadOutcome(Subscription subscription, PairStream stream) {
         return stream.isVerified()
-                && subscription.nextSequence <= stream.getLastSequence()
+                && subscription.getReadSequence() <= stream.getLastSequence()
                 && server.streams.getLinks().findConfirmedAccessLists() != null;
     }
 
     private void reportPosition(Subscription subscription) {
-        if (isDropCopy() && subscription.nextSequence > subscription.reportedSequence) {
-            subscription.reportedSequence = subscription.nextSequence;
-
-            server.dropCopy.sendPosition(getConnection(), subscription.pairId, subscription.nextSequence);
+        if (!isDropCopy()) {
+            return;
         }
+        PairStream stream = subscription.stream;
+        long previousSequence = subscription.nextSequence - 1;
+        if (subscription.previousTimestampNanos == 0
+                && stream != null
+                && previousSequence > 0
+                && previousSequence <= stream.getLastSequence()) {
+            Block block = stream.requestChainBlock(previousSequence);
+            subscription.previousTimestampNanos = block == null ? 0 : readTimestampNanos(block, previousSequence);
+        }
+        if (subscription.nextSequence > subscription.reportedSequence
+                || subscription.previousTimestampNanos != subscription.reportedTimestampNanos) {
+            subscription.reportedSequence = subscription.nextSequence;
+            subscription.reportedTimestampNanos = subscription.previousTimestampNanos;
+            server.dropCopy.sendPosition(
+                    getConnection(),
+                    subscription.pairId,
+                    subscription.nextSequence,
+                    subscription.previousTimestampNanos);
+        }
+    }
+
+    private long readTimestampNanos(Block block, long sequence) {
+        return outcome.wrap(block.outcomes, block.getOffset(sequence)).timestampNanos();
     }
 
     private void requestPairList() {
@@ -330,7 +374,7 @@ final class SubscriberConnection implements ConnectionHandler {
     }
 
     /** A second subscription to a pair replaces the first. */
-    private void addSubscription(int pairId, long firstSequence, int ageMillis) {
+    private void addSubscription(int pairId, long firstSequence, int ageMillis, long previousTimestampNanos) {
         if (subscriptions.removeIf(previous -> previous.pairId == pairId)) {
             server.subscriptionCount--;
         }
@@ -345,7 +389,10 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         Subscription subscription = new Subscription(pairId);
         subscription.nextSequence = firstSequence;
-        if (firstSequence == 0) {
+        if (firstSequence > 1) {
+            subscription.previousTimestampNanos = previousTimestampNanos;
+            subscription.comparingHistory = previousTimestampNanos != 0;
+        } else if (firstSequence == 0) {
             long nowNanos = server.environment.getMonotonicNanos();
             long requestNanos = ageMillis <= 0
                     ? nowNanos
@@ -398,12 +445,16 @@ final class SubscriberConnection implements ConnectionHandler {
             }
             return 0;
         }
-        Block block = stream.requestBlock(subscription.nextSequence, ReadPattern.SUBSCRIPTION);
+        Block block = stream.requestBlock(subscription.getReadSequence(), ReadPattern.SUBSCRIPTION);
         subscription.awaitingBlock = block == null;
         if (block == null) {
             return 0;
         }
         subscription.waitNanos = 0;
+        if (subscription.comparingHistory) {
+            compareHistory(subscription, block);
+            return 0;
+        }
         int outcomeCount = (int) Math.min(
                 block.getEndSequence() - subscription.nextSequence, Math.max(1, getSendableBytes() / OUTCOME_LENGTH));
         long endSequence = subscription.nextSequence + outcomeCount;
@@ -423,8 +474,19 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         silentSeconds = 0;
         subscription.nextSequence = endSequence;
+        subscription.previousTimestampNanos = readTimestampNanos(block, endSequence - 1);
         hasMoreOutcomes |= subscription.nextSequence <= stream.getLastSequence();
         return length;
+    }
+
+    /** After a restore or an accepted loss, the pair reuses sequence numbers, with other timestamps. */
+    private void compareHistory(Subscription subscription, Block block) {
+        if (readTimestampNanos(block, subscription.getReadSequence()) == subscription.previousTimestampNanos) {
+            subscription.comparingHistory = false;
+            hasMoreOutcomes = true;
+        } else {
+            disconnectAfterLoss(subscription.pairId);
+        }
     }
 
     private void disconnect(DisconnectReason reason, boolean retryable, String text) {

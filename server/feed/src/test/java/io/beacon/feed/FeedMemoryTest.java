@@ -76,9 +76,9 @@ class FeedMemoryTest {
                     new TestConnection(fixture, FeedFixture.FEED.getClientAddress(), ConnectionKind.CLIENT);
             subscriber.sendMessage(new FeedLoginEncoder(), login -> login.apiKey(FeedFixture.PRIVILEGED_KEY));
             IntStream.range(0, pairCount)
-                    .forEach(pairId ->
-                            subscriber.sendMessage(new SubscribeOutcomesEncoder(), request -> request.pairId(pairId)
-                                    .firstSequence(1)));
+                    .forEach(pairId -> subscriber.sendMessage(
+                            new SubscribeOutcomesEncoder(),
+                            request -> request.pairId(pairId).firstSequence(1).previousTimestampNanos(0)));
             subscribers.add(subscriber);
             fixture.runMillis(2);
         }

@@ -78,7 +78,8 @@ class PairLimitTest {
     }
 
     private void subscribeToPair(int pairId) {
-        subscriber.sendMessage(new SubscribeOutcomesEncoder(), request -> request.pairId(pairId)
-                .firstSequence(1));
+        subscriber.sendMessage(
+                new SubscribeOutcomesEncoder(),
+                request -> request.pairId(pairId).firstSequence(1).previousTimestampNanos(0));
     }
 }

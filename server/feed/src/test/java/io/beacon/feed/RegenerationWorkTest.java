@@ -120,8 +120,9 @@ class RegenerationWorkTest {
         fixture.world.getNetwork().setSocketBufferBytes(16 << 10);
         TestConnection subscriber = new TestConnection(fixture, FEED.getClientAddress(), ConnectionKind.CLIENT);
         subscriber.sendMessage(new FeedLoginEncoder(), login -> login.apiKey(FeedFixture.PRIVILEGED_KEY));
-        subscriber.sendMessage(new SubscribeOutcomesEncoder(), request -> request.pairId(PAIR.pairId())
-                .firstSequence(1));
+        subscriber.sendMessage(
+                new SubscribeOutcomesEncoder(),
+                request -> request.pairId(PAIR.pairId()).firstSequence(1).previousTimestampNanos(0));
         return subscriber;
     }
 

@@ -210,7 +210,8 @@ class SubscriberSilenceTest {
         TestConnection subscriber = subscribeToPair(pairs.get(1));
         subscriber.setReadPaused(true);
         subscriber.sendMessage(
-                new SubscribeOutcomesEncoder(), request -> request.pairId(10).firstSequence(1));
+                new SubscribeOutcomesEncoder(),
+                request -> request.pairId(10).firstSequence(1).previousTimestampNanos(0));
         fixture.runMillis(500);
         fixture.journals.forEach(SimulatedProcess::resume);
         fixture.runMillis(5000);
@@ -260,7 +261,8 @@ class SubscriberSilenceTest {
         TestConnection subscriber = new TestConnection(fixture, FEED.getClientAddress(), ConnectionKind.CLIENT);
         subscriber.sendMessage(new FeedLoginEncoder(), login -> login.apiKey(FeedFixture.PRIVILEGED_KEY));
         subscriber.sendMessage(new SubscribeOutcomesEncoder(), request -> request.pairId(pair.pairId())
-                .firstSequence(firstSequence));
+                .firstSequence(firstSequence)
+                .previousTimestampNanos(0));
         return subscriber;
     }
 }

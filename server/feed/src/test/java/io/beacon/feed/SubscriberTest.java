@@ -175,8 +175,9 @@ class SubscriberTest {
     private TestConnection subscribeWithKey(String apiKey, int pairId, long firstSequence) {
         TestConnection client = connectClient();
         client.sendMessage(new FeedLoginEncoder(), login -> login.apiKey(apiKey));
-        client.sendMessage(new SubscribeOutcomesEncoder(), request -> request.pairId(pairId)
-                .firstSequence(firstSequence));
+        client.sendMessage(
+                new SubscribeOutcomesEncoder(),
+                request -> request.pairId(pairId).firstSequence(firstSequence).previousTimestampNanos(0));
         return client;
     }
 

@@ -15,8 +15,10 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalAppendDecoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Disk;
 import io.beacon.runtime.DiskFile;
@@ -74,6 +76,30 @@ class LostEntriesTest {
         run.injectFault(feed, NodeFault.POWER_LOSS, SECOND);
         run.world.runFor(3 * SECOND);
         assertFeedServesOnlyNewOrders(4);
+    }
+
+    /** No node has evidence of the loss, as after a restore from a backup. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldEndASubscriptionThatReconnectsAfterItsOutcomesWereLost(boolean subscriberIsPaused) {
+        List<Long> clientOrderIds = new ArrayList<>();
+        List<String> terminations = new ArrayList<>();
+        SimulatedProcess subscriber = startSubscriber(clientOrderIds, terminations);
+        placeOrders(LOST_ORDER_ID, 4);
+        if (subscriberIsPaused) {
+            subscriber.pause();
+        }
+        restoreJournal(member -> false);
+        removeNewestEntries();
+        run.cluster.getDisk(feed).wipe();
+        placeOrders(NEW_ORDER_ID, 40);
+        if (subscriberIsPaused) {
+            subscriber.resume();
+        }
+        run.world.runFor(5 * SECOND);
+
+        assertThat(clientOrderIds).hasSize(4).allMatch(clientOrderId -> clientOrderId < NEW_ORDER_ID);
+        assertThat(terminations).singleElement().asString().contains("lost entries");
     }
 
     @Test
@@ -516,12 +542,27 @@ class LostEntriesTest {
     /** Returns the clientOrderId of each outcome of this test's orders that the feed serves. */
     private List<Long> readFeedOrderIds() {
         List<Long> clientOrderIds = new ArrayList<>();
-        OutcomeSubscriber.Listener listener = (pairId, partitionId, epoch, outcome) -> {
-            if (outcome.entryType() == EntryType.NEW_ORDER && outcome.clientOrderId() >= LOST_ORDER_ID) {
-                clientOrderIds.add(outcome.clientOrderId());
+        SimulatedProcess subscriber = startSubscriber(clientOrderIds, new ArrayList<>());
+        run.world.runFor(3 * SECOND);
+        subscriber.kill();
+        return clientOrderIds;
+    }
+
+    private SimulatedProcess startSubscriber(List<Long> clientOrderIds, List<String> terminations) {
+        OutcomeSubscriber.Listener listener = new OutcomeSubscriber.Listener() {
+            @Override
+            public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
+                if (outcome.entryType() == EntryType.NEW_ORDER && outcome.clientOrderId() >= LOST_ORDER_ID) {
+                    clientOrderIds.add(outcome.clientOrderId());
+                }
+            }
+
+            @Override
+            public void onTerminated(DisconnectReason reason, String text) {
+                terminations.add(text);
             }
         };
-        SimulatedProcess subscriber = run.world.startProcess("subscriber", environment -> new OutcomeSubscriber(
+        return run.world.startProcess("subscriber", environment -> new OutcomeSubscriber(
                         new ClientContext(environment, ClientSettings.createDefault()),
                         List.of(feed.getClientAddress()),
                         run.simulation.workload.createPrivilegedKey(),
@@ -529,8 +570,5 @@ class LostEntriesTest {
                         1,
                         listener)
                 .start());
-        run.world.runFor(3 * SECOND);
-        subscriber.kill();
-        return clientOrderIds;
     }
 }

@@ -1,0 +1,82 @@
+package io.beacon.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.DisconnectDecoder;
+import io.beacon.protocol.codec.DropCopyPositionDecoder;
+import io.beacon.protocol.codec.FeedLoginEncoder;
+import io.beacon.protocol.codec.StreamOutcomesDecoder;
+import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
+import io.beacon.runtime.ConnectionKind;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A drop copy reconnects from its last DropCopyPosition. It started at sequence 1, or at the end of an idle pair. */
+class SubscriberHistoryTest {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void shouldContinueADropCopyOnARestartedFeed(long firstSequence) {
+        FeedFixture fixture = startCluster(0, 100);
+        DropCopyPositionDecoder position = readLastPosition(subscribeToDropCopy(fixture, firstSequence, 0));
+        fixture.feedProcess.kill();
+        fixture.addEntries(100);
+        fixture.startFeed();
+
+        TestConnection subscriber =
+                subscribeToDropCopy(fixture, position.nextSequence(), position.previousTimestampNanos());
+
+        assertThat(subscriber.getFrames(DisconnectDecoder.TEMPLATE_ID)).isEmpty();
+        assertThat(readLastPosition(subscriber).nextSequence()).isEqualTo(fixture.partition.outcomes.size() + 1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1})
+    void shouldEndADropCopyWhosePositionIsFromAnotherHistory(long firstSequence) {
+        DropCopyPositionDecoder position =
+                readLastPosition(subscribeToDropCopy(startCluster(0, 100), firstSequence, 0));
+
+        TestConnection subscriber = subscribeToDropCopy(
+                startCluster(5000, 200), position.nextSequence(), position.previousTimestampNanos());
+
+        assertThat(subscriber.getFrames(StreamOutcomesDecoder.TEMPLATE_ID)).isEmpty();
+        assertThat(subscriber.getFrames(DisconnectDecoder.TEMPLATE_ID))
+                .map(frame ->
+                        Messages.wrapMessage(new DisconnectDecoder(), frame, 0).retryable())
+                .containsExactly(BooleanType.FALSE);
+    }
+
+    private static FeedFixture startCluster(long idleMillis, int entryCount) {
+        FeedFixture fixture = new FeedFixture(1);
+        fixture.stampsEntries = true;
+        fixture.startFeed();
+        fixture.runMillis(idleMillis);
+        fixture.addEntries(entryCount);
+        fixture.runMillis(300);
+        return fixture;
+    }
+
+    private static TestConnection subscribeToDropCopy(
+            FeedFixture fixture, long firstSequence, long previousTimestampNanos) {
+        TestConnection subscriber =
+                new TestConnection(fixture, FeedFixture.FEED.getClientAddress(), ConnectionKind.CLIENT);
+        subscriber.sendMessage(
+                new FeedLoginEncoder(),
+                login -> login.apiKey(FeedFixture.API_KEYS.createKey(new ApiKeys.Identity(78, 1, false, true))));
+        subscriber.sendMessage(new SubscribeDropCopyEncoder(), request -> request.pairId(FeedFixture.PAIR.pairId())
+                .firstSequence(firstSequence)
+                .ageMillis(0)
+                .previousTimestampNanos(previousTimestampNanos));
+        fixture.runMillis(1500);
+        return subscriber;
+    }
+
+    private static DropCopyPositionDecoder readLastPosition(TestConnection subscriber) {
+        List<? extends DirectBuffer> frames = subscriber.getFrames(DropCopyPositionDecoder.TEMPLATE_ID);
+        return Messages.wrapMessage(new DropCopyPositionDecoder(), frames.get(frames.size() - 1), 0);
+    }
+}
