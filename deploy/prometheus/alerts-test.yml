@@ -145,3 +145,15 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertname="BeaconNoGateway"}', eval_time: 5m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="BeaconNoGateway", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  # A journal group without a quorum has an open, a halted and a delisted pair.
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_pair_available{pair="A"}', values: 1x11 0x480}
+      - {series: 'beacon_pair_available{pair="B"}', values: 1x11 0x480}
+      - {series: 'beacon_pair_available{pair="C"}', values: 1x11 0x480}
+      - {series: 'beacon_pair_info{pair="A", trading_status="OPEN"}', values: 1x492}
+      - {series: 'beacon_pair_info{pair="B", trading_status="HALTED"}', values: 1x492}
+      - {series: 'beacon_pair_info{pair="C", trading_status="DELISTED"}', values: 1x492}
+    promql_expr_test:
+      - {expr: 'ALERTS{pair="C"}', eval_time: 35m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconPairUnavailable", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 2}]}

@@ -3,7 +3,7 @@ groups:
   - name: beacon
     rules:
       - alert: BeaconPairUnavailable
-        expr: max by (pair) (beacon_pair_available) == 0
+        expr: max by (pair) (beacon_pair_available) == 0 unless on (pair) beacon_pair_info{trading_status="DELISTED"}
         for: 10s
         labels: {severity: page}
         annotations:
