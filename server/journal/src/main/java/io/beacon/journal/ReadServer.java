@@ -147,6 +147,9 @@ final class ReadServer {
         int entryCount = (int) Math.max(0, Math.min(read.maxEntryCount(), limitSequence - read.firstSequence() + 1));
         if (entryCount == 0) {
             sendResult(read, memoryEntries, 0, BooleanType.FALSE);
+        } else if (storage.isSkipping()) {
+            // The skip has committed the entries of a waiting read, but no file or gap has them yet.
+            sendResult(read, memoryEntries, 0, BooleanType.TRUE);
         } else if (read.firstSequence() <= read.log().getArchivedSequence()) {
             archiveReads.add(new Read(
                     read.connection(),

@@ -4,6 +4,9 @@ import static io.beacon.journal.SimulatedGroup.MILLISECOND;
 import static io.beacon.journal.SimulatedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
@@ -11,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 /** Checks that a replaced replica votes before it has copied the history that both peers have archived, and only then. */
 class ReplacementTest {
@@ -34,6 +38,34 @@ class ReplacementTest {
         writer.commitEntries(500);
         group.world.getNetwork().setLatencyNanos(20_000, 200_000);
         group.waitUntil("the copy ends", () -> group.getDegradedReason(2) == null);
+        verifyLastReplica();
+    }
+
+    @Test
+    void shouldLogNoErrorForWaitingReadOfSkippedEntries() {
+        writeHistory(20_000);
+        group.world.getNetwork().cut("journal-2", "journal-0");
+        group.world.getNetwork().cut("journal-2", "journal-1");
+        replaceDisk(2);
+        ScriptedWriter reader = new ScriptedWriter(group, 1);
+        reader.startRead(2);
+        group.world.getNetwork().healAll();
+        ListAppender<ILoggingEvent> logEvents = new ListAppender<>();
+        logEvents.start();
+        Logger logger = (Logger) LoggerFactory.getLogger(ReadServer.class);
+        logger.addAppender(logEvents);
+        try {
+            for (int readCount = 0; readCount < 30; readCount++) {
+                reader.startRead(2);
+                group.world.runFor(100 * MILLISECOND);
+            }
+        } finally {
+            logger.detachAppender(logEvents);
+        }
+
+        assertThat(group.getNotReadyReason(2)).isNull();
+        assertThat(logEvents.list).isEmpty();
+        group.waitUntilRedundant();
         verifyLastReplica();
     }
 

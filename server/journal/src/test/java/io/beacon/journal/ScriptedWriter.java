@@ -93,6 +93,18 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
     }
 
     String sendRead(int replicaIndex) {
+        encodeRead();
+        return exchangeMessage(replicaIndex, new byte[0]);
+    }
+
+    /** Returns without waiting for the reply. */
+    void startRead(int replicaIndex) {
+        group.waitUntil("the link is open", () -> links.isConnected(replicaIndex));
+        encodeRead();
+        process.execute(() -> links.sendMessage(replicaIndex, message));
+    }
+
+    private void encodeRead() {
         message.beginMessage(new JournalReadEncoder())
                 .requestId(0)
                 .pairId(PAIR_ID)
@@ -100,7 +112,6 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
                 .firstSequence(1)
                 .targetSequence(0)
                 .targetEpoch(0);
-        return exchangeMessage(replicaIndex, new byte[0]);
     }
 
     /** A replica creates a log when a message first names it. */
