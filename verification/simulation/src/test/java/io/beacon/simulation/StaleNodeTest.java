@@ -35,6 +35,7 @@ class StaleNodeTest {
     private final Member feed = run.cluster.getMember(Role.FEED, 0);
     private final List<Member> coordinators = run.cluster.catalog.getMembers(Role.COORDINATOR);
     private final StreamRecorder stream = new StreamRecorder();
+    private int cursorAdvanceCount;
 
     @Test
     void shouldKeepSubscriberOfIdlePair() {
@@ -98,6 +99,8 @@ class StaleNodeTest {
     @Test
     void shouldCancelOnDisconnectWhenRestartedShardRepeatsItsIdentifier() {
         assertCancellationAfterShardRestart();
+
+        assertThat(cursorAdvanceCount).isZero();
     }
 
     /** The replaced owner lacks the predecessor's login, and its route reaches the restarted shard first. */
@@ -144,6 +147,7 @@ class StaleNodeTest {
 
                             @Override
                             public void onCursorNotRetained(long firstRetainedSequence) {
+                                cursorAdvanceCount++;
                                 subscription.get().advanceCursor(firstRetainedSequence - 1);
                             }
                         })));
