@@ -18,7 +18,7 @@ from summarize_report import count_reversed_migrations
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 NO_STANDBY_SETTINGS = "settings: {coordinator: {max_standby_count_per_partition: 0}}"
 LATENCY_LIMIT_MILLIS = 50
-LEGEND = """Times are in ms. errors: violations and unresolved commands. worst: the worst window of each population.
+LEGEND = """Times are in ms. errors: violations, unresolved commands and skipped faults. worst: the worst window of each population.
 p50: settled, of the worst population. cutover, response, duration, pause: the highest of all migrations. rate: the
 highest offered rate that lasted 2 s with a p99 under 50 ms."""
 
@@ -45,7 +45,7 @@ def format_report(report: dict[str, Any]) -> str:
     migrations = report["migrations"]
     core_counts = [sum(role["cpu_cores"] for role in sample["roles"].values()) for sample in report["resources"]]
     figures = {
-        "errors": [report["violation_count"] + report["unresolved_command_count"]],
+        "errors": [report["violation_count"] + report["unresolved_command_count"] + report["skipped_fault_count"]],
         "worst": [population["worst_window_p99_ms"] for population in populations],
         "p50": [find_maximum(populations, "settled_p50_ms")],
         "refused%": [100 * (find_maximum(populations, "refused_fraction") or 0)],

@@ -83,6 +83,8 @@ def print_report(report):
     print_populations(report["populations"])
     print_migrations(report["migrations"])
     print_faults(report["faults"])
+    if report.get("skipped_fault_count"):
+        print(f"FAILED: skipped_fault_count={report['skipped_fault_count']}")
     print("generator utilization, send lag p99, worst window:",
           format_fields(report["generator"], "utilization", "send_lag_p99_ms", "send_lag_worst_window_p99_ms"),
           "BOTTLENECK" if report["generator"].get("bottleneck") else "")

@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "bench",
         description = "Run a scenario, verify its history and write report.json and report.html."
-                + " Exits with 1 on a violation or an unresolved command.")
+                + " Exits with 1 on a violation, an unresolved command or a fault that was not injected.")
 @SuppressWarnings("NullAway.Init") // Injected by picocli.
 final class BenchCommand implements Callable<Integer> {
     @Spec

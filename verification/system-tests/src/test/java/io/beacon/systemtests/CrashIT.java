@@ -50,13 +50,22 @@ class CrashIT {
             cluster:
             """ + CLUSTER.indent(2);
 
+    /** The limit for all faults and their recoveries, without the time in which the machine has no CPU for a thread. */
+    private static final double MAX_RECOVERY_END_SECONDS = 50;
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
+    /** The timeout exceeds the sum of the limits of the cluster's start, logins, preload, extended load and drain. */
     @Test
-    @Timeout(600)
+    @Timeout(1200)
     void shouldKeepEveryPromiseThroughFaultsAtExactPhases() throws IOException {
-        JsonNode report = runPassingScenario(SCENARIO, directory);
+        JsonNode report;
+        double cpuFraction;
+        try (CpuAvailabilityProbe probe = new CpuAvailabilityProbe()) {
+            report = runPassingScenario(SCENARIO, directory);
+            cpuFraction = probe.computeCpuFraction();
+        }
 
         assertThat(report.required("events"))
                 .allMatch(event -> event.required("error").isNull());
@@ -71,8 +80,9 @@ class CrashIT {
                         "restart journal cutover",
                         "restart gateway completed",
                         "restart feed completed");
-        assertThat(report.required("faults"))
-                .allMatch(fault -> Double.isFinite(fault.required("recovery_ms").doubleValue()));
+        assertThat(report.required("faults")).allSatisfy(fault -> assertThat(getRecoveryEndSeconds(fault) * cpuFraction)
+                .as("cpuFraction=%.2f, fault=%s", cpuFraction, fault)
+                .isLessThan(MAX_RECOVERY_END_SECONDS));
         List<JsonNode> migrations = report.required("migrations")
                 .valueStream()
                 .filter(migration -> migration.required("pair").asText().equals("PAIR-1"))
@@ -107,6 +117,34 @@ class CrashIT {
             assertThat(result.exitCode()).isOne();
             assertThat(result.output()).contains("not possible with --attach");
         }
+    }
+
+    @Test
+    @Timeout(600)
+    void shouldFailWhenTheLoadEndsBeforeAFault() throws IOException {
+        // No migration is requested, and the load causes none, so the phase never begins.
+        Path scenario = Files.writeString(directory.resolve("scenario.yaml"), """
+                cluster: {pairs: 1, partitions: 1, spares: 0, gateways: 1, feeds: 1, coordinators: 1, zookeepers: 1,
+                          settings: {gateway: {shard_count: 1}, partition: {warm_up_millis: 0}}}
+                duration_seconds: 2
+                warmup_seconds: 1
+                drain_timeout_seconds: 120
+                sessions: [{count: 2, pairs_per_session: 1}]
+                flows: [{per_second: 100}]
+                faults: [{at_seconds: 1, pairs: 1, phase: cutover, role: source, action: restart}]
+                """);
+
+        CommandResult result = runCommand("bench", scenario.toString(), "--output=" + directory.resolve("output"));
+
+        assertThat(result.exitCode()).as(result.output()).isOne();
+        assertThat(result.output())
+                .contains("FAILED: 1 of 1 faults were not injected")
+                .doesNotContain("PASSED");
+    }
+
+    private static double getRecoveryEndSeconds(JsonNode fault) {
+        return fault.required("at_seconds").doubleValue()
+                + fault.required("recovery_ms").doubleValue() / 1000;
     }
 
     private static String describeFault(JsonNode fault) {

@@ -66,6 +66,7 @@ class FixIT {
               {pairs: 4, partitions: 2, spares: 1, gateways: 2, coordinators: 1, zookeepers: 1,
                settings: {gateway: {shard_count: 1}, fix: {retained_id_count: 200, checkpoint_entry_count: 2000}}}
             duration_seconds: 8
+            max_extension_seconds: 60
             warmup_seconds: 2
             drain_timeout_seconds: 60
             sessions:

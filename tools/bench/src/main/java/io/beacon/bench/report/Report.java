@@ -29,6 +29,7 @@ public record Report(
         double surgeStartSeconds,
         long violationCount,
         long unresolvedCommandCount,
+        int skippedFaultCount,
         long acceptedCommandCount,
         long rejectedCommandCount,
         long neverAcceptedCommandCount,
@@ -204,7 +205,7 @@ public record Report(
     }
 
     public boolean isPassed() {
-        return violationCount == 0 && unresolvedCommandCount == 0;
+        return violationCount == 0 && unresolvedCommandCount == 0 && skippedFaultCount == 0;
     }
 
     public void writeFile(Path file) throws IOException {

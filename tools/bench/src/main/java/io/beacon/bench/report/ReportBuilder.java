@@ -75,6 +75,7 @@ public final class ReportBuilder {
                 verification.violationCount()
                         + (attached ? 0 : verification.counts().foreignCommandCount()),
                 verification.counts().unresolvedCommandCount(),
+                run.skippedFaultCount(),
                 total.getCount() - total.getInfiniteCount(),
                 statistics.rejectedCount,
                 total.getInfiniteCount(),

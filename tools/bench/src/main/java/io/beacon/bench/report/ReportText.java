@@ -18,12 +18,27 @@ public final class ReportText {
         if (report.reduced()) {
             formatter.appendLine("REDUCED RUN: rates and preloads are %s times the scenario's%n", report.scale());
         }
-        formatter.text.append(DrainTimeout.formatVerification(report.verification(), report.events()));
+        formatter.appendVerification(report);
         if (report.violationCount() > report.verification().violationCount()) {
             formatter.appendLine("FAILED: the streams of a new cluster hold commands that no session of the run sent");
         }
         formatter.appendCutoverBound(report.cutoverBound());
         return formatter.text.toString();
+    }
+
+    private void appendVerification(Report report) {
+        int skippedCount = report.skippedFaultCount();
+        if (skippedCount == 0 || !report.verification().isPassed()) {
+            text.append(DrainTimeout.formatVerification(report.verification(), report.events()));
+        } else {
+            appendLine("The recorded history has no violation and no unresolved command.");
+        }
+        if (skippedCount > 0) {
+            appendLine(
+                    "FAILED: %d of %d faults were not injected, so the promises are not verified for them."
+                            + " If the load ended first, raise max_extension_seconds.",
+                    skippedCount, skippedCount + report.faults().size());
+        }
     }
 
     private void appendCutoverBound(CutoverBound bound) {

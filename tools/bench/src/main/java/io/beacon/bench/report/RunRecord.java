@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param originEpochNanos the end of the warm-up
  * @param connectionCount the sessions that were logged in at that time
+ * @param skippedFaultCount the scheduled faults that were not injected
  */
 public record RunRecord(
         long originEpochNanos,
@@ -19,6 +20,7 @@ public record RunRecord(
         List<ObservedMigration> migrations,
         List<EpochChange> epochChanges,
         List<InjectedFault> faults,
+        int skippedFaultCount,
         List<Report.EventResult> events,
         List<Report.ResourceSample> resources,
         List<Report.StageLatency> stageLatencies,

@@ -51,6 +51,7 @@ final class FaultInjector implements AutoCloseable {
 
     private final AtomicInteger activeFaultCount = new AtomicInteger();
     private final List<InjectedFault> injected = new ArrayList<>();
+    private int scheduledFaultCount;
     private @Nullable Breakpoints breakpoints;
     /** Refreshed while a step waits, so that a suspended source never waits for a request to a coordinator. */
     private volatile @Nullable ClusterStatus lastStatus;
@@ -71,11 +72,13 @@ final class FaultInjector implements AutoCloseable {
         signals = plan.getScenario().faults.isEmpty() ? null : new SignalSender();
     }
 
-    /** Without migrationEnabled, skips the faults that would request a migration or a drain. */
+    /** Without migrationEnabled, omits the faults that need a migration or a drain. */
     void scheduleFaults(boolean migrationEnabled) {
         List<Fault> faults = plan.getScenario().faults.stream()
-                .filter(fault -> migrationEnabled || (!fault.migrate && !fault.drain))
+                .filter(fault ->
+                        migrationEnabled || (!fault.migrate && !fault.drain && fault.phase == Fault.Phase.NONE))
                 .toList();
+        scheduledFaultCount = faults.size();
         if (faults.stream().anyMatch(fault -> fault.phase != Fault.Phase.NONE)) {
             breakpoints = new Breakpoints(cluster.getFaultControl());
             timeline.startBackgroundTask(breakpoints::watchBreakpoints);
@@ -105,6 +108,11 @@ final class FaultInjector implements AutoCloseable {
         return injected.stream()
                 .sorted(Comparator.comparingDouble(InjectedFault::atSeconds))
                 .toList();
+    }
+
+    /** Returns the number of scheduled faults that were not injected. Call after closing the timeline. */
+    synchronized int countSkippedFaults() {
+        return scheduledFaultCount - injected.size();
     }
 
     /** Call after closing the timeline, which ends the faults. */

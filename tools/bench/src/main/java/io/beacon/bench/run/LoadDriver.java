@@ -99,6 +99,7 @@ final class LoadDriver {
                 monitor.listMigrations(),
                 generator.listEpochChanges(),
                 faults.listFaults(),
+                faults.countSkippedFaults(),
                 timeline.listResults(),
                 resources.listSamples(),
                 StageLatencyReader.readLatencies(

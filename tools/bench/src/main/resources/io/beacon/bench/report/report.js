@@ -77,11 +77,12 @@ function createWorstWindowCard() {
 
 function createSummary() {
   const { topology, machine } = report;
-  const passed = report.violation_count === 0 && report.unresolved_command_count === 0;
+  const passed = report.violation_count === 0 && report.unresolved_command_count === 0 && !report.skipped_fault_count;
   const completedCount = report.migrations.filter((migration) => migration.completed).length;
   return createElement("div", { class: "cards" },
     createCard("Verification", passed ? "good" : "bad", passed ? "Passed" : "Failed",
-      `${formatQuantity(report.violation_count, "violation")}, ${formatQuantity(report.unresolved_command_count, "unresolved command")}.`),
+      `${formatQuantity(report.violation_count, "violation")}, ${formatQuantity(report.unresolved_command_count, "unresolved command")}.`
+        + (report.skipped_fault_count ? ` ${formatQuantity(report.skipped_fault_count, "fault")} not injected.` : "")),
     createCutoverCard(report.cutover_bound),
     createCard("Throughput", "", `${formatCount(report.accepted_per_second)} commands/s`,
       `${formatCount(report.accepted_command_count)} accepted, of which the matcher rejected ${formatCount(report.rejected_command_count)}; `

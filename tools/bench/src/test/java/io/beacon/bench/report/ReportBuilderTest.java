@@ -12,6 +12,7 @@ import io.beacon.bench.scenario.Population;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.history.HistoryVerifier;
 import io.beacon.history.MemoryHistory;
+import io.beacon.history.VerificationResult;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.MigrationPhase;
 import java.io.IOException;
@@ -34,9 +35,26 @@ class ReportBuilderTest {
     private final List<EpochChange> epochChanges = new ArrayList<>();
     private final List<RunRecord.InjectedFault> faults = new ArrayList<>();
     private IntUnaryOperator sendLagMicrosByMillis = millis -> 0;
+    private int skippedFaultCount;
+    private VerificationResult verification = HistoryVerifier.verifyHistory(new MemoryHistory());
 
     @TempDir
     Path directory;
+
+    @Test
+    void shouldFailARunThatSkippedAFault() throws IOException {
+        verification = new VerificationResult(0, List.of(), verification.counts());
+        Report complete = buildReport(millis -> 100);
+        skippedFaultCount = 1;
+        Report incomplete = buildReport(millis -> 100);
+
+        assertThat(complete.isPassed()).isTrue();
+        assertThat(ReportText.formatReport(complete)).contains("PASSED").doesNotContain("FAILED");
+        assertThat(incomplete.isPassed()).isFalse();
+        assertThat(ReportText.formatReport(incomplete))
+                .contains("FAILED: 1 of 1 faults were not injected")
+                .doesNotContain("PASSED");
+    }
 
     @Test
     void shouldFindAWorstWindowThatSpansTwoSeconds() throws IOException {
@@ -296,13 +314,13 @@ class ReportBuilderTest {
                 migrations,
                 epochChanges,
                 faults,
+                skippedFaultCount,
                 List.of(),
                 List.of(),
                 List.of(),
                 0.125);
         ReportBuilder builder = new ReportBuilder(plan, run);
         SampleFile.readSamples(sampleDirectory, builder::recordSample);
-        return builder.buildReport(
-                "test", true, false, TestPlans.CATALOG, HistoryVerifier.verifyHistory(new MemoryHistory()));
+        return builder.buildReport("test", true, false, TestPlans.CATALOG, verification);
     }
 }
