@@ -22,8 +22,8 @@ TRADER_CLASSES = dict(binary=BinaryTrader, websocket=WebSocketTrader, fix=FixTra
 # The subscribers outlast the traders, to receive the last cancellations on disconnect.
 SUBSCRIBER_DRAIN_SECONDS = 3
 IDLE_SECONDS = 3
-# A revoked key cannot resume, so the checker exempts its session's last stall, up to this length plus one absence.
-MAX_EXEMPT_STALL_SECONDS = 45
+# A revoked key cannot resume, and the checker exempts only its last 3 s. A revocation waits while its session lags more.
+MAX_REVOKED_LAG_SECONDS = 2
 PROCESS_CONTEXT = multiprocessing.get_context("fork")
 
 
@@ -118,9 +118,10 @@ class Recorder:
         revocations = {}
         for index in self.iterate_at_intervals(range(len(sessions) - self.arguments.revoked_key_count, len(sessions))):
             admin, session_id = create_admin_client(self.arguments), sessions[index].session_id
-            lag_seconds = min(time.time() - self.traders[index].resolved_send_time.value,
-                              MAX_EXEMPT_STALL_SECONDS + self.arguments.max_absence_seconds)
-            revocations[session_id] = revoke_key(admin, session_id, lag_seconds)
+            while time.time() > self.traders[index].resolved_send_time.value + MAX_REVOKED_LAG_SECONDS:
+                if self.load_end.wait(0.1):
+                    return revocations
+            revocations[session_id] = revoke_key(admin, session_id)
         return revocations
 
     def disable_accounts(self, sessions):
