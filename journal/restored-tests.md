@@ -63,5 +63,17 @@ filled before their list began, and were listed as filled. The check now permits
 A second model compared these with their versions at 39e2cb36, and found no weaker assertion: `MarketDataMemoryTest`, `MovedMemberTest`,
 `AdminServiceTest`, `ReplicationTest`, `ThrottleTest`, `WebSocketClientsIT`, `GatewayWarmUpTest`, `RecoveryCheck`, the scripted fixtures and
 promise-check. It read both reference matchers' changes from 0.2.0 to 90e86efd against the matching rules, and found no difference.
-It found two gaps in promise-check, which are closed. The recorder postponed the revocation of a stalled session; it now revokes on schedule, and
-records the lag that the checker exempts. A FIX mass status that never ended was not reported; it is now `fix_mass_status_incomplete`.
+It found two gaps in promise-check. A FIX mass status that never ended was not reported; it is now `fix_mass_status_incomplete`.
+The other remains: the recorder postpones the revocation of a session that has been stalled for 2 s. Revoking on schedule needed an exemption
+for up to 45 s of missing results, and was reverted.
+
+Another model compared these with their versions in 0.2.0:
+
+| Test | Result |
+|---|---|
+| `CatchUpRateTest` | The same assertions, and a limit on refusals |
+| `AutomaticMigrationTest` | The same assertions. The cases tagged `without-standby` still run with their earlier settings. |
+| `FeedStorageTest` | The same assertions; the observer moved to the fixture. |
+| `OrderBurstTest` | New since 0.2.0, and replaces no test of it |
+| `ConnectionBurstTest` | The same limits, but it passed with a constant in place of the real clock of the time slices. `TimeSlicedQueueTest` now fails then. |
+| `StaleNodeTest` | The restarted shard could skip outcomes that were not retained. The case of 0.2.0 now asserts that it skips none. |
