@@ -66,6 +66,9 @@ final class FixSession {
     private boolean stateLoaded;
     private boolean closing;
 
+    /** Whether the session closes after the client's Logout, so that its remaining output waits for a slow reader. */
+    private boolean drainRequested;
+
     /** Whether the connection has the answer to the client's Logout, and stays open until its socket has accepted that. */
     private boolean draining;
 
@@ -174,7 +177,10 @@ final class FixSession {
 
     /** Returns whether the session waits for the cluster or for its last output, and is subject to the logon timeout. */
     boolean isWaiting() {
-        return !stateLoaded || (closing && !draining) || output.isReadingLog() || application.isReadingLog();
+        return !stateLoaded
+                || (closing && !isWaitingForReader())
+                || output.isReadingLog()
+                || application.isReadingLog();
     }
 
     /** Returns whether the session may have work once the connection's output has drained. */
@@ -272,18 +278,16 @@ final class FixSession {
         }
         // A list advances only as the client reads. Cancel-on-disconnect must not wait for that.
         boolean waitingForClient = !application.hasCancelOnDisconnect() && connection.getQueuedBytes() > 0;
-        if (draining) {
-            application.close();
-            drainIdleMillis = outputStalled ? drainIdleMillis + FixAcceptor.TICK_MILLIS : 0;
-            if (drainIdleMillis > heartbeats.getTimeoutMillis()) {
-                disconnectSilentClient(false);
-            }
-        } else if (closing) {
+        if (closing) {
             // Requests that precede the gateway's Logout are submitted once durable. Cancel-on-disconnect waits one
             // tick for that.
             closingMillis += FixAcceptor.TICK_MILLIS;
-            if (application.hasCancelOnDisconnect() && closingMillis > FixAcceptor.TICK_MILLIS) {
+            if (draining || (application.hasCancelOnDisconnect() && closingMillis > FixAcceptor.TICK_MILLIS)) {
                 application.close();
+            }
+            drainIdleMillis = isWaitingForReader() && outputStalled ? drainIdleMillis + FixAcceptor.TICK_MILLIS : 0;
+            if (drainIdleMillis > heartbeats.getTimeoutMillis()) {
+                disconnectSilentClient(false);
             }
         } else if (logoutDelay.advanceWait(waitingForClient)
                 >= (application.hasCancelOnDisconnect() ? JOURNAL_TIMEOUT_MILLIS : commitTimeoutMillis)) {
@@ -413,8 +417,14 @@ final class FixSession {
     private void closeAfterOutput() {
         if (!closing) {
             closing = true;
-            output.runInOrder(logoutDelay.isLogoutReceived() ? this::startDraining : connection::closeConnection);
+            drainRequested = logoutDelay.isLogoutReceived();
+            output.runInOrder(drainRequested ? this::startDraining : connection::closeConnection);
         }
+    }
+
+    /** Returns whether the answer to the client's Logout is in the connection's queue, or behind a resend. */
+    private boolean isWaitingForReader() {
+        return draining || (drainRequested && output.isResendActive());
     }
 
     private void startDraining() {

@@ -130,6 +130,50 @@ class FlowControlTest extends VenueTest {
         assertThat(client.isClosed()).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"N", "Y"})
+    void shouldCompleteAResendToASlowReaderBeforeConfirmingItsLogout(String cancelOnDisconnect) {
+        RawClient client = sendResendRequestAndLogout(cancelOnDisconnect);
+        // Each pause exceeds the logon timeout, and their sum exceeds the heartbeat timeout.
+        client.pauseAfterEachRead = true;
+        for (int count = 0; count < 4; count++) {
+            venue.runForMillis(20_000);
+            client.setReadPaused(false);
+        }
+        assertThat(client.hasMessage("35=5")).isFalse();
+
+        client.pauseAfterEachRead = false;
+
+        IntStream.range(0, ORDER_COUNT)
+                .forEach(index -> assertThat(client.readMessage()).contains("|43=Y|", "|11=" + index + "|"));
+        assertThat(client.expectMessage("35=5")).doesNotContain("|58=");
+        client.expectClose();
+    }
+
+    @Test
+    void shouldCloseASilentClientThatDoesNotReadTheResendBeforeItsLogout() {
+        sendResendRequestAndLogout("N");
+
+        venue.runForMillis(75_000);
+
+        assertThat(venue.listLogMessages()).last().asString().contains("no message for timeoutMillis=72000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCancelOnDisconnectIfAClientOnlySendsHeartbeatsAfterItsLogout(boolean resendRequested) {
+        RawClient client = resendRequested ? sendResendRequestAndLogout("Y") : sendMassStatusAndLogout(ORDER_COUNT);
+        client.setReadPaused(true);
+        for (int count = 0; count < 6; count++) {
+            venue.runForMillis(500);
+            client.sendMessage("0", "");
+        }
+
+        RawClient seller = logOn(2);
+        placeOrder(seller, "ask", SELL + "|44=1|38=1|59=3");
+        seller.expectMessage("150=4|58=UNFILLED");
+    }
+
     @Test
     void shouldDeductTheTimeThatInputWasHeldFromItsAge() {
         RawClient client = connectClient(0);
@@ -199,6 +243,15 @@ class FlowControlTest extends VenueTest {
                     .doesNotContain("|43=Y|");
         }
         client.expectMessage("150=0|11=last");
+    }
+
+    private RawClient sendResendRequestAndLogout(String cancelOnDisconnect) {
+        RawClient client = sendLogon(0, venue.createKey(1, 1), 1, "|8013=" + cancelOnDisconnect);
+        client.expectMessage("35=A");
+        placeBids(client, ORDER_COUNT);
+        client.setReadPaused(true);
+        client.sendText(client.formatMessage("2", "7=2|16=0") + client.formatMessage("5", ""));
+        return client;
     }
 
     private RawClient sendMassStatusAndLogout(int orderCount) {

@@ -30,6 +30,8 @@ final class RawClient implements ConnectionHandler {
     /** The MsgSeqNum of the next {@link #sendMessage}. */
     int nextNumber = 1;
 
+    boolean pauseAfterEachRead;
+
     private final SimulatedVenue venue;
     private final FixFramer framer = new FixFramer(1 << 16);
     private final ArrayDeque<String> messages = new ArrayDeque<>();
@@ -138,6 +140,9 @@ final class RawClient implements ConnectionHandler {
 
     @Override
     public void onFrame(Connection source, DirectBuffer buffer, int offset, int length) {
+        if (pauseAfterEachRead) {
+            source.setReadPaused(true);
+        }
         framer.appendBytes(buffer, offset, length);
         try {
             for (String message = framer.readMessage(); message != null; message = framer.readMessage()) {
