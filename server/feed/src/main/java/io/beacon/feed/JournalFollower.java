@@ -10,6 +10,7 @@ import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.LogReader;
 import io.beacon.replay.OutcomeSink;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.RunClock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -30,7 +31,10 @@ final class JournalFollower implements OutcomeSink {
         UNKNOWN
     }
 
+    private static final int CHECK_STALL_TIMEOUT_MILLIS = 1000;
+
     private final PairDefinition pair;
+    private final RunClock clock;
     private final FeedResources resources;
     private final long startSequence;
     private final Consumer<StreamBatch> listener;
@@ -43,6 +47,8 @@ final class JournalFollower implements OutcomeSink {
     private boolean needsEntryCheck;
     private boolean holdsCheckPermit;
     private long replayedSequence;
+    private long checkedSequence = -1;
+    private long checkProgressNanos;
 
     /** The first batches for listener may repeat outcomes of the stream, or leave a gap after lastEntry. */
     JournalFollower(
@@ -55,6 +61,7 @@ final class JournalFollower implements OutcomeSink {
         this.isReplayDeferred = isReplayDeferred;
         this.pair = pair;
         this.listener = listener;
+        clock = services.clock();
         resources = services.resources();
         startSequence = lastEntry.sequence();
         probe = resources
@@ -151,6 +158,9 @@ final class JournalFollower implements OutcomeSink {
             finishEntryCheck();
             return true;
         }
+        if (holdsCheckPermit) {
+            releasePermitIfStalled(replayer.getAppliedSequence());
+        }
         replayer.submitEntries(Long.MAX_VALUE, JournalReplayer.MAX_WORK_BUDGET);
         return hasOutcomes;
     }
@@ -168,6 +178,16 @@ final class JournalFollower implements OutcomeSink {
     private boolean tryAcquireCheckPermit() {
         holdsCheckPermit = resources.groupsWithEntryCheck.add(pair.journalGroup());
         return holdsCheckPermit;
+    }
+
+    /** One pair's entries may be unreadable indefinitely. Its check then continues without delaying those of other pairs. */
+    private void releasePermitIfStalled(long appliedSequence) {
+        if (appliedSequence != checkedSequence) {
+            checkedSequence = appliedSequence;
+            checkProgressNanos = clock.getNanos();
+        } else if (clock.hasElapsed(checkProgressNanos, CHECK_STALL_TIMEOUT_MILLIS)) {
+            releaseCheckPermit();
+        }
     }
 
     private void releaseCheckPermit() {
