@@ -28,6 +28,24 @@ public interface Connection extends FrameOutput {
         return Long.MAX_VALUE;
     }
 
+    /**
+     * Returns the bytes that may be added before the queue reaches maxQueuedBytes or {@link #getSendLimitBytes}, or 0. Stalled
+     * peers lower the latter, so at that limit it flushes first, and only output that the socket has not accepted counts.
+     */
+    default long pollSendableBytes(long maxQueuedBytes) {
+        long limitBytes = getSendLimitBytes();
+        if (limitBytes < maxQueuedBytes && getQueuedBytes() >= limitBytes) {
+            flush();
+        }
+        return Math.max(0, Math.min(maxQueuedBytes, limitBytes) - getQueuedBytes());
+    }
+
+    /**
+     * Limits the unsent bytes in the kernel, where the transport supports that. Otherwise the kernel accepts megabytes, and
+     * {@link #getQueuedBytes} shows no progress until the peer has read a third of them.
+     */
+    default void limitSocketQueue() {}
+
     boolean isOpen();
 
     /**

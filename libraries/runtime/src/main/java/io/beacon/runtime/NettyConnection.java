@@ -117,6 +117,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
 
     @Override
+    public void limitSocketQueue() {
+        Transport.limitUnsentBytes(channel);
+    }
+
+    @Override
     public long getQueuedBytes() {
         long queuedBytes = open ? writer.getQueuedBytes() + (link == null ? 0 : link.getPendingBlockLength()) : 0;
         queuedBytesObserved |= queuedBytes > 0;

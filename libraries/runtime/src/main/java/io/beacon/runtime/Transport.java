@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -19,6 +20,8 @@ import org.slf4j.LoggerFactory;
 /** Selects native epoll where it loads, and otherwise NIO, whose timers have a resolution of one millisecond. */
 final class Transport {
     private static final boolean EPOLL = Epoll.isAvailable();
+
+    private static final long MAX_UNSENT_BYTES = 128 << 10;
 
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_CONGESTION = 13;
@@ -54,6 +57,17 @@ final class Transport {
 
     static Channel createServerChannel() {
         return EPOLL ? selectCongestionControl(new EpollServerSocketChannel()) : new NioServerSocketChannel();
+    }
+
+    /** Bytes in flight do not count, so the limit does not reduce the throughput of a distant peer. */
+    static void limitUnsentBytes(Channel channel) {
+        try {
+            if (EPOLL) {
+                channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
+            }
+        } catch (ChannelException e) {
+            LoggerFactory.getLogger(Transport.class).debug("cannot set TCP_NOTSENT_LOWAT: cause={}", e.toString());
+        }
     }
 
     /**

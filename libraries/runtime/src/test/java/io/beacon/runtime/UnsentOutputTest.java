@@ -1,14 +1,17 @@
 package io.beacon.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,24 +26,14 @@ class UnsentOutputTest {
 
     @Test
     void shouldBoundTheOutputOfOneRound() throws IOException {
-        Address address = new Address(FreePorts.LOOPBACK_HOST, FreePorts.findRange(1));
-        CompletableFuture<Long> maxQueuedBytes = new CompletableFuture<>();
-        ConnectionHandler handler =
-                (connection, buffer, offset, length) -> maxQueuedBytes.complete(measureMaxQueuedBytes(connection));
+        assertThat(measureStalledConnection(this::measureMaxQueuedBytes)).isBetween(BUDGET_BYTES, BUDGET_BYTES * 3 / 2);
+    }
 
-        try (NettyEnvironment environment = NettyEnvironment.start("server")) {
-            environment
-                    .call(() -> {
-                        environment.listen(address, ConnectionKind.CLIENT_STREAM, () -> handler);
-                        return address;
-                    })
-                    .join();
-            try (Socket socket = new Socket(address.host(), address.port())) {
-                socket.getOutputStream().write(1);
+    @Test
+    void shouldLimitTheUnsentBytesInTheKernel() throws IOException {
+        assumeTrue(Epoll.isAvailable());
 
-                assertThat(maxQueuedBytes.join()).isBetween(BUDGET_BYTES, BUDGET_BYTES * 3 / 2);
-            }
-        }
+        assertThat(measureStalledConnection(this::measureAcceptedBytes)).isBetween(1L, 512L << 10);
     }
 
     @Test
@@ -92,6 +85,39 @@ class UnsentOutputTest {
             @Override
             public void flush(ChannelHandlerContext context) {}
         });
+    }
+
+    /** Calls measureBytes on the server's end of a connection whose client does not read. */
+    private static long measureStalledConnection(ToLongFunction<Connection> measureBytes) throws IOException {
+        Address address = new Address(FreePorts.LOOPBACK_HOST, FreePorts.findRange(1));
+        CompletableFuture<Long> measuredBytes = new CompletableFuture<>();
+        ConnectionHandler handler =
+                (connection, buffer, offset, length) -> measuredBytes.complete(measureBytes.applyAsLong(connection));
+
+        try (NettyEnvironment environment = NettyEnvironment.start("server")) {
+            environment
+                    .call(() -> {
+                        environment.listen(address, ConnectionKind.CLIENT_STREAM, () -> handler);
+                        return address;
+                    })
+                    .join();
+            try (Socket socket = new Socket(address.host(), address.port())) {
+                socket.getOutputStream().write(1);
+
+                return measuredBytes.join();
+            }
+        }
+    }
+
+    private long measureAcceptedBytes(Connection connection) {
+        connection.limitSocketQueue();
+        long sentBytes = 0;
+        while (connection.isOpen() && connection.getQueuedBytes() == 0) {
+            connection.send(message, message.capacity());
+            connection.flush();
+            sentBytes += message.capacity();
+        }
+        return sentBytes;
     }
 
     private long measureMaxQueuedBytes(Connection connection) {

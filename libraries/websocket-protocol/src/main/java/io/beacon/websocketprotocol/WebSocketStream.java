@@ -140,9 +140,9 @@ public final class WebSocketStream extends ChannelInboundHandlerAdapter implemen
         return connection != null && connection.tryAdmit(outputBudgetBytes);
     }
 
-    /** See {@link Connection#getSendLimitBytes}. */
-    public long getSendLimitBytes() {
-        return connection == null ? Long.MAX_VALUE : connection.getSendLimitBytes();
+    /** See {@link Connection#pollSendableBytes}. */
+    public long pollSendableBytes(long maxQueuedBytes) {
+        return connection == null ? maxQueuedBytes : connection.pollSendableBytes(maxQueuedBytes);
     }
 
     public long getQueuedBytes() {

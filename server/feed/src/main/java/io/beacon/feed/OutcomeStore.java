@@ -22,9 +22,9 @@ import org.slf4j.LoggerFactory;
  */
 final class OutcomeStore {
     private static final Logger LOG = LoggerFactory.getLogger(OutcomeStore.class);
-    private static final int MAX_PENDING_READ_COUNT = 64;
     private static final int READ_TIMEOUT_TICK_COUNT = 15;
 
+    static final int MAX_PENDING_READ_COUNT = 64;
     static final int MAX_OPEN_BLOCK_COUNT = 1024;
 
     private final FeedSettings settings;

@@ -49,7 +49,7 @@ final class SubscriberConnection implements ConnectionHandler {
     /** A pair that this feed does not know may be in a catalog that has not arrived yet. */
     private static final int UNKNOWN_PAIR_TIMEOUT_SECONDS = 2;
 
-    private static final class Subscription {
+    static final class Subscription {
         private final int pairId;
         private long nextSequence;
         private @Nullable PairStream stream;
@@ -114,6 +114,7 @@ final class SubscriberConnection implements ConnectionHandler {
     @Override
     public void onOpen(Connection connection) {
         openConnection = connection;
+        connection.limitSocketQueue();
         if (!server.tryAddConnection(this)) {
             disconnectAtLimit();
         }
@@ -177,7 +178,7 @@ final class SubscriberConnection implements ConnectionHandler {
             Subscription subscription = subscriptions.get(nextSubscriptionIndex);
             PairStream stream = subscription.stream;
             if (stream != null && canReadOutcome(subscription, stream)) {
-                if (getSendableBytes() <= 0 || sentBytes >= SEND_LIMIT_BYTES) {
+                if (pollSendableBytes() <= 0 || sentBytes >= SEND_LIMIT_BYTES) {
                     // The next poll starts with this subscription, so that a busy pair cannot starve it.
                     hasMoreOutcomes = sentBytes > 0;
                     break;
@@ -190,6 +191,19 @@ final class SubscriberConnection implements ConnectionHandler {
             nextSubscriptionIndex = (nextSubscriptionIndex + 1) % subscriptions.size();
         }
         return sentBytes;
+    }
+
+    /** Continues a subscription of the server's read queue without read-ahead, and returns the number of sent bytes. */
+    int continueRead(Subscription subscription) {
+        PairStream stream = Objects.requireNonNull(subscription.stream);
+        boolean readable = canReadOutcome(subscription, stream)
+                && !stream.isMissing(subscription.getReadSequence())
+                && pollSendableBytes() > 0;
+        if (readable && stream.requestChainBlock(subscription.getReadSequence()) == null) {
+            return 0;
+        }
+        server.readQueue.remove(subscription);
+        return readable ? sendBlock(subscription, stream) : 0;
     }
 
     /** Returns whether the last sendOutcomes made progress and left outcomes unsent. */
@@ -264,7 +278,7 @@ final class SubscriberConnection implements ConnectionHandler {
         if (subscription.nextSequence > stream.getLastSequence() + 1) {
             return "has no outcome after lastSequence=" + stream.getLastSequence();
         }
-        return subscription.awaitingBlock && getSendableBytes() > 0 ? "is reading or regenerating outcomes" : null;
+        return subscription.awaitingBlock && pollSendableBytes() > 0 ? "is reading or regenerating outcomes" : null;
     }
 
     /** The pair will reuse sequence numbers, so a subscriber must not continue from its position. */
@@ -375,8 +389,11 @@ final class SubscriberConnection implements ConnectionHandler {
 
     /** A second subscription to a pair replaces the first. */
     private void addSubscription(int pairId, long firstSequence, int ageMillis, long previousTimestampNanos) {
-        if (subscriptions.removeIf(previous -> previous.pairId == pairId)) {
-            server.subscriptionCount--;
+        for (int index = 0; index < subscriptions.size(); index++) {
+            if (subscriptions.get(index).pairId == pairId) {
+                releaseSubscription(subscriptions.remove(index));
+                break;
+            }
         }
         if (firstSequence < (isDropCopy() ? 0 : 1) || subscriptions.size() >= MAX_SUBSCRIPTION_COUNT) {
             disconnect(
@@ -448,15 +465,28 @@ final class SubscriberConnection implements ConnectionHandler {
         Block block = stream.requestBlock(subscription.getReadSequence(), ReadPattern.SUBSCRIPTION);
         subscription.awaitingBlock = block == null;
         if (block == null) {
+            if (!stream.isMissing(subscription.getReadSequence())) {
+                server.readQueue.putIfAbsent(subscription, this);
+            }
             return 0;
         }
+        server.readQueue.remove(subscription);
         subscription.waitNanos = 0;
         if (subscription.comparingHistory) {
             compareHistory(subscription, block);
             return 0;
         }
-        int outcomeCount = (int) Math.min(
-                block.getEndSequence() - subscription.nextSequence, Math.max(1, getSendableBytes() / OUTCOME_LENGTH));
+        int sentBytes = 0;
+        do {
+            sentBytes += sendBlockPart(subscription, block);
+        } while (subscription.nextSequence < block.getEndSequence() && pollSendableBytes() > 0);
+        hasMoreOutcomes |= subscription.nextSequence <= stream.getLastSequence();
+        return sentBytes;
+    }
+
+    private int sendBlockPart(Subscription subscription, Block block) {
+        int outcomeCount = (int)
+                Math.min(block.getEndSequence() - subscription.nextSequence, pollSendableBytes() / OUTCOME_LENGTH + 1);
         long endSequence = subscription.nextSequence + outcomeCount;
         int length = outcomeCount * OUTCOME_LENGTH;
         if (identity != null && identity.readOnly()) {
@@ -475,7 +505,6 @@ final class SubscriberConnection implements ConnectionHandler {
         silentSeconds = 0;
         subscription.nextSequence = endSequence;
         subscription.previousTimestampNanos = readTimestampNanos(block, endSequence - 1);
-        hasMoreOutcomes |= subscription.nextSequence <= stream.getLastSequence();
         return length;
     }
 
@@ -499,9 +528,8 @@ final class SubscriberConnection implements ConnectionHandler {
         getConnection().close();
     }
 
-    private long getSendableBytes() {
-        Connection connection = getConnection();
-        return Math.min(SEND_LIMIT_BYTES, connection.getSendLimitBytes()) - connection.getQueuedBytes();
+    private long pollSendableBytes() {
+        return getConnection().pollSendableBytes(SEND_LIMIT_BYTES);
     }
 
     private boolean isOutputAboveLimit() {
@@ -512,8 +540,13 @@ final class SubscriberConnection implements ConnectionHandler {
         disconnect(DisconnectReason.SLOW_CONSUMER, true, "unread output exceeds maxBytes=" + MAX_QUEUED_BYTES);
     }
 
+    private void releaseSubscription(Subscription subscription) {
+        server.subscriptionCount--;
+        server.readQueue.remove(subscription);
+    }
+
     private void removeSubscriptions() {
-        server.subscriptionCount -= subscriptions.size();
+        subscriptions.forEach(this::releaseSubscription);
         subscriptions.clear();
         nextSubscriptionIndex = 0;
     }

@@ -6,7 +6,9 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** The subscriber connections of a feed. Each poll sends a bounded number of bytes, round robin. */
@@ -20,6 +22,9 @@ final class SubscriberServer {
     final MessageBuffer message = new MessageBuffer();
     final PairListMessage pairList = new PairListMessage();
     final DropCopy dropCopy = new DropCopy(message);
+
+    /** The subscriptions that wait for a block from disk, longest wait first, and their connections. */
+    final Map<SubscriberConnection.Subscription, SubscriberConnection> readQueue = new LinkedHashMap<>();
 
     private final int maxConnectionCount;
     private final List<SubscriberConnection> connections = new ArrayList<>();
@@ -87,7 +92,7 @@ final class SubscriberServer {
     /** Returns true if a subscriber may be able to receive more. */
     boolean poll() {
         int sentBytes = 0;
-        boolean hasMore = false;
+        boolean hasMore = !readQueue.isEmpty() && continueOldestReads();
         for (int i = 0; i < connections.size(); i++) {
             if (sentBytes >= MAX_BYTES_PER_POLL) {
                 return true;
@@ -98,5 +103,23 @@ final class SubscriberServer {
             hasMore |= connection.hasMoreOutcomes();
         }
         return hasMore;
+    }
+
+    /**
+     * The oldest waiting subscriptions get the store's free reads first, and their blocks before the cache evicts them. Returns
+     * true if one has left readQueue.
+     */
+    private boolean continueOldestReads() {
+        int previousCount = readQueue.size();
+        int sentBytes = 0;
+        for (SubscriberConnection.Subscription subscription : readQueue.keySet().stream()
+                .limit(OutcomeStore.MAX_PENDING_READ_COUNT)
+                .toList()) {
+            SubscriberConnection connection = readQueue.get(subscription);
+            if (connection != null && sentBytes < MAX_BYTES_PER_POLL) {
+                sentBytes += connection.continueRead(subscription);
+            }
+        }
+        return readQueue.size() < previousCount;
     }
 }

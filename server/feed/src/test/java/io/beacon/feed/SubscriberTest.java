@@ -17,6 +17,7 @@ import io.beacon.protocol.codec.SubscribeOutcomesEncoder;
 import io.beacon.runtime.ConnectionKind;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +151,65 @@ class SubscriberTest {
                                 .count())
                         .sum())
                 .isEqualTo(fixture.partition.outcomes.size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE, 512})
+    void shouldSendABlockPerRoundToAFastSubscriberAtAnySendLimit(long sendLimitBytes) {
+        fixture.feedProcess.kill();
+        fixture.settings = FeedSettings.createDefault();
+        fixture.startFeed();
+        fixture.addEntries(4000);
+        fixture.world.getNetwork().setSendLimitBytes(sendLimitBytes);
+        fixture.feedProcess.setRoundDelayNanos(1_000_000);
+
+        List<Emitted> received = fixture.subscribeFrom(1);
+        fixture.runMillis(100);
+
+        assertThat(received.size()).isEqualTo(fixture.partition.outcomes.size());
+        fixture.assertReceivesAll(received, 1);
+    }
+
+    @Test
+    void shouldQueueOnlyTheSendLimitForAStalledSubscriber() {
+        fixture.addEntries(1000);
+        fixture.world.getNetwork().setSocketBufferBytes(16 << 10);
+        fixture.world.getNetwork().setSendLimitBytes(512);
+        long[] sentBytes = {0};
+        fixture.world
+                .getNetwork()
+                .addSendObserver((sender, receiver, buffer, offset, length) ->
+                        sentBytes[0] += receiver.getHost().getName().equals("client") ? length : 0);
+
+        subscribeWithKey(PRIVILEGED_KEY, PAIR.pairId(), 1).setReadPaused(true);
+        fixture.runMillis(1000);
+
+        assertThat(sentBytes[0]).isBetween(16L << 10, 18L << 10);
+    }
+
+    @Test
+    void shouldServeMoreSubscribersFromDiskThanTheStoreHasConcurrentReads() {
+        int subscriberCount = 150;
+        fixture.feedProcess.kill();
+        fixture.settings = new FeedSettings(1, 100, 4, 1024, 1 << 20, 1000, 0, 1 << 20, 2, 100, subscriberCount);
+        fixture.startFeed();
+        fixture.addEntries(20_000);
+        fixture.runMillis(1000);
+        List<TestConnection> clients = IntStream.range(0, subscriberCount)
+                .mapToObj(index -> connectClient())
+                .toList();
+        fixture.feedProcess.setRoundDelayNanos(20_000_000);
+
+        for (int index = 0; index < subscriberCount; index++) {
+            long firstSequence = 1000 + 100L * index;
+            clients.get(index).sendMessage(new FeedLoginEncoder(), login -> login.apiKey(PRIVILEGED_KEY));
+            clients.get(index).sendMessage(new SubscribeOutcomesEncoder(), request -> request.pairId(PAIR.pairId())
+                    .firstSequence(firstSequence));
+        }
+        fixture.runMillis(4000);
+
+        assertThat(clients.stream().filter(client -> client.closed).count()).isZero();
+        assertThat(clients).allMatch(client -> client.frames.size() > 10);
     }
 
     @Test

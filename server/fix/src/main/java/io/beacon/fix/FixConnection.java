@@ -71,6 +71,7 @@ final class FixConnection implements ConnectionHandler {
     @Override
     public void onOpen(Connection opened) {
         connection = opened;
+        opened.limitSocketQueue();
         if (!acceptor.addConnection(this)) {
             closeConnection();
         }

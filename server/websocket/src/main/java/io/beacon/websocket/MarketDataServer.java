@@ -44,6 +44,7 @@ public final class MarketDataServer {
     final MarketDataSettings settings;
     final JsonInput input = new JsonInput();
     final JsonOutput output = new JsonOutput();
+    final DeferredRequests deferredRequests = new DeferredRequests();
     final PairIndex pairs;
     int subscriptionCount;
     LostSequences lostSequences = new LostSequences();
@@ -106,6 +107,7 @@ public final class MarketDataServer {
     }
 
     public void start() {
+        environment.addPoller(deferredRequests::handleRequests);
         environment.addPoller(this::poll);
         environment.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), this::onSecond);
         environment.scheduleRepeating(CATALOG_POLL_NANOS, this::publishStatuses);
@@ -148,6 +150,7 @@ public final class MarketDataServer {
         LOG.info("loading a book for market data: pairId={}", pair.getPairId());
         PublishedBook book = new PublishedBook(this, pair);
         books.add(book);
+        deferredRequests.recordOpenedBook();
         if (unstartedBooks.isEmpty()) {
             environment.schedule(LOAD_INTERVAL_NANOS, this::startLoads);
         }

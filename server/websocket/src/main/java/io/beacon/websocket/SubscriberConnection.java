@@ -12,12 +12,17 @@ import io.beacon.websocketprotocol.MessageException;
 import io.beacon.websocketprotocol.PairMessages;
 import io.beacon.websocketprotocol.WebSocketStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One anonymous market data client, whose input is untrusted. It is sent only what its socket accepts. */
 final class SubscriberConnection implements WebSocketStream.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(SubscriberConnection.class);
     private static final int MAX_MESSAGE_BYTES = 1024;
     private static final int MAX_MESSAGES_PER_SECOND = 5000;
     private static final int MAX_PAIR_LISTS_PER_SECOND = 10;
@@ -66,6 +71,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
 
     @Override
     public void onConnected() {
+        Objects.requireNonNull(stream.getConnection()).limitSocketQueue();
         admitted = server.addConnection(this);
     }
 
@@ -84,6 +90,30 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     public void onText(byte[] bytes, int offset, int length) {
         try {
             checkLimits(messageLimiter, MAX_MESSAGES_PER_SECOND);
+            if (server.deferredRequests.isDeferring()) {
+                server.deferredRequests.addRequest(this, Arrays.copyOfRange(bytes, offset, offset + length));
+            } else {
+                handleRequest(bytes, offset, length);
+            }
+        } catch (MessageException e) {
+            disconnect(e);
+        }
+    }
+
+    /** As in a callback of the connection, an exception closes only this connection. */
+    void handleDeferredRequest(byte[] bytes) {
+        try {
+            if (!closed) {
+                handleRequest(bytes, 0, bytes.length);
+            }
+        } catch (RuntimeException e) {
+            LOG.warn("closing a market data connection after an exception", e);
+            onInvalidInput(ErrorCode.UNAVAILABLE, "the feed failed to handle a request");
+        }
+    }
+
+    private void handleRequest(byte[] bytes, int offset, int length) {
+        try {
             input.parseMessage(bytes, offset, length);
             switch (input.getString(Field.TYPE)) {
                 case "subscribe" -> changeSubscription(true);
@@ -135,7 +165,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             nextIndex %= subscriptions.size();
             Subscription subscription = subscriptions.get(nextIndex);
             if (subscription.hasMessage()) {
-                if (stream.getQueuedBytes() >= Math.min(SEND_LIMIT_BYTES, stream.getSendLimitBytes())) {
+                if (stream.pollSendableBytes(SEND_LIMIT_BYTES) == 0) {
                     break;
                 }
                 try {

@@ -101,6 +101,30 @@ class MarketDataTest {
         assertThat(view.updatesDuringSnapshotCount).isPositive();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE, 512})
+    void shouldSendABacklogToAFastSubscriberInFewRoundsAtAnySendLimit(long sendLimitBytes) {
+        int updateCount = 300;
+        SimulatedVenue venue = new SimulatedVenue(1);
+        JsonClient trader = venue.logIn(1);
+        JsonClient subscriber = venue.connectClient(Role.FEED, 1);
+        subscriber.sendText(SUBSCRIBE);
+        JsonNode sequence = subscriber.expectMessage("{'type':'subscribed'}").required("sequence");
+        for (int index = 1; index <= updateCount; index++) {
+            trader.sendOrder("BTC-USD", "sell", index, "100", "1");
+            venue.runForMillis(60);
+        }
+        subscriber.messages.clear();
+        venue.world.getNetwork().setSendLimitBytes(sendLimitBytes);
+        venue.getProcess(Role.FEED, 1).setRoundDelayNanos(1_000_000);
+
+        subscriber.sendText(SUBSCRIBE.replace("}", ",'after_sequence':" + sequence + "}"));
+        venue.runForMillis(10);
+
+        subscriber.expectMessage("{'type':'subscribed','resumed':true}");
+        assertThat(subscriber.messages.size()).isEqualTo(updateCount);
+    }
+
     /** In the second case the feed still reaches one replica, which has been left behind. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -9,7 +9,6 @@ import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.ListCheckpointsDecoder;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SubscriptionLimitTest {
     private static final String SUBSCRIBE = "{'type':'subscribe','symbol':'BTC-USD','channel':'%s'}";
@@ -74,9 +74,6 @@ class SubscriptionLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the feed handles all received requests in one round",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepASubscriptionWhileASlowFeedReceivesManyAtOnce() {
         List<JsonNode> messages = subscribeInBatchesOnSlowFeed(400);
 
@@ -90,6 +87,41 @@ class SubscriptionLimitTest {
     @Test
     void shouldKeepASubscriptionWhileASlowFeedReceivesManyInSmallBatches() {
         assertThat(subscribeInBatchesOnSlowFeed(20)).isEmpty();
+    }
+
+    /** With padding, the requests exceed the limit of the queue. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 900})
+    void shouldHandleDeferredRequestsInOrderAndOnlyForOpenConnections(int paddingLength) {
+        SimulatedVenue venue = new SimulatedVenue(1);
+        venue.world.getNetwork().setSocketBufferBytes(4 << 20);
+        venue.addPairsToMarketData(1, 300);
+        JsonClient client = venue.connectClient(Role.FEED, 1);
+        MarketDataServer server = venue.marketDataServers[1];
+        List<String> symbols = server.pairs.listPairs().stream()
+                .filter(pair -> server.isPairServed(pair.definition()))
+                .limit(100)
+                .map(DecimalPair::getSymbol)
+                .toList();
+        String request = "{'type':'%s','symbol':'%s','channel':'book'" + " ".repeat(paddingLength) + "}";
+        int repeatCount = 25;
+
+        for (String symbol : symbols) {
+            client.sendText(request.formatted("subscribe", symbol));
+            for (int count = 0; count < repeatCount; count++) {
+                client.sendText(request.formatted("unsubscribe", symbol));
+            }
+        }
+        client.sendText("{'type':'invalid'}");
+        client.sendText(SUBSCRIBE.formatted("trades"));
+
+        for (String symbol : symbols) {
+            for (int count = 0; count < repeatCount; count++) {
+                client.expectMessage("{'type':'unsubscribed','symbol':'" + symbol + "'}");
+            }
+        }
+        assertThat(server.subscriptionCount).isZero();
+        client.expectDisconnect("invalid_field", false);
     }
 
     @Test

@@ -98,6 +98,11 @@ final class SimulatedConnection implements Connection {
     }
 
     @Override
+    public long getSendLimitBytes() {
+        return network.getSendLimitBytes();
+    }
+
+    @Override
     public void setReadPaused(boolean paused) {
         if (readPaused != paused) {
             readPaused = paused;

@@ -42,6 +42,7 @@ public final class SimulatedNetwork {
     private double spikeProbability;
     private long maxSpikeNanos;
     private int socketBufferBytes = 256 << 10;
+    private long sendLimitBytes = Long.MAX_VALUE;
 
     SimulatedNetwork(EventQueue events, SplittableRandom random, Map<String, SimulatedHost> hosts) {
         this.events = events;
@@ -70,6 +71,11 @@ public final class SimulatedNetwork {
     /** Sets how many bytes per direction may be written and unread. The default is 256 KiB. */
     public void setSocketBufferBytes(int bytes) {
         socketBufferBytes = bytes;
+    }
+
+    /** Sets the result of {@code Connection.getSendLimitBytes}, which stalled clients lower in production. */
+    public void setSendLimitBytes(long bytes) {
+        sendLimitBytes = bytes;
     }
 
     /** Calls the observer inside each {@code Connection.send}; the frame may never arrive. */
@@ -137,6 +143,10 @@ public final class SimulatedNetwork {
             ends.get(random.nextInt(ends.size())).reset(maxDelayNanos);
         }
         return !ends.isEmpty();
+    }
+
+    long getSendLimitBytes() {
+        return sendLimitBytes;
     }
 
     int getSocketBufferBytes() {
