@@ -101,7 +101,8 @@ final class SessionLogin {
     void sendFences() {
         Router router = manager.getRouter();
         boolean everyPair = searchingCommand || request.previousGeneration() != session.getGeneration() - 1;
-        if (router.isCatalogOutdated() || (everyPair && !session.hasEveryPair())) {
+        boolean needsEveryPair = everyPair || session.getTransport().needsEveryPair();
+        if (router.isCatalogOutdated() || (needsEveryPair && !session.hasEveryPair())) {
             session.runWithEveryPair(() -> manager.getLoginScheduler().scheduleFences(this));
             return;
         }

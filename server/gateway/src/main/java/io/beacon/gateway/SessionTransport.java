@@ -30,6 +30,11 @@ public interface SessionTransport {
         return false;
     }
 
+    /** Returns whether the login must wait until the gateway's catalog has every pair, even if it fences only some. */
+    default boolean needsEveryPair() {
+        return false;
+    }
+
     /** The login's fences are committed, so its cancel-on-disconnect flag is in effect. The replay follows. */
     default void onPairsFenced() {}
 

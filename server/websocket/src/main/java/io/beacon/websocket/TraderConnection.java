@@ -3,12 +3,16 @@ package io.beacon.websocket;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.gateway.CommandFields;
+import io.beacon.gateway.LoginRequest;
 import io.beacon.gateway.PairCursor;
 import io.beacon.gateway.RateLimiter;
 import io.beacon.gateway.Session;
 import io.beacon.gateway.SessionTransport;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.websocketprotocol.ErrorCode;
 import io.beacon.websocketprotocol.Field;
@@ -58,6 +62,10 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
 
     private boolean loggedIn;
     private int listedPairCount;
+    private long firstUnresolvedRequestSequence;
+
+    /** The unresolved commands that the login has named. */
+    private int unresolvedCount;
 
     TraderConnection(WebSocketAdapter adapter) {
         this.adapter = adapter;
@@ -131,6 +139,12 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         return stream.tryAdmit(outputBudgetBytes);
     }
 
+    /** The replay may send a pair list. */
+    @Override
+    public boolean needsEveryPair() {
+        return unresolvedCount > 0;
+    }
+
     @Override
     public void sendLoginAccepted(Session acceptedSession, List<PairCursor> cursors) {
         loggedIn = true;
@@ -148,6 +162,9 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
 
     @Override
     public void sendReport(int pairId, int partitionId, long epoch, DirectBuffer outcome, int offset) {
+        if (!loggedIn && listedPairCount == 0 && mayResolvePairCountMessage(adapter.outcome.wrap(outcome, offset))) {
+            writePairList();
+        }
         adapter.encoder
                 .writeReport(adapter.pairs.getPair(pairId), partitionId, epoch, outcome, offset)
                 .sendMessage(stream);
@@ -205,7 +222,20 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     }
 
     private void startLogin() throws MessageException {
-        session.startLogin(adapter.decoder.decodeLogin());
+        LoginRequest request = adapter.decoder.decodeLogin();
+        firstUnresolvedRequestSequence = request.firstUnresolvedRequestSequence();
+        unresolvedCount = request.unresolvedCount();
+        session.startLogin(request);
+    }
+
+    /** Returns whether outcome can be an unresolved result of a message with pair_count, which no journal entry records. */
+    private boolean mayResolvePairCountMessage(OutcomeDecoder outcome) {
+        long commandIndex = outcome.requestSequence() - firstUnresolvedRequestSequence;
+        return (outcome.outcomeType() == OutcomeType.ACCEPTED || outcome.outcomeType() == OutcomeType.REJECTED)
+                && (outcome.entryType() == EntryType.MASS_CANCEL || outcome.entryType() == EntryType.LIST_ORDERS)
+                && outcome.clientOrderId() == 0
+                && commandIndex >= 0
+                && commandIndex < unresolvedCount;
     }
 
     private void answerListPairs() throws MessageException {
@@ -229,9 +259,13 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     }
 
     private void sendPairList() {
+        writePairList();
+        session.recordOutput();
+    }
+
+    private void writePairList() {
         listedPairCount = adapter.pairs.listPairs().size();
         PairMessages.sendPairList(output, stream, adapter.pairs, pair -> true);
-        session.recordOutput();
     }
 
     /** Throws only if the command has no position in the result order. Any other error becomes its result. */

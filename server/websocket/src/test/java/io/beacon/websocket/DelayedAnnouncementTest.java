@@ -1,16 +1,15 @@
 package io.beacon.websocket;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.protocol.codec.TradingStatus;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request reaches a node after a pair has opened, and before any announcement of that pair. */
 class DelayedAnnouncementTest {
@@ -60,27 +59,34 @@ class DelayedAnnouncementTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a resume repeats only results and reports", withExceptions = BrokenPromiseException.class)
     void shouldListTheAddedPairBeforeTheLastResultOfAResumedMassCancel() {
-        JsonClient client = venue.logIn(1);
-        addPairWithDelayTo("gateway-0");
-        client.sendText("{'type':'mass_cancel','request_id':1,'pair_count':2}");
-        venue.runForMillis(150); // The commands are sequenced after 100 ms, and their results arrive after 200 ms.
-        client.close();
-        assertThat(client.messages).isEmpty();
+        loseResults("{'type':'mass_cancel','request_id':1,'pair_count':2}");
 
-        JsonClient resumedClient = venue.connectClient(Role.GATEWAY, 1);
-        resumedClient.sendText("{'type':'login','api_key':'" + venue.createKey(1) + "','previous_generation':1,"
-                + "'first_unresolved_request_id':1,'unresolved_count':2,'cursors':{'BTC-USD':0,'WIDE-USD':0}}");
-        venue.runForMillis(1000);
+        assertPairsPrecedeResults(resumeSession(1, 1, 2));
+    }
 
-        List<String> messageTypes = resumedClient.messages.stream()
-                .map(message -> message.get("type").asText())
-                .toList();
-        assertThat(messageTypes).containsSubsequence("accepted", "accepted", "login_accepted");
-        checkPromise(
-                messageTypes.subList(0, messageTypes.lastIndexOf("accepted")).contains("pairs"),
-                "messageTypes=" + messageTypes);
+    @ParameterizedTest
+    @ValueSource(strings = {"mass_cancel", "list_orders"})
+    void shouldListTheAddedPairOnAResumeBeforeTheGatewayHasItsCatalog(String type) {
+        loseResults("{'type':'" + type + "','request_id':1,'pair_count':2}");
+
+        assertPairsPrecedeResults(resumeSession(0, 1, 2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cancel", "list_orders"})
+    void shouldNotListThePairsForAResumedCommandWithAClientOrderId(String type) {
+        loseResults("{'type':'" + type + "','request_id':1,'symbol':'BTC-USD','client_order_id':1}");
+
+        assertThat(listMessageTypes(resumeSession(1, 1, 1))).hasSize(2).endsWith("login_accepted");
+    }
+
+    @Test
+    void shouldNotListThePairsForAReplayedResultOfAResolvedMassCancel() {
+        loseResults("{'type':'mass_cancel','request_id':1,'pair_count':2}");
+
+        assertThat(listMessageTypes(resumeSession(1, 3, 1)))
+                .containsExactly("accepted", "accepted", "refused", "login_accepted");
     }
 
     @Test
@@ -103,6 +109,35 @@ class DelayedAnnouncementTest {
 
         subscriber.expectMessage("{'type':'refused','retryable':true}");
         subscriber.expectMessage("{'type':'disconnect','retryable':true}");
+    }
+
+    private void loseResults(String command) {
+        JsonClient client = venue.logIn(1);
+        addPairWithDelayTo("gateway-0");
+        client.sendText(command);
+        venue.runForMillis(150); // The commands are sequenced after 100 ms, and their results arrive after 200 ms.
+        client.close();
+        assertThat(client.messages).isEmpty();
+    }
+
+    private JsonClient resumeSession(int gatewayIndex, int firstUnresolvedRequestId, int unresolvedCount) {
+        JsonClient client = venue.connectClient(Role.GATEWAY, gatewayIndex);
+        client.sendText("{'type':'login','api_key':'" + venue.createKey(1) + "','previous_generation':1,"
+                + "'first_unresolved_request_id':" + firstUnresolvedRequestId + ",'unresolved_count':" + unresolvedCount
+                + ",'cursors':{'BTC-USD':0,'WIDE-USD':0}}");
+        venue.runForMillis(1000);
+        return client;
+    }
+
+    private static void assertPairsPrecedeResults(JsonClient client) {
+        assertThat(listMessageTypes(client)).containsExactly("pairs", "accepted", "accepted", "login_accepted");
+        assertThat(client.expectMessage("{'type':'pairs'}").get("pairs")).hasSize(3);
+    }
+
+    private static List<String> listMessageTypes(JsonClient client) {
+        return client.messages.stream()
+                .map(message -> message.get("type").asText())
+                .toList();
     }
 
     private void addPairWithDelayTo(String host) {

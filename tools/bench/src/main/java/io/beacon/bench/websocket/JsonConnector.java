@@ -129,7 +129,11 @@ public final class JsonConnector implements ClientContext.Connector {
             }
             try {
                 input.parseMessage(bytes, offset, length);
-                decodeMessage(input.getString(Field.TYPE));
+                String type = input.getString(Field.TYPE);
+                if (type.equals("pairs")) {
+                    return; // A resume sends it for a client that uses pair_count, which this one does not.
+                }
+                decodeMessage(type);
             } catch (MessageException e) {
                 onInvalidInput(e.code, e.getDescription());
                 return;
