@@ -262,6 +262,28 @@ class ResumeTest {
     }
 
     @Test
+    void shouldReplayFromTheOwnerOnceItHasMemoryWhileAllFeedsAreDown() {
+        ScriptedPartition owner = cluster.partitions.get(pair.ownerPartitionId);
+        owner.hasMemoryForCopy = false;
+        cluster.feeds.forEach(feed -> feed.process.kill());
+        pair.publishing = false;
+        client.sendOrders(1, 1);
+        cluster.runForMillis(2);
+        cluster.gatewayProcesses[0].kill();
+        client.sendOrders(1, 1);
+        pair.publishing = true;
+        client.connect(1);
+        client.sendLogin();
+        cluster.runForMillis(1000);
+        assertThat(client.takeEvents()).isEmpty();
+
+        owner.hasMemoryForCopy = true;
+        client.waitForLogin();
+
+        assertThat(client.takeEvents()).containsExactly("ACCEPTED 1", "NOT_SEQUENCED 2 retryable", "LOGIN 2");
+    }
+
+    @Test
     void shouldNotResolveCommandsOfPairThatGatewayDoesNotKnow() {
         client.addCommand(7);
 

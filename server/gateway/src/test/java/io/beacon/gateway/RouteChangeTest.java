@@ -295,6 +295,19 @@ class RouteChangeTest {
         assertThat(client.waitForResults()).containsExactly("ACCEPTED 101");
     }
 
+    @Test
+    void shouldReadUnretainedOutcomesFromTheOwnerWhileAllFeedsAreDown() {
+        cluster.feeds.forEach(feed -> feed.process.kill());
+        pair.publishing = false;
+        client.sendOrders(1, 100);
+        cluster.runForMillis(2);
+        pair.discardRetainedOutcomes();
+
+        cluster.takeOverPair(1, SPARE_PARTITION_ID);
+
+        assertAcceptedOnce(100);
+    }
+
     private void assertAcceptedOnce(int orderCount) {
         assertThat(client.waitForResults())
                 .containsExactlyElementsOf(IntStream.rangeClosed(1, orderCount)

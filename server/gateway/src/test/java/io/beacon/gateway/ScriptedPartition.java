@@ -49,6 +49,8 @@ final class ScriptedPartition {
     int subscribeCount;
     int commandBatchCount;
     boolean announcingRoutes = true;
+    /** While false, the owner drops ReadSessionOutcomes and rejects ReadGatewayOutcomes. */
+    boolean hasMemoryForCopy = true;
     /** Is announced on each new connection, unless it is 0. */
     long catalogVersion;
 
@@ -148,9 +150,11 @@ final class ScriptedPartition {
                 case ConfirmOwnerDecoder.TEMPLATE_ID ->
                     onConfirmOwner(connection, Messages.wrapMessage(new ConfirmOwnerDecoder(), buffer, offset));
                 case CommandBatchDecoder.TEMPLATE_ID -> onCommands(connection, buffer, offset, length);
-                case PingDecoder.TEMPLATE_ID,
-                        ReadSessionOutcomesDecoder.TEMPLATE_ID,
-                        ReadGatewayOutcomesDecoder.TEMPLATE_ID -> {} // Tested in beacon-simulation.
+                case ReadSessionOutcomesDecoder.TEMPLATE_ID ->
+                    onSessionRead(connection, Messages.wrapMessage(new ReadSessionOutcomesDecoder(), buffer, offset));
+                case ReadGatewayOutcomesDecoder.TEMPLATE_ID ->
+                    onGatewayRead(connection, Messages.wrapMessage(new ReadGatewayOutcomesDecoder(), buffer, offset));
+                case PingDecoder.TEMPLATE_ID -> {} // Tested in beacon-simulation.
                 default -> throw new AssertionError("templateId=" + Messages.getTemplateId(buffer, offset));
             }
         }
@@ -159,6 +163,26 @@ final class ScriptedPartition {
         public void onClose(Connection connection) {
             connections.remove(connection);
             subscriptions.removeIf(subscription -> subscription.connection == connection);
+        }
+
+        private void onSessionRead(Connection connection, ReadSessionOutcomesDecoder request) {
+            ScriptedPair pair = pairs.get(request.pairId());
+            if (isOwner(pair) && hasMemoryForCopy) {
+                batches.sendSessionOutcomes(connection, pair, request);
+            }
+        }
+
+        private void onGatewayRead(Connection connection, ReadGatewayOutcomesDecoder request) {
+            ScriptedPair pair = pairs.get(request.pairId());
+            if (isOwner(pair) && hasMemoryForCopy) {
+                batches.sendGatewayOutcomes(connection, pair, request, Integer.MAX_VALUE);
+            } else if (isOwner(pair)) {
+                Subscription read = new Subscription();
+                read.connection = connection;
+                read.pair = pair;
+                read.subscriptionId = request.requestId();
+                sendRejection(read, SubscriptionRejection.CURSOR_NOT_RETAINED, partitionId, pair.epoch);
+            }
         }
 
         private void onConfirmOwner(Connection connection, ConfirmOwnerDecoder request) {
