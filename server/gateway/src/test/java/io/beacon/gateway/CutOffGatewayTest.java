@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times are simulated. A link that is cut closes after 3 s. */
 class CutOffGatewayTest {
@@ -137,6 +138,26 @@ class CutOffGatewayTest {
         cluster.waitUntil(() -> cluster.gateways[1].getNotReadyReason() == null);
 
         assertFillArrivesAfterDisconnect();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a resume needs a fence on the unreachable pair",
+            withExceptions = BrokenPromiseException.class)
+    void shouldServeTheOtherPairsOfAMakerThatKnowsOnlyTheCutOffGateway() {
+        placeBid();
+        client.sendOrders(2, 1);
+        client.waitForResults();
+        cluster.world.getNetwork().cut("gateway-0", "partition-1");
+        cluster.runForMillis(8000);
+
+        if (!client.connection.isOpen()) {
+            client.logIn(0);
+        }
+
+        BrokenPromiseException.checkPromise(client.connection.isOpen(), "events=" + client.takeEvents());
+        client.sendCancel(2, 2);
+        assertThat(client.waitForResults()).singleElement().asString().startsWith("ACCEPTED");
     }
 
     private void assertSessionContinues() {
