@@ -8,6 +8,6 @@
 - **Test:** `CutOffGatewayTest.shouldKeepASessionWhoseListOfTheUnreachablePairWasEmpty`, `shouldKeepASessionThatHasListedTheOrdersOfAnotherKey` and
   `shouldKeepAnIdleMakerUntilAnotherGatewayCanResumeIt`.
 - **Changed tests:** `MatchingRulesTest.shouldIgnoreResendAndSupersedeOldLogin` expects the fence's new `quantity`. In one seed of `RandomFaultTest`, a resume asks the owner
-  for its reports. The scripted partition threw for that valid message; it now leaves it unanswered, like `ReadGatewayOutcomes`.
-- **Limits:** The gateway does not count orders: after an accepted one, only an empty list or the next fence shows that none is left. It does not know which gateways a client
+  for its reports. The scripted partition threw for that valid message; it now answers it, and `ReadGatewayOutcomes`, as an owner does.
+- **Limits:** The gateway does not count orders: after an accepted one, only an empty list or the next fence shows that none is left. It [does not know](bug-only-known-gateway-is-cut-off.md) which gateways a client
   can use. A session with cancel-on-disconnect is always ended, because the owner has ended its login.

@@ -6,10 +6,12 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request reaches a node after a pair has opened, and before any announcement of that pair. */
 class DelayedAnnouncementTest {
@@ -87,6 +89,24 @@ class DelayedAnnouncementTest {
 
         assertThat(listMessageTypes(resumeSession(1, 3, 1)))
                 .containsExactly("accepted", "accepted", "refused", "login_accepted");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the type of an unsequenced command is unknown",
+            withExceptions = BrokenPromiseException.class)
+    void shouldListTheAddedPairBeforeRefusingAResumedMassCancel() {
+        JsonClient client = venue.logIn(1);
+        addPairWithDelayTo("gateway-0");
+        venue.world.getNetwork().isolate("gateway-0");
+        client.sendText("{'type':'mass_cancel','request_id':1,'pair_count':2}");
+
+        List<String> messageTypes = listMessageTypes(resumeSession(1, 1, 2));
+
+        assertThat(messageTypes).containsSubsequence("refused", "refused", "login_accepted");
+        BrokenPromiseException.checkPromise(
+                messageTypes.subList(0, messageTypes.lastIndexOf("refused")).contains("pairs"),
+                "messageTypes=" + messageTypes);
     }
 
     @Test
