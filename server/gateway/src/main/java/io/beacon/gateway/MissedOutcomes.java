@@ -18,14 +18,25 @@ import org.jspecify.annotations.Nullable;
 final class MissedOutcomes implements FeedLinks.Reader {
     /**
      * The outcomes in (cursor, lastSequence] of a pair, from the first one that is not older than minTimestampNanos. That one
-     * follows all that are older than stopTimestampNanos.
+     * follows all that are older than stopTimestampNanos. With exactCursor, cursor must be the sequence of an outcome in the chain.
      */
-    record Range(int pairId, long cursor, long lastSequence, long minTimestampNanos, long stopTimestampNanos) {
+    record Range(
+            int pairId,
+            long cursor,
+            long lastSequence,
+            long minTimestampNanos,
+            long stopTimestampNanos,
+            boolean exactCursor) {
         /** fence is the outcome of a SESSION_FENCE, which bounds the decreases of the pair's timestamps. */
         static Range createReplayRange(int pairId, OutcomeDecoder fence, long minTimestampNanos) {
             long decreaseNanos = minTimestampNanos > fence.filledQuantity() ? 0 : fence.remainingQuantity();
             return new Range(
-                    pairId, 0, fence.previousSessionSequence(), minTimestampNanos, minTimestampNanos - decreaseNanos);
+                    pairId,
+                    0,
+                    fence.previousSessionSequence(),
+                    minTimestampNanos,
+                    minTimestampNanos - decreaseNanos,
+                    false);
         }
     }
 
@@ -43,6 +54,7 @@ final class MissedOutcomes implements FeedLinks.Reader {
     private int requestedCount;
 
     private boolean suspended;
+    private boolean cursorInvalid;
 
     MissedOutcomes(ShardResources resources, int sessionId, Range range, int maxSlotCount, Runnable progressListener) {
         slotPool = resources.slotPool();
@@ -58,6 +70,12 @@ final class MissedOutcomes implements FeedLinks.Reader {
 
     boolean isExhausted() {
         return outcomes.isEmpty() && cursor == range.lastSequence();
+    }
+
+    /** Returns the range's exact cursor once the chain is known to skip it, or null. The range then yields no outcome. */
+    @Nullable
+    PairCursor findInvalidCursor() {
+        return cursorInvalid ? new PairCursor(range.pairId(), range.cursor()) : null;
     }
 
     int getSlotCount() {
@@ -114,6 +132,11 @@ final class MissedOutcomes implements FeedLinks.Reader {
             outcome.wrap(payload.getOutcomes(), outcomeOffset);
             // A refusal rests on the absence of an ack, so the chain links are checked instead of the batch's cursors.
             if (outcome.sequence() > cursor && outcome.previousSessionSequence() <= cursor) {
+                if (range.exactCursor() && outcome.previousSessionSequence() < cursor) {
+                    cursorInvalid = true;
+                    progressListener.run();
+                    return;
+                }
                 storeOutcome(batch);
             }
         }

@@ -4,6 +4,8 @@ import io.beacon.protocol.codec.RefusalReason;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -58,7 +60,7 @@ final class ResumeReplay {
     /** chainEnds has every pair on which the session has outcomes, and for which the client has sent no cursor. */
     void searchUnnamedPairs(List<PairCursor> chainEnds) {
         List<MissedOutcomes> added = chainFactory.apply(chainEnds.stream()
-                .map(end -> new MissedOutcomes.Range(end.pairId(), 0, end.sequence(), 0, 0))
+                .map(end -> new MissedOutcomes.Range(end.pairId(), 0, end.sequence(), 0, 0, false))
                 .toList());
         chains.addAll(added);
         unnamedChains.addAll(added);
@@ -68,6 +70,13 @@ final class ResumeReplay {
     /** Returns whether the client has received the end of a chain for which it sent no cursor. */
     boolean hasReplayedChain(PairCursor chainEnd) {
         return replayedUnnamedPairIds.contains(chainEnd.pairId());
+    }
+
+    Optional<PairCursor> findInvalidCursor() {
+        return chains.stream()
+                .map(MissedOutcomes::findInvalidCursor)
+                .filter(Objects::nonNull)
+                .findFirst();
     }
 
     int getSlotCount() {

@@ -152,7 +152,9 @@ final class SessionLogin {
                 missedRanges.add(MissedOutcomes.Range.createReplayRange(pairId, fence, request.replaySinceNanos()));
             }
         } else if (cursor < chainEnd) {
-            missedRanges.add(new MissedOutcomes.Range(pairId, cursor, chainEnd, 0, 0));
+            // A login without state may name any sequence, and a transport that changes the cursor verifies it itself.
+            boolean exactCursor = request.previousGeneration() > 0 && cursor == cursorsByPairId.get(pairId);
+            missedRanges.add(new MissedOutcomes.Range(pairId, cursor, chainEnd, 0, 0, exactCursor));
         }
         pendingFencePairIds.remove(pairId);
         manager.getLoginScheduler().releaseFence(pairId);
@@ -175,6 +177,14 @@ final class SessionLogin {
     /** Sends the next messages of the replay. Returns true if more may be ready without further input. */
     boolean continueReplay(int maxMessageCount) {
         if (replay == null) {
+            return false;
+        }
+        PairCursor invalidCursor = replay.findInvalidCursor().orElse(null);
+        if (invalidCursor != null) {
+            session.disconnect(
+                    DisconnectReason.PROTOCOL_ERROR,
+                    "cursor is not an outcome of the session: pairId=" + invalidCursor.pairId() + ", sequence="
+                            + invalidCursor.sequence());
             return false;
         }
         if (!canSendMessages()) {

@@ -303,6 +303,42 @@ class ResumeTest {
         assertThat(client.takeEvents()).containsExactly("DISCONNECT PROTOCOL_ERROR", "DISCONNECT PROTOCOL_ERROR");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRejectACursorThatIsNotInTheChainBeforeAnyRefusal(boolean feedsDown) {
+        client.cursors.put(1, createSequenceOutsideChain());
+        client.addCommand(1);
+        if (feedsDown) {
+            cluster.feeds.forEach(feed -> feed.process.kill());
+        }
+
+        client.logIn(1);
+
+        assertThat(client.takeEvents()).containsExactly("DISCONNECT PROTOCOL_ERROR");
+    }
+
+    /** Returns the sequence of another session's outcome between two of the client's, like a cursor from before a restore. */
+    private long createSequenceOutsideChain() {
+        for (TestClient sender : List.of(client, counterparty, client)) {
+            sender.sendOrders(1, 1);
+            sender.waitForResults();
+        }
+        return counterparty.cursors.get(1);
+    }
+
+    @Test
+    void shouldReplayFromAnySequenceForALoginWithoutState() {
+        TestClient stateless = new TestClient(cluster, 1);
+        stateless.cursors.put(1, createSequenceOutsideChain());
+        stateless.connect(1);
+        stateless.sendLogin();
+        stateless.cursors.put(1, pair.getChain(1).get(0).sequence());
+
+        stateless.waitForLogin();
+
+        assertThat(stateless.takeEvents()).containsExactly("ACCEPTED 2", "LOGIN 2");
+    }
+
     @Test
     void shouldCancelOnDisconnectDuringCutover() {
         client.cancelOnDisconnect = true;
