@@ -7,3 +7,4 @@
   so it reads and splits the record of an earlier release. A leader that fails during that split can lose old history records.
 - **Test:** `MigrationHistoryStoreTest`.
 - **Elsewhere:** `Placements` is still one compressed record, which grows with the number of pairs.
+- **Script:** its copy allows 400 s instead of 190 s for the same 9,000 migrations, whose rate falls as the history fills.

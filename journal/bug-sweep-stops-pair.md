@@ -12,3 +12,5 @@
 - **Test:** `LargeCommandTest.shouldPublishEveryOutcomeOfASweepThatExceedsTheRetention`,
   `MemoryLimitTest.shouldLimitABookToWhatItsFeedCanReplay`.
 - **Cost:** A sweep runs at the publisher's speed. A feed with less memory than the partitions lowers the largest book.
+- **Script:** its copy cancels 200,000 orders instead of 50,000, because the neighbor's book lowers the pair's limit. It also checks that the
+  market order traded.
