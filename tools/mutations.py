@@ -62,7 +62,7 @@ MUTATIONS = [
     Mutation(
         "command-gap-accepted",
         "partition/Ingress",
-        "publisher.rejectSubscription(subscription, SubscriptionRejection.COMMAND_GAP);",
+        "gapSubscriptions.add(subscription);",
         "subscription.recordCommands(Sequencer.getEntryCount(length));",
     ),
     Mutation(

@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Trading and takeovers while some links have a constant delay. Each case also runs with a harmless delay. */
 class SlowLinkTest {
@@ -59,6 +61,29 @@ class SlowLinkTest {
     void shouldOrderOneTakeoverWithASlowJournal() {
         int successorCount = findMaxSuccessorCount(100);
         checkPromise(successorCount == 1, "successorCount=" + successorCount);
+    }
+
+    /** Each duplicate takes the capacity of a new command. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void shouldNotQueueCommandsTwiceOnASlowOwnerWithAFullQueue(long seed) {
+        ScriptedRun run = new ScriptedRun(
+                seed, TestPlans.createPlan("partition: {max_queued_entry_count: 48, max_unapplied_entry_count: 4}"));
+        run.cluster
+                .catalog
+                .getMembers(Role.COORDINATOR)
+                .forEach(member -> run.injectFault(member, NodeFault.PAUSE, 100 * SECOND));
+        run.cluster.getProcess(run.source).setRoundDelayNanos(50 * MILLISECOND);
+        long expectedAckCount = run.trader.getAckCount() + 150;
+
+        for (int count = 0; count < 150; count++) {
+            run.trader.sendCommand(CommandFlow.UNKNOWN_ORDER_CANCEL);
+            run.world.runFor(10 * MILLISECOND);
+        }
+
+        run.waitUntilAckCount(expectedAckCount);
+        run.cluster.getProcess(run.source).setRoundDelayNanos(0);
+        assertThat(run.verifyRecovery().duplicateEntryCount()).isLessThan(10);
     }
 
     private static long measureLatencyWithSlowQuorum(int delayMillis) {

@@ -15,6 +15,8 @@ import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.runtime.Connection;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Long2LongHashMap;
@@ -37,6 +39,9 @@ public final class Ingress {
 
     private final long epochStartSequence;
     private final Long2LongHashMap lastSequencesByGatewayId = new Long2LongHashMap(-1);
+    /** The subscriptions with a dropped batch that are not rejected yet. */
+    private final List<Subscription> gapSubscriptions = new ArrayList<>();
+
     private long queuedStatusRevision;
     private boolean open;
 
@@ -110,8 +115,17 @@ public final class Ingress {
         if (subscription == null || subscription.getSubscriptionId() != batch.subscriptionId()) {
             return;
         }
+        admission.recordDemand(
+                context.getNanos(),
+                subscription.getDemand(),
+                batch.orderCount(),
+                batch.cancelCount(),
+                batch.offeredCount());
+        if (gapSubscriptions.contains(subscription)) {
+            return;
+        }
         if (batch.firstCommandNumber() != subscription.getNextCommandNumber() || !canQueueBatch(subscription, length)) {
-            publisher.rejectSubscription(subscription, SubscriptionRejection.COMMAND_GAP);
+            gapSubscriptions.add(subscription);
             return;
         }
         int entryCount = Sequencer.getEntryCount(length);
@@ -124,19 +138,13 @@ public final class Ingress {
             lastSequencesByGatewayId.put(
                     subscription.getGatewayId(), replica.getEntries().getNextSequence() - 1);
         }
-        admission.recordDemand(
-                context.getNanos(),
-                subscription.getDemand(),
-                batch.orderCount(),
-                batch.cancelCount(),
-                batch.offeredCount());
     }
 
     /** A full queue still takes one batch from each shard. Otherwise the nearest shards would refill it before the others resend. */
     private boolean canQueueBatch(Subscription subscription, int length) {
         return length == 0
                 || sequencer.hasCapacity()
-                || (lastSequencesByGatewayId.get(subscription.getGatewayId()) <= replica.getAppliedSequence()
+                || (!hasUnappliedEntry(subscription)
                         && context.getEntryPool().getUsedRecordCount()
                                 < context.getBudget().entryCount());
     }
@@ -166,6 +174,28 @@ public final class Ingress {
         if (access != null) {
             access.advanceScan();
         }
+        if (!gapSubscriptions.isEmpty()) {
+            gapSubscriptions.removeIf(this::tryEndSubscription);
+        }
+    }
+
+    /**
+     * A rejected shard resends every command without an outcome, so the rejection waits until its queued entries are applied.
+     * Their duplicates would otherwise keep the queue full.
+     */
+    private boolean tryEndSubscription(Subscription subscription) {
+        if (publisher.findSubscription(subscription.getConnection()) != subscription) {
+            return true;
+        }
+        if (hasUnappliedEntry(subscription)) {
+            return false;
+        }
+        publisher.rejectSubscription(subscription, SubscriptionRejection.COMMAND_GAP);
+        return true;
+    }
+
+    private boolean hasUnappliedEntry(Subscription subscription) {
+        return lastSequencesByGatewayId.get(subscription.getGatewayId()) > replica.getAppliedSequence();
     }
 
     /** serving is false before the epoch is active and after its seal. */

@@ -48,6 +48,10 @@ public final class Subscription {
         return gatewayId == Records.NO_GATEWAY_ID;
     }
 
+    public Connection getConnection() {
+        return connection;
+    }
+
     public ShardDemand getDemand() {
         return demand;
     }
