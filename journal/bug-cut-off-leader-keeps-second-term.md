@@ -1,8 +1,15 @@
-# A leader beside the minority of the gateways keeps a second term
+# A leader beside the minority of the gateways kept a second term
 
-- **Status:** Open. No fix was attempted.
+- **Status:** Fixed.
 - **Found by:** independent model-run check, control7-1.
-- **Symptom:** The leader is cut off from a partition and most gateways. If it is elected again during the cut, or if the cut resets its
-  connections, it does not resign, and those gateways cannot trade.
-- **Cause:** `LeaderIsolation` resigns once per outage, and counts a node whose connection was reset as crashed.
-- **Test:** `PartialCutTest.shouldKeepTheMajoritysOwnerIfACutOffCoordinatorIsElectedAgain` is expected to fail. No test shows the reset.
+- **Symptom:** The leader was cut off from a partition and most gateways. If it was elected again during the cut, or if the cut reset its
+  connections, it did not resign, and those gateways could not trade.
+- **Cause:** `LeaderIsolation` resigned once per outage, and counted a node whose connection was reset as crashed.
+- **Fix:** `LeaderStatus` tells the coordinators how many gateways and partitions each one hears. A leader that misses a partition and most
+  gateways, for any reason, resigns while another coordinator hears more or is not heard. The interval doubles without a limit. The log
+  names the cause.
+- **Not chosen:** Resigning at doubling intervals without that evidence. It changes the leader needlessly when the nodes are really down.
+- **Tests:** `PartialCutTest.shouldKeepTheMajoritysOwnerIfACutOffCoordinatorIsElectedAgain` and
+  `shouldReplaceAnOwnerIfTheCutResetsTheLeadersConnections`.
+- **Cost:** Two fields in `LeaderStatus`. While a coordinator, a partition and most gateways are all down, each other coordinator resigns about
+  12 times in the first hour.

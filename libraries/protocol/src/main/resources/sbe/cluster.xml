@@ -283,6 +283,9 @@
   <!-- Coordinator to each coordinator, after each NodeHeartbeat. -->
   <sbe:message name="LeaderStatus" id="127">
     <field name="contact" id="1" type="LeaderContact"/>
+    <!-- How many of each role the sender hears. -->
+    <field name="heardGatewayCount" id="2" type="int32"/>
+    <field name="heardPartitionCount" id="3" type="int32"/>
   </sbe:message>
 
   <!-- Coordinator or gateway to a partition, which returns it at once. At most one is outstanding per connection. -->

@@ -44,7 +44,10 @@ final class ActingLeader {
 
     void broadcastStatus(CoordinatorClient coordinators, boolean leading) {
         reportedContact = leading ? LeaderContact.LEADING : getOwnContact();
-        message.beginMessage(new LeaderStatusEncoder()).contact(reportedContact);
+        message.beginMessage(new LeaderStatusEncoder())
+                .contact(reportedContact)
+                .heardGatewayCount(context.failures.countRunningNodes(Role.GATEWAY))
+                .heardPartitionCount(context.failures.countRunningNodes(Role.PARTITION));
         coordinators.broadcast(message.getBuffer(), message.getLength());
     }
 

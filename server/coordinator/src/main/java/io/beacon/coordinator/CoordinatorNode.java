@@ -134,8 +134,9 @@ public final class CoordinatorNode {
         // Without the catalog, an elected coordinator can still order takeovers as the acting leader.
         boolean blocksElection =
                 election.isStartStalled() && context.view.pairs.stream().noneMatch(context.failures::hasPossibleOwner);
-        if (isolation.checkIsolation(isLeading() || blocksElection)) {
-            LOG.warn("resigning because no partition is heard: coordinator={}", context.member.getName());
+        String isolationCause = isolation.checkIsolation(isLeading() || blocksElection);
+        if (isolationCause != null) {
+            LOG.warn("resigning because {}: coordinator={}", isolationCause, context.member.getName());
             store.resignLeadership();
             isolation.startTerm();
         }

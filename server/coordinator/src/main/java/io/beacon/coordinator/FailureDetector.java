@@ -134,6 +134,12 @@ final class FailureDetector {
                 : silenceNanos < timeoutNanos + CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS;
     }
 
+    int countRunningNodes(Role role) {
+        return (int) view.nodes.stream()
+                .filter(node -> node.member.role() == role && isRunning(node))
+                .count();
+    }
+
     boolean isReady(NodeView node) {
         return getNotReadyReason(node) == null && isRunning(node);
     }

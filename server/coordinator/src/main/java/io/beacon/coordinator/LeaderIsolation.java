@@ -3,6 +3,8 @@ package io.beacon.coordinator;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.RunClock;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a leader resigns because it hears no partition that could serve some pair, or misses most partitions while
@@ -20,7 +22,7 @@ final class LeaderIsolation {
     private long contactNanos = RunClock.NEVER;
     private int doublingCount = STARTUP_DOUBLING_COUNT;
     private long gatewayContactNanos = RunClock.NEVER;
-    private boolean resignedForGateways;
+    private int gatewayResignationCount;
 
     LeaderIsolation(CoordinatorContext context) {
         this.context = context;
@@ -30,26 +32,66 @@ final class LeaderIsolation {
         termStartNanos = context.clock.getNanos();
     }
 
-    /** Call in each round. Returns true if this coordinator is the leader and should resign. */
-    boolean checkIsolation(boolean leading) {
-        return checkPartitionIsolation(leading) || checkGatewayIsolation(leading);
+    /** Call in each round. Returns why this coordinator should resign, or null. */
+    @Nullable
+    String checkIsolation(boolean leading) {
+        if (checkPartitionIsolation(leading)) {
+            return "a required partition is not heard";
+        }
+        return checkGatewayIsolation(leading) ? "a partition and most gateways are not heard" : null;
     }
 
-    /** Returns true once per outage: the gateways may be down, and each new leader may order takeovers. */
+    /**
+     * The gateways may be down, and each new leader may order takeovers. A further resignation in one outage therefore needs a
+     * coordinator that may hear more, and twice the previous interval.
+     */
     private boolean checkGatewayIsolation(boolean leading) {
-        if (!isCutOffFromPartitionAndMostGateways()) {
+        boolean hasSuccessor = missesPartitionAndMostGateways()
+                && streamNodes(Role.COORDINATOR).anyMatch(this::mayHearMoreNodes);
+        if (!hasSuccessor && !isCutOffFromPartitionAndMostGateways()) {
             gatewayContactNanos = context.clock.getNanos();
-            resignedForGateways = false;
+            gatewayResignationCount = 0;
             return false;
         }
+        long timeoutMillis = (2 * context.settings.heartbeatTimeoutMillis()) << gatewayResignationCount;
         if (!leading
-                || resignedForGateways
+                || (gatewayResignationCount > 0 && !hasSuccessor)
+                || !context.clock.hasElapsed(Math.max(gatewayContactNanos, termStartNanos), timeoutMillis)
                 || context.fileCatalog.getMembers(Role.COORDINATOR).size() == 1) {
             return false;
         }
-        resignedForGateways = context.clock.hasElapsed(
-                Math.max(gatewayContactNanos, termStartNanos), 2 * context.settings.heartbeatTimeoutMillis());
-        return resignedForGateways;
+        gatewayResignationCount++;
+        return true;
+    }
+
+    /** Includes closed connections, because a cut can reset them as a crash does. */
+    private boolean missesPartitionAndMostGateways() {
+        return !context.view.partitions.stream().allMatch(context.failures::isRunning)
+                && 2L * context.failures.countRunningNodes(Role.GATEWAY)
+                        < streamNodes(Role.GATEWAY).count();
+    }
+
+    /** Gateways count before partitions, so that two coordinators never prefer each other. */
+    private boolean mayHearMoreNodes(NodeView coordinator) {
+        if (coordinator.member.index() == context.member.index()) {
+            return false;
+        }
+        if (!context.failures.isRunning(coordinator)) {
+            return hasLostNode(Role.GATEWAY) && hasLostNode(Role.PARTITION);
+        }
+        int gatewayCount = context.failures.countRunningNodes(Role.GATEWAY);
+        return coordinator.heardGatewayCount == gatewayCount
+                ? coordinator.heardPartitionCount > context.failures.countRunningNodes(Role.PARTITION)
+                : coordinator.heardGatewayCount > gatewayCount;
+    }
+
+    /** A node that has never connected is probably starting, and does not count. */
+    private boolean hasLostNode(Role role) {
+        return streamNodes(role).anyMatch(node -> node.connectionNumber > 0 && !context.failures.isRunning(node));
+    }
+
+    private Stream<NodeView> streamNodes(Role role) {
+        return context.view.nodes.stream().filter(node -> node.member.role() == role);
     }
 
     /** A gateway that closed its connection while it was running has crashed, and does not count. */

@@ -152,8 +152,7 @@ final class NodeConnections {
                 case PeerReportDecoder.TEMPLATE_ID -> onPeerReport(Messages.wrapMessage(peerReport, buffer, offset));
 
                 case LeaderStatusDecoder.TEMPLATE_ID ->
-                    onLeaderStatus(Messages.wrapMessage(new LeaderStatusDecoder(), buffer, offset)
-                            .contact());
+                    onLeaderStatus(Messages.wrapMessage(new LeaderStatusDecoder(), buffer, offset));
                 case LossEvidenceDecoder.TEMPLATE_ID,
                         LossAcceptedDecoder.TEMPLATE_ID,
                         CommittedEntryDecoder.TEMPLATE_ID -> context.losses.onMessage(connection, buffer, offset);
@@ -203,12 +202,15 @@ final class NodeConnections {
             }
         }
 
-        private void onLeaderStatus(LeaderContact contact) {
+        private void onLeaderStatus(LeaderStatusDecoder status) {
+            LeaderContact contact = status.contact();
             if (contact == LeaderContact.LEADING) {
                 context.leaderHeartbeats.recordResponse();
             }
             if (node != null) {
                 node.leaderContact = contact;
+                node.heardGatewayCount = status.heardGatewayCount();
+                node.heardPartitionCount = status.heardPartitionCount();
             }
         }
 

@@ -31,8 +31,11 @@ class NodeView {
 
     /** The last time at which no running partition received a gateway's pings. */
     long unobservedNanos;
-    /** What a coordinator last reported. */
+    /** What a coordinator last reported, like the next two. */
     LeaderContact leaderContact = LeaderContact.HEARD;
+
+    int heardGatewayCount;
+    int heardPartitionCount;
 
     @Nullable
     String notReadyReason;

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** L is the leader, and C1 and C2 follow it. Partition P0 owns the pair, P2 the session registry, and P1 nothing. */
 class PartialCutTest {
@@ -151,11 +150,26 @@ class PartialCutTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a coordinator resigns only once per cut", withExceptions = BrokenPromiseException.class)
-    void shouldKeepTheMajoritysOwnerIfACutOffCoordinatorIsElectedAgain() {
+    void shouldReplaceAnOwnerIfTheCutResetsTheLeadersConnections() {
         ScriptedRun run = startRunWithThreeGateways();
         run.world.runFor(3 * SECOND);
         List<Member> majoritySide = parseSide(run, "P1 G1 G2");
+        for (Member member : parseSide(run, "L P0 P2 G0")) {
+            majoritySide.forEach(peer -> run.world.getNetwork().resetConnections(member.host(), peer.host(), 1));
+            run.injectFault(member, NodeFault.CUT, 60 * SECOND, majoritySide);
+        }
+
+        run.world.runFor(3 * SECOND);
+
+        assertThat(run.simulation.monitor.getOwnerHost(ScriptedRun.PAIR_ID)).isEqualTo(run.target.host());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"P1 G1 G2", "C2 P1 G1 G2"})
+    void shouldKeepTheMajoritysOwnerIfACutOffCoordinatorIsElectedAgain(String majorityNames) {
+        ScriptedRun run = startRunWithThreeGateways();
+        run.world.runFor(3 * SECOND);
+        List<Member> majoritySide = parseSide(run, majorityNames);
         for (Member member : parseSide(run, "L C1 P0 P2 G0")) {
             run.injectFault(member, NodeFault.CUT, 90 * SECOND, majoritySide);
         }
