@@ -32,10 +32,9 @@ replay, with the plan's limits per delayed round:
 | One chunk of outcomes, from 4 | A partition's backlogged publisher |
 | Half of `max_unapplied_entry_count`, per pair | Its owner, and a replica without which the owner has no faster quorum |
 
-A member whose load exceeds a limit loses its delay, and all other faults stay. Near its capacity, a member's service time alone takes most of
-the 9 s: one seed failed at a utilization of 0.83, with a replay of 3.5 s. Above 0.5 the check therefore waits a second time, with the delay.
+A member whose load exceeds a limit loses its delay, and all other faults stay. Every probe without an ack must depend on such a member.
+A second wait of 9 s above a utilization of 0.5, and an exemption for repeated returns, were removed. The former hid
+[a needless takeover](bug-slow-owner-replaced-by-slow-partition.md). In 3,957 checks, 22 delays ended early; `SimulationTest` allows 5%.
 
 To find these cases, the check ran in every seed from 52200000, with 35% of the members slow instead of 10%. With only the partition's first
 and third limit, 14 of 1,500 seeds failed: 2 for the outage, and 12 that pass with the replica's limit and the second wait. Seed 52202132 then showed the publisher's limit.
-
-`Requirements.canTrade` excludes [one case](bug-no-takeover-if-gateways-miss-the-leader.md) that the guarantees cover.

@@ -40,6 +40,13 @@ final class CapacityMonitor {
         }
     }
 
+    /** Returns whether partition last reported a copy of the pair that is not a standby. */
+    boolean isServingPair(Member partition, int pairId) {
+        Copy copy =
+                copiesByPartitionId.getOrDefault(partition.index(), Map.of()).get(pairId);
+        return copy != null && copy.role() != PairRole.STANDBY;
+    }
+
     /**
      * The work is what the partition has done, plus one unit for each entry and sent command that it has not applied, except on
      * standbys. A backlogged matcher does roundWorkUnits per delayNanos, and a backlogged publisher encodes one chunk of outcomes.

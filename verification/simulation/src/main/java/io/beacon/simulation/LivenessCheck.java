@@ -5,20 +5,17 @@ import static io.beacon.simulation.Choices.SECOND;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
-import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.AdminService;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.JournalFenceDecoder;
-import io.beacon.protocol.codec.MigrationPhase;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +23,10 @@ import org.slf4j.LoggerFactory;
 
 /** Requires that every pair trades on each gateway that meets the {@link Requirements}, and keeps its owner, while faults persist. */
 final class LivenessCheck {
+    static final String RUN_EVENT = "fault: persistent cuts and pauses";
+    static final String OVERLOAD_EVENT = "persistent delay ended early: the load exceeds the capacity";
+    static final String LOST_QUORUM_EVENT = "persistent faults ended early: a restarted replica lacks a peer";
+
     private static final Logger LOG = LoggerFactory.getLogger(LivenessCheck.class);
     private static final long PROBE_INTERVAL_NANOS = 250 * MILLISECOND;
     private static final long SETTLING_NANOS = 4 * SECOND;
@@ -68,9 +69,7 @@ final class LivenessCheck {
     private final List<Probe> probes = new ArrayList<>();
     private final CapacityMonitor capacity;
     private final Map<Member, Long> delayNanosByMember = new LinkedHashMap<>();
-    private final Set<Integer> unconfirmedReturnPairIds = new HashSet<>();
     private long fenceCount;
-    private boolean lastFenceFollowsReturn;
     private long lastFaultChangeNanos;
 
     /** Waits for a ready cluster, and logs the probes in. */
@@ -95,12 +94,8 @@ final class LivenessCheck {
             if (Messages.getTemplateId(buffer, offset) == JournalFenceDecoder.TEMPLATE_ID
                     && sender.getHost().getName().startsWith(Role.PARTITION.getLabel())) {
                 fenceCount++;
-                lastFenceFollowsReturn = unconfirmedReturnPairIds.contains(
-                        Messages.wrapMessage(new JournalFenceDecoder(), buffer, offset)
-                                .pairId());
             }
         });
-        cluster.addMigrationObserver(this::recordMigrationPhase);
     }
 
     /** Draws faults that leave every pair a partition that can serve it. */
@@ -151,7 +146,7 @@ final class LivenessCheck {
         Requirements requirements = new Requirements(simulation, catalog, faults);
         while (cluster.world.getMonotonicNanos() - lastFenceNanos < STABILITY_NANOS) {
             if (!requirements.canServeAllPairs()) {
-                simulation.coverage.countEvent("persistent faults ended early: a restarted replica lacks a peer");
+                simulation.coverage.countEvent(LOST_QUORUM_EVENT);
                 break;
             }
             long previousFenceCount = fenceCount;
@@ -160,8 +155,7 @@ final class LivenessCheck {
             if (fenceCount != previousFenceCount) {
                 lastFenceNanos = cluster.world.getMonotonicNanos();
             }
-            if (lastFenceNanos - lastFaultChangeNanos > maxWaitNanos + SETTLING_NANOS + STABILITY_NANOS
-                    && !tryEndRepeatedReturns()) {
+            if (lastFenceNanos - lastFaultChangeNanos > maxWaitNanos + SETTLING_NANOS + STABILITY_NANOS) {
                 throw new Violation("takeovers continue under " + faults);
             }
         }
@@ -172,72 +166,53 @@ final class LivenessCheck {
         return maxWaitNanos;
     }
 
-    /** Ends the delay of each slow member that meets the condition. Returns whether there was one. */
-    private boolean tryEndDelays(String cause, Predicate<Member> condition) {
-        List<Member> members =
-                delayNanosByMember.keySet().stream().filter(condition).toList();
-        for (Member member : members) {
-            LOG.info("ending the delay of {}: {}", member.getName(), cause);
-            simulation.coverage.countEvent("persistent delay ended early: " + cause);
-            delayNanosByMember.remove(member);
-            cluster.getProcess(member).setRoundDelayNanos(0);
-            lastFaultChangeNanos = cluster.world.getMonotonicNanos();
-        }
-        return !members.isEmpty();
+    /** A login or a resume can need every pair. */
+    private List<Member> listOverloadedMembers(Probe probe, Requirements requirements) {
+        return delayNanosByMember.keySet().stream()
+                .filter(member -> catalog.pairs().stream()
+                        .filter(pair -> pair.pairId() == probe.pairId || !probe.isLoggedIn())
+                        .anyMatch(pair -> computeUtilization(member, pair.pairId(), requirements) > 1))
+                .toList();
     }
 
-    private double computeUtilization(Member member, Requirements requirements) {
+    /** Returns 0 if the pair's commands do not wait for member. */
+    private double computeUtilization(Member member, int pairId, Requirements requirements) {
         long delayNanos = delayNanosByMember.getOrDefault(member, 0L);
         if (member.role() == Role.PARTITION) {
-            return capacity.computePartitionUtilization(member, delayNanos);
+            return capacity.isServingPair(member, pairId)
+                    ? capacity.computePartitionUtilization(member, delayNanos)
+                    : 0;
         }
-        return catalog.pairs().stream()
-                .filter(pair -> requirements.limitsCommits(
-                        member, pair.pairId(), peer -> delayNanosByMember.getOrDefault(peer, 0L) < delayNanos))
-                .mapToDouble(pair -> capacity.computeCommitUtilization(pair.pairId(), delayNanos))
-                .max()
-                .orElse(0);
+        return requirements.limitsCommits(
+                        member, pairId, peer -> delayNanosByMember.getOrDefault(peer, 0L) < delayNanos)
+                ? capacity.computeCommitUtilization(pairId, delayNanos)
+                : 0;
     }
 
-    /**
-     * After a timeout, an overloaded member loses its delay. One with a utilization above 0.5 keeps it and gets a second timeout,
-     * because its service time alone exceeds half of the first.
-     */
-    private void waitForAcks(Faults faults, Requirements requirements, Supplier<@Nullable String> findProblem) {
-        LOG.info("waiting for acks");
-        boolean extended = false;
-        String problem;
-        while ((problem = simulation.pollUntilTimeout(Simulation.POLL_INTERVAL_NANOS, findProblem)) != null) {
-            double maxUtilization = delayNanosByMember.keySet().stream()
-                    .mapToDouble(member -> computeUtilization(member, requirements))
-                    .max()
-                    .orElse(0);
-            if (tryEndDelays("the load exceeds the capacity", member -> computeUtilization(member, requirements) > 1)) {
-                continue;
-            }
-            if (extended || maxUtilization <= 0.5) {
+    /** Call after a timeout. Each of waitingProbes must wait for a member whose load exceeds its capacity. */
+    private void endOverloads(List<Probe> waitingProbes, Faults faults, Requirements requirements) {
+        Set<Member> overloadedMembers = new LinkedHashSet<>();
+        for (Probe probe : waitingProbes) {
+            List<Member> members = listOverloadedMembers(probe, requirements);
+            if (members.isEmpty()) {
+                double maxUtilization = delayNanosByMember.keySet().stream()
+                        .mapToDouble(member -> computeUtilization(member, probe.pairId, requirements))
+                        .max()
+                        .orElse(0);
                 throw new Violation("timeout while waiting for acks under " + faults + ": maxUtilization="
-                        + maxUtilization + ", " + problem);
+                        + maxUtilization + ", " + probe + ", owner="
+                        + requirements.getOwner(probe.pairId).getName()
+                        + ", " + simulation.findClusterProblem());
             }
-            simulation.coverage.countEvent("persistent delay: second timeout at a utilization above 0.5");
-            extended = true;
+            overloadedMembers.addAll(members);
         }
-    }
-
-    /** A known issue; see journal/bug-repeated-return-with-a-slow-quorum.md. */
-    private boolean tryEndRepeatedReturns() {
-        return tryEndDelays(
-                "returns repeat with a slow replica",
-                member -> member.role() == Role.JOURNAL && lastFenceFollowsReturn);
-    }
-
-    private void recordMigrationPhase(int pairId, MigrationPhase phase, int sourceId, int targetId) {
-        PairDefinition pair = catalog.findPair(pairId);
-        if (phase == MigrationPhase.CUTOVER && pair != null && targetId == pair.homePartitionId()) {
-            unconfirmedReturnPairIds.add(pairId);
-        } else if (phase != MigrationPhase.ABORTED) {
-            unconfirmedReturnPairIds.remove(pairId);
+        for (Member member : overloadedMembers) {
+            LOG.info("ending the delay of {}: the load exceeds the capacity", member.getName());
+            simulation.coverage.countEvent(OVERLOAD_EVENT);
+            delayNanosByMember.remove(member);
+            cluster.getProcess(member).setRoundDelayNanos(0);
         }
+        lastFaultChangeNanos = cluster.world.getMonotonicNanos();
     }
 
     /** Returns how many promises the partitions have requested. */
@@ -248,8 +223,9 @@ final class LivenessCheck {
     private long measureAckNanos(Faults faults, Requirements requirements) {
         long startNanos = cluster.world.getMonotonicNanos();
         probes.forEach(Probe::startRound);
+        List<Probe> waitingProbes = new ArrayList<>();
         Supplier<@Nullable String> findProblem = () -> {
-            String problem = null;
+            waitingProbes.clear();
             for (Probe probe : probes) {
                 probe.sendNextCommand();
                 if (!probe.isRoundComplete()
@@ -258,15 +234,15 @@ final class LivenessCheck {
                     if (probe.isResuming() && !requirements.canResume(probe.gateway, probe.pairId)) {
                         probe.restartWithNewKey();
                     }
-                    problem = probe + ", owner="
-                            + requirements.getOwner(probe.pairId).getName();
+                    waitingProbes.add(probe);
                 }
             }
-            return problem != null && requirements.canServeAllPairs()
-                    ? problem + ", " + simulation.findClusterProblem()
-                    : null;
+            return !waitingProbes.isEmpty() && requirements.canServeAllPairs() ? "a probe has no ack" : null;
         };
-        waitForAcks(faults, requirements, findProblem);
+        LOG.info("waiting for acks");
+        while (simulation.pollUntilTimeout(Simulation.POLL_INTERVAL_NANOS, findProblem) != null) {
+            endOverloads(waitingProbes, faults, requirements);
+        }
         return cluster.world.getMonotonicNanos() - startNanos;
     }
 }

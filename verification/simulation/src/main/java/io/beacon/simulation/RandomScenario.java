@@ -92,7 +92,7 @@ final class RandomScenario {
         if (choices.drawPercent(1)) {
             pauseOwnerForMinute();
         } else if (choices.drawPercent(10)) {
-            simulation.coverage.countEvent("fault: persistent cuts and pauses");
+            simulation.coverage.countEvent(LivenessCheck.RUN_EVENT);
             LivenessCheck check = new LivenessCheck(simulation);
             check.verifyLiveness(check.drawFaults());
         } else if (choices.drawPercent(10)) {

@@ -1,22 +1,20 @@
 package io.beacon.simulation;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.cluster.Member;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
     private static final int SEED_COUNT = 1000;
+    private static final int MAX_EXEMPTED_PERCENT = 5;
 
     @Test
     void shouldFindNoViolationInFixedSeeds() {
@@ -30,6 +28,11 @@ class SimulationTest {
         assertThat(violations).isEmpty();
         assertThat(summary.seedCount()).isEqualTo(SEED_COUNT);
         assertThat(summary.coverage().countMissingPhaseFaults()).isZero();
+        assertThat(summary.coverage().getEventCount(LivenessCheck.OVERLOAD_EVENT)
+                        + summary.coverage().getEventCount(LivenessCheck.LOST_QUORUM_EVENT))
+                .as("liveness checks that ended a fault early")
+                .isLessThanOrEqualTo(
+                        summary.coverage().getEventCount(LivenessCheck.RUN_EVENT) * MAX_EXEMPTED_PERCENT / 100);
         assertThat(List.of(
                         "migration completed: throttled, among faults",
                         "migration completed: throttled, after the faults",
@@ -46,22 +49,6 @@ class SimulationTest {
                 .allSatisfy(event -> assertThat(summary.coverage().getEventCount(event))
                         .as(event)
                         .isPositive());
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "takeovers repeat between a slow and a partly cut-off partition",
-            withExceptions = BrokenPromiseException.class)
-    void shouldEndTakeoversWithASlowAndAPartlyCutOffPartition() {
-        verifySeed(53_116_014, "takeovers continue");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a login does not complete, and there is no leader",
-            withExceptions = BrokenPromiseException.class)
-    void shouldTradeWithASlowOwnerAndAOneWayCutBetweenCoordinators() {
-        verifySeed(53_116_609, "there is no leader");
     }
 
     @Test
@@ -101,15 +88,5 @@ class SimulationTest {
 
     private static long computeTraceHash(long seed) {
         return new Simulation(seed).runSeed().traceHash();
-    }
-
-    private static void verifySeed(long seed, String knownViolation) {
-        List<String> violations = new ArrayList<>();
-        SimulationRunner runner =
-                new SimulationRunner(seed, 1, 1, result -> violations.add(String.valueOf(result.violation())));
-
-        assertThat(runner.runSeeds(1).seedCount()).isEqualTo(1);
-        assertThat(violations).allMatch(violation -> violation.contains(knownViolation));
-        checkPromise(violations.isEmpty(), violations.toString());
     }
 }
