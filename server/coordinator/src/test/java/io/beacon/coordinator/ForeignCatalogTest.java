@@ -10,12 +10,14 @@ import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.ClusterIdentity;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway starts with a copy of the catalog that is newer than the log. */
 class ForeignCatalogTest {
@@ -54,6 +56,31 @@ class ForeignCatalogTest {
 
         assertThat(readCatalog().clusterId()).hasSize(ClusterIdentity.ID_LENGTH).isNotEqualTo(OTHER_CLUSTER_ID);
         assertThat(readCatalog().version()).isLessThan(FUTURE_VERSION);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a coordinator without a stored catalog adopts the first copy with its secret",
+            withExceptions = BrokenPromiseException.class)
+    void shouldIgnoreTheCopyOfAnotherClusterThatArrivesFirst() {
+        Catalog own = startCluster();
+        var unused = restartGateway(own.withVersion(FUTURE_VERSION).withClusterId(OTHER_CLUSTER_ID));
+        for (Member coordinator : own.getMembers(Role.COORDINATOR)) {
+            own.members().stream()
+                    .filter(member -> member.role() != Role.GATEWAY && member.role() != Role.COORDINATOR)
+                    .forEach(member -> cluster.world.getNetwork().cut(coordinator.host(), member.host()));
+        }
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.runMillis(1_000);
+        cluster.world.expectFailures(failure -> failure.cause().toString().contains("catalog of another cluster"));
+
+        cluster.world.getNetwork().healAll();
+        cluster.runMillis(5_000);
+
+        for (Member coordinator : own.getMembers(Role.COORDINATOR)) {
+            BrokenPromiseException.checkPromise(
+                    cluster.getProcess(coordinator.getName()).isAlive(), coordinator.getName() + " has stopped");
+        }
     }
 
     @Test
