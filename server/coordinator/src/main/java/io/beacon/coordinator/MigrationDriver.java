@@ -61,7 +61,11 @@ final class MigrationDriver {
         this.ownership = ownership;
         this.standbys = standbys;
         log = context.migrations;
-        policy = new MigrationPolicy(context.settings.policy());
+        policy = new MigrationPolicy(context.settings.policy(), (partitionId, pairId) -> {
+            PartitionView target = context.view.findPartition(partitionId);
+            PairView pair = context.view.findPair(pairId);
+            return target != null && pair != null && target.canConfirmHandoff(pair);
+        });
         policyCycle = new DutyCycle(context.elapsedClock);
         history = new MigrationHistoryStore(store, records);
         for (MigrationRecord migration : history.listMigrations()) {

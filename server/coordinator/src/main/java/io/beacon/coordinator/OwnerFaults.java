@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import static io.beacon.coordinator.policy.PartitionLoad.MIN_SLOW_RESPONSE_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.protocol.codec.PairRole;
@@ -73,9 +74,21 @@ final class OwnerFaults {
         }
         return switch (owner.verdict) {
             case UNRESPONSIVE -> isHealthy(successor, pair) && isWorthTakeover(pair.findCopy(successor), owner);
-            case SLOW -> isHealthy(successor, pair) && pair.describeMissingMemory(successor) == null;
+            case SLOW ->
+                isHealthy(successor, pair)
+                        && pair.describeMissingMemory(successor) == null
+                        && !isEquallySlow(successor, owner);
             default -> true;
         };
+    }
+
+    /** An idle partition has no late results, so only pings show that it is slow. A third one rules out this coordinator's delay. */
+    private boolean isEquallySlow(PartitionView successor, PartitionView owner) {
+        return !owner.pingResponses.isSlowerThan(successor.pingResponses, MIN_SLOW_RESPONSE_NANOS)
+                && context.view.partitions.stream()
+                        .anyMatch(other -> other != owner
+                                && context.failures.isRunning(other)
+                                && successor.pingResponses.isSlowerThan(other.pingResponses, MIN_SLOW_RESPONSE_NANOS));
     }
 
     /** Like the policy's migrations, the replacement of a slow owner is optional. One that has begun comes first. */

@@ -98,7 +98,12 @@ final class PartitionView extends NodeView {
     }
 
     boolean reachesJournal(int group) {
-        return peers.getStatus(Role.JOURNAL, group) == PeerStatus.RESPONSIVE;
+        return peers.getStatus(Role.JOURNAL, group) != PeerStatus.UNREACHABLE;
+    }
+
+    /** Returns whether its round trips to a quorum of the pair's group leave the time to confirm a handoff. */
+    boolean canConfirmHandoff(PairView pair) {
+        return peers.getStatus(Role.JOURNAL, pair.definition.journalGroup()) == PeerStatus.RESPONSIVE;
     }
 
     /** Any partition that reaches the journal may become the first owner, because that fences nobody. */

@@ -65,6 +65,11 @@ public final class JournalClient implements EntrySource {
         return writers.isQuorumReachable();
     }
 
+    /** Returns whether fewer than two voters answer the link probes in less than minRoundTripNanos. */
+    public boolean isQuorumSlow(long minRoundTripNanos) {
+        return writers.isQuorumSlow(minRoundTripNanos);
+    }
+
     /** Asks each replica whether it would accept an append after the committed entry at sequence. */
     public void probeAppend(int pairId, long sequence) {
         writers.probeAppend(pairId, sequence);

@@ -24,6 +24,7 @@ import io.beacon.protocol.codec.JournalWriterHelloEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -74,6 +75,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
     private final List<EpochWriter> blockedWriters = new ArrayList<>();
     private final List<EpochWriter> notifyingWriters = new ArrayList<>();
     private final boolean[] awaitingResponse = new boolean[Catalog.JOURNAL_GROUP_SIZE];
+    private final ProbeTimer[] probeTimers = new ProbeTimer[Catalog.JOURNAL_GROUP_SIZE];
 
     /** Whether the process at each connection is known to vote, which it then does until it ends. */
     private final boolean[] voting = new boolean[Catalog.JOURNAL_GROUP_SIZE];
@@ -103,6 +105,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
         this.settings = settings;
         pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.memoryChunkShift());
         replicas.get().forEach(replica -> acceptedPairIds.add(new IntHashSet()));
+        Arrays.setAll(probeTimers, index -> new ProbeTimer());
         links = new ReplicaLinks(environment, replicas, this);
         relay = new PeerRelay(links, settings.maxQueuedBytes());
         environment.scheduleRepeating(TIMER_NANOS, this::onTimer);
@@ -144,6 +147,9 @@ final class WriterChannel implements ReplicaLinks.Listener {
 
     private void probeLink(int index) {
         awaitingResponse[index] = true;
+        if (links.isConnected(index)) {
+            probeTimers[index].recordRequest(environment.getMonotonicNanos());
+        }
         message.beginMessage(new JournalReadEncoder())
                 .requestId(PeerRelay.PROBE_REQUEST_ID)
                 .pairId(requiredEntry.logId())
@@ -174,6 +180,15 @@ final class WriterChannel implements ReplicaLinks.Listener {
             connectedCount += voting[index] && !awaitingResponse[index] ? 1 : 0;
         }
         return connectedCount > Catalog.JOURNAL_GROUP_SIZE / 2;
+    }
+
+    boolean isQuorumSlow(long minRoundTripNanos) {
+        long nowNanos = environment.getMonotonicNanos();
+        int fastCount = 0;
+        for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
+            fastCount += voting[index] && probeTimers[index].getRoundTripNanos(nowNanos) < minRoundTripNanos ? 1 : 0;
+        }
+        return fastCount <= Catalog.JOURNAL_GROUP_SIZE / 2;
     }
 
     /** On intact disks, one replica of every quorum holds the required entry. */
@@ -262,6 +277,7 @@ final class WriterChannel implements ReplicaLinks.Listener {
         }
         acceptedPairIds.get(replicaIndex).clear();
         voting[replicaIndex] = false;
+        probeTimers[replicaIndex] = new ProbeTimer();
         unverified[replicaIndex] = requiredEntry.sequence() > 0;
         relay.onLinkChange();
         probeLink(replicaIndex); // The kernel accepts a connection even for a paused replica.
@@ -275,9 +291,11 @@ final class WriterChannel implements ReplicaLinks.Listener {
         if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
             var result = Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset);
             voting[replicaIndex] |= result.lastSequence() >= 0;
-            if (result.requestId() == PeerRelay.PROBE_REQUEST_ID
-                    && result.lastSequence() + 1 >= result.firstSequence()) {
-                unverified[replicaIndex] = false;
+            if (result.requestId() == PeerRelay.PROBE_REQUEST_ID) {
+                probeTimers[replicaIndex].recordResponse(environment.getMonotonicNanos());
+                if (result.lastSequence() + 1 >= result.firstSequence()) {
+                    unverified[replicaIndex] = false;
+                }
             }
         }
         completePreVote();

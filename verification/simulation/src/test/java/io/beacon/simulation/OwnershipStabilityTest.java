@@ -20,10 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OwnershipStabilityTest {
     @Test
     void shouldNotRepeatAReturnToAHomePartitionThatStaysSlow() {
-        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("partition: {handoff_timeout_millis: 50}"));
-        run.injectFault(run.source, NodeFault.KILL, SECOND);
-        run.world.runFor(3 * SECOND);
-        assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull().isNotEqualTo(run.source);
+        ScriptedRun run = startRunWithPendingReturn();
 
         run.cluster.getProcess(run.source).setRoundDelayNanos(40 * MILLISECOND);
 
@@ -31,19 +28,73 @@ class OwnershipStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the policy does not know the home partition's commit latency",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotRepeatAReturnToAHomePartitionWithASlowQuorum() {
-        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("partition: {handoff_timeout_millis: 50}"));
-        run.injectFault(run.source, NodeFault.KILL, SECOND);
-        run.world.runFor(3 * SECOND);
-        assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull().isNotEqualTo(run.source);
+        ScriptedRun run = startRunWithPendingReturn();
 
         run.injectFault(run.source, NodeFault.CUT, 100 * SECOND, run.journals.subList(0, 1));
         run.cluster.getProcess(run.journals.get(1)).setRoundDelayNanos(60 * MILLISECOND);
 
         checkAtMostOneUnconfirmedHandoff(run);
+        run.cluster.getProcess(run.journals.get(1)).setRoundDelayNanos(0);
+        run.world.runFor(15 * SECOND);
+        assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.source);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a partition's journal probes do not include a sync",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotRepeatAReturnToAHomePartitionWhoseQuorumHasASlowDisk() {
+        ScriptedRun run = startRunWithPendingReturn();
+
+        run.injectFault(run.source, NodeFault.CUT, 100 * SECOND, run.journals.subList(0, 1));
+        run.cluster.getDisk(run.journals.get(1)).setSyncLatencyNanos(60 * MILLISECOND, 70 * MILLISECOND);
+
+        checkAtMostOneUnconfirmedHandoff(run);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void shouldSuspendADrainWhileItsOnlyTargetIsTooSlowForAHandoff(long seed) {
+        ScriptedRun run = new ScriptedRun(seed, TestPlans.createPlan("partition: {handoff_timeout_millis: 50}"));
+        run.cluster.getProcess(run.target).setRoundDelayNanos(42 * MILLISECOND);
+        run.world.runFor(SECOND);
+
+        for (int partitionId : new int[] {0, 2}) {
+            var unused = run.cluster.callAdmin(admin -> admin.setDraining(partitionId, true));
+        }
+
+        checkAtMostOneUnconfirmedHandoff(run);
+        run.cluster.getProcess(run.target).setRoundDelayNanos(0);
+        run.world.runFor(15 * SECOND);
+        assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.target);
+    }
+
+    /** The only fast partition has no journal quorum. */
+    @Test
+    void shouldNotReplaceASlowOwnerWithAnEquallySlowIdlePartition() {
+        ScriptedRun run = new ScriptedRun(1);
+        run.world.runFor(3 * SECOND);
+        for (int gatewayIndex = 0; gatewayIndex < 2; gatewayIndex++) {
+            new CommandFlow(run, gatewayIndex).sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, 20 * MILLISECOND);
+        }
+        run.injectFault(run.cluster.getMember(Role.PARTITION, 2), NodeFault.CUT, 100 * SECOND, run.journals);
+        run.cluster.getProcess(run.target).setRoundDelayNanos(30 * MILLISECOND);
+        run.world.runFor(5 * SECOND);
+
+        run.cluster.getProcess(run.source).setRoundDelayNanos(30 * MILLISECOND);
+
+        boolean ownerChanged = run.world.runUntil(
+                () -> !run.source.host().equals(run.simulation.monitor.getOwnerHost(PAIR_ID)), 5 * SECOND);
+        assertThat(ownerChanged).isFalse();
+    }
+
+    private static ScriptedRun startRunWithPendingReturn() {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("partition: {handoff_timeout_millis: 50}"));
+        run.injectFault(run.source, NodeFault.KILL, SECOND);
+        run.world.runFor(3 * SECOND);
+        assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull().isNotEqualTo(run.source);
+        return run;
     }
 
     private static void checkAtMostOneUnconfirmedHandoff(ScriptedRun run) {

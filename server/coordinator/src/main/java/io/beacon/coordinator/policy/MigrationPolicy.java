@@ -5,19 +5,31 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Decides which pairs move where, as docs/migration-policy.md describes. It has no clock and performs no I/O. */
 public final class MigrationPolicy {
     /** The explanation has the figures behind the decision. */
     public record Decision(int pairId, int targetPartitionId, Trigger trigger, String explanation) {}
 
+    /** Returns whether the partition's current round trips are short enough for a handoff of the pair. */
+    public interface HandoffPredicate {
+        boolean canConfirmHandoff(int partitionId, int pairId);
+    }
+
     private final PolicySettings settings;
+    private final HandoffPredicate handoffPredicate;
+    /** The partitions that did not confirm their last handoff. Each further one would stall a pair until its timeout. */
+    private final Set<Integer> unconfirmedTargetIds = new HashSet<>();
+
     private final Map<Integer, PairHistory> histories = new HashMap<>();
     private final Explanations explanations = new Explanations();
 
-    public MigrationPolicy(PolicySettings settings) {
+    public MigrationPolicy(PolicySettings settings, HandoffPredicate handoffPredicate) {
+        this.handoffPredicate = handoffPredicate;
         this.settings = settings;
     }
 
@@ -38,8 +50,12 @@ public final class MigrationPolicy {
         PairHistory history = getHistory(migration.pairId());
         if (migration.isCompleted()) {
             history.recordCompletion(migration, nowNanos);
+            unconfirmedTargetIds.remove(migration.targetPartitionId());
         } else {
             history.recordAbort(migration, nowNanos);
+            if (PairHistory.isHandoffUnconfirmed(migration)) {
+                unconfirmedTargetIds.add(migration.targetPartitionId());
+            }
         }
     }
 
@@ -48,6 +64,11 @@ public final class MigrationPolicy {
     }
 
     private PairHistory getHistory(int pairId) {
-        return histories.computeIfAbsent(pairId, key -> new PairHistory(settings));
+        return histories.computeIfAbsent(
+                pairId,
+                key -> new PairHistory(
+                        settings,
+                        partitionId -> unconfirmedTargetIds.contains(partitionId)
+                                && !handoffPredicate.canConfirmHandoff(partitionId, pairId)));
     }
 }

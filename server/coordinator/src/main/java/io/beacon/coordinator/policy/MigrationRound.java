@@ -21,8 +21,6 @@ final class MigrationRound {
     private static final int DISPLACEMENT_FACTOR = 2;
 
     private static final double MAX_RETURN_DELAYED_FRACTION = 0.3;
-    /** The gateways report a partition as unresponsive after this time. */
-    private static final long MIN_SLOW_RESPONSE_NANOS = MILLISECONDS.toNanos(20);
 
     private final PolicySettings settings;
     private final PlacementPlan plan;
@@ -146,7 +144,9 @@ final class MigrationRound {
         return partition.readyNanos() >= MILLISECONDS.toNanos(settings.coolDownMillis())
                 && partition.throughput().delayedFraction() <= MAX_RETURN_DELAYED_FRACTION
                 && partition.responseTimeNanos()
-                        < Math.max(MIN_SLOW_RESPONSE_NANOS, PeerLiveness.SLOW_FACTOR * source.responseTimeNanos());
+                        < Math.max(
+                                PartitionLoad.MIN_SLOW_RESPONSE_NANOS,
+                                PeerLiveness.SLOW_FACTOR * source.responseTimeNanos());
     }
 
     /** Cool pairs there would send the standby's pair elsewhere in its surge, by snapshot. They use another spare. */

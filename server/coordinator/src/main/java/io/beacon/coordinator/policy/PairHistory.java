@@ -8,6 +8,7 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.AbortReason;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /** What the policy remembers of one pair's migrations, so that it neither repeats a failure nor oscillates. */
 final class PairHistory {
@@ -16,6 +17,7 @@ final class PairHistory {
     private static final int RECURRENCE_FACTOR = 4;
 
     private final PolicySettings settings;
+    private final IntPredicate isTargetTooSlow;
     private final Map<Integer, Long> exclusionEndNanos = new HashMap<>();
     private long retryNanos = Long.MIN_VALUE;
     private int abortCount;
@@ -28,7 +30,8 @@ final class PairHistory {
     private int previousPartitionId = -1;
     private boolean returned;
 
-    PairHistory(PolicySettings settings) {
+    PairHistory(PolicySettings settings, IntPredicate isTargetTooSlow) {
+        this.isTargetTooSlow = isTargetTooSlow;
         this.settings = settings;
     }
 
@@ -57,8 +60,7 @@ final class PairHistory {
 
     /** An unconfirmed handoff stalls the pair, and a return is optional, so each such return doubles the next one's delay. */
     void recordAbort(MigrationRecord migration, long nowNanos) {
-        if (migration.trigger() == Trigger.RETURN
-                && migration.progress().abortReason().equals(AbortReason.HANDOFF_UNCONFIRMED.name())) {
+        if (migration.trigger() == Trigger.RETURN && isHandoffUnconfirmed(migration)) {
             returnRetryNanos = nowNanos + (MILLISECONDS.toNanos(settings.coolDownMillis()) << unconfirmedReturnCount);
             unconfirmedReturnCount = Math.min(unconfirmedReturnCount + 1, MAX_DOUBLING_COUNT);
         }
@@ -66,6 +68,10 @@ final class PairHistory {
                 migration.targetPartitionId(), nowNanos + MILLISECONDS.toNanos(settings.targetExclusionMillis()));
         holdUntil(nowNanos + (MILLISECONDS.toNanos(settings.retryDelayMillis()) << abortCount));
         abortCount = Math.min(abortCount + 1, MAX_DOUBLING_COUNT);
+    }
+
+    static boolean isHandoffUnconfirmed(MigrationRecord migration) {
+        return migration.progress().abortReason().equals(AbortReason.HANDOFF_UNCONFIRMED.name());
     }
 
     void holdUntil(long endNanos) {
@@ -81,7 +87,8 @@ final class PairHistory {
     }
 
     boolean isExcluded(int partitionId, long nowNanos) {
-        return nowNanos < exclusionEndNanos.getOrDefault(partitionId, Long.MIN_VALUE);
+        return nowNanos < exclusionEndNanos.getOrDefault(partitionId, Long.MIN_VALUE)
+                || isTargetTooSlow.test(partitionId);
     }
 
     /** Returns whether a move to partitionId would undo one of the current cool-down period. */

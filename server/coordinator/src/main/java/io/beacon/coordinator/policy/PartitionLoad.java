@@ -20,6 +20,8 @@ public record PartitionLoad(
         long availableBytes,
         long ownerAvailableBytes,
         Throughput throughput) {
+    /** The gateways report a partition as unresponsive after this time. */
+    public static final long MIN_SLOW_RESPONSE_NANOS = 20_000_000;
 
     /**
      * What {@link OverloadDetector} has measured. A speed is work per second of matching time.

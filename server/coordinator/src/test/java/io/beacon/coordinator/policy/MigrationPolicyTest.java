@@ -59,7 +59,8 @@ class MigrationPolicyTest {
         }
     }
 
-    private final MigrationPolicy policy = new MigrationPolicy(PolicySettings.createDefault());
+    private final MigrationPolicy policy =
+            new MigrationPolicy(PolicySettings.createDefault(), (partitionId, pairId) -> true);
     private final List<TestPair> pairs = new ArrayList<>();
     private final Map<Integer, Double> relativeSpeeds = new HashMap<>();
     private int partitionCount = 3;

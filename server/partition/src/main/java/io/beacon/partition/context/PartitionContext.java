@@ -70,7 +70,7 @@ public final class PartitionContext {
         outcomePool = new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, settings.queueChunkShift());
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         checkpoints = new CheckpointClient(environment, coordinators::getCatalog, allocator);
-        peers = new PeerMonitor(environment, coordinators);
+        peers = new PeerMonitor(environment, coordinators, settings.handoffTimeoutMillis());
         losses = new LossReporter(environment, catalog, member);
         spareConnections = new SpareConnections(environment, partitionId);
         applyCatalog(catalog);

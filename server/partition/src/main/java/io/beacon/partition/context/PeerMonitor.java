@@ -11,6 +11,7 @@ import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -24,11 +25,14 @@ final class PeerMonitor {
     private static final long MAX_JOURNAL_TIMEOUT_NANOS = 80 * PartitionContext.TICK_NANOS;
     /** Each gateway pings once per heartbeat interval. */
     private static final long GATEWAY_TIMEOUT_NANOS = CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS * 3 / 2;
+    /** The round trips to a slow quorum vary, so each slow one is reported for this long. */
+    private static final long SLOW_REPORT_NANOS = 20 * PROBE_INTERVAL_NANOS;
 
     private final class JournalGroup {
         final JournalClient client;
         final PeerLiveness quorum = new PeerLiveness(clock);
         private boolean probing;
+        private long lastSlowProbeNanos = RunClock.NEVER;
 
         JournalGroup(JournalClient client) {
             this.client = client;
@@ -41,11 +45,21 @@ final class PeerMonitor {
             }
             if (client.isQuorumReachable()) {
                 quorum.recordResponse();
+                if (client.isQuorumSlow(slowRoundTripNanos)) {
+                    lastSlowProbeNanos = clock.getNanos();
+                }
                 probing = probeDue;
                 if (probeDue) {
                     client.probeWriterLinks();
                 }
             }
+        }
+
+        PeerStatus getStatus() {
+            if (!isReachable()) {
+                return PeerStatus.UNREACHABLE;
+            }
+            return clock.getNanos() - lastSlowProbeNanos < SLOW_REPORT_NANOS ? PeerStatus.SLOW : PeerStatus.RESPONSIVE;
         }
 
         /** A quorum that answers every probe late is slow, and not unreachable. */
@@ -62,9 +76,13 @@ final class PeerMonitor {
     private final Long2LongHashMap pingNanosByGatewayIndex = new Long2LongHashMap(RunClock.NEVER);
     private final List<JournalGroup> groups = new ArrayList<>();
     private final PeerStatuses statuses = new PeerStatuses();
+    /** A handoff takes two round trips: from the source to this partition, and from it to a quorum. */
+    private final long slowRoundTripNanos;
+
     private long probeNanos;
 
-    PeerMonitor(Environment environment, CoordinatorClient coordinators) {
+    PeerMonitor(Environment environment, CoordinatorClient coordinators, int handoffTimeoutMillis) {
+        slowRoundTripNanos = TimeUnit.MILLISECONDS.toNanos(handoffTimeoutMillis) / 2;
         this.coordinators = coordinators;
         clock = new RunClock(environment, 2 * PartitionContext.TICK_NANOS);
         gateways = new PeerLiveness(clock);
@@ -101,7 +119,7 @@ final class PeerMonitor {
         for (int index = 0; index < groups.size(); index++) {
             JournalGroup group = groups.get(index);
             group.updateProbe(probeDue);
-            changed |= setReachable(Role.JOURNAL, index, group.isReachable());
+            changed |= statuses.setStatus(Role.JOURNAL, index, group.getStatus());
         }
         if (changed || probeDue) {
             for (Member gateway : coordinators.getCatalog().getMembers(Role.GATEWAY)) {
