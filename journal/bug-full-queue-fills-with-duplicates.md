@@ -8,3 +8,4 @@
 - **Fix:** The subscription keeps delivering outcomes, while its further batches are dropped. It is rejected once its queued entries are applied.
 - **Test:** `SlowLinkTest.shouldNotQueueCommandsTwiceOnASlowOwnerWithAFullQueue`: about 55 duplicates for 150 commands before.
 - **Cost:** After each overflow, the queue has no command of that gateway thread for two round trips.
+- **Remaining:** The seed still fails, because its [load exceeds the capacity](liveness-check.md#an-overload-that-is-not-proven).

@@ -38,3 +38,10 @@ A second wait of 9 s above a utilization of 0.5, and an exemption for repeated r
 
 To find these cases, the check ran in every seed from 52200000, with 35% of the members slow instead of 10%. With only the partition's first
 and third limit, 14 of 1,500 seeds failed: 2 for the outage, and 12 that pass with the replica's limit and the second wait. Seed 52202132 then showed the publisher's limit.
+
+## An overload that is not proven
+
+Seed 53116609 still fails without its [duplicates](bug-full-queue-fills-with-duplicates.md). The only possible owner takes 52 ms per round,
+with 8 work units per round and 4 unapplied entries per pair. Each of three pairs receives about 30 commands/s and serves 21, so a command
+waits for over 5 s. The minimum credits of `PartitionAdmission` admit that backlog. `CapacityMonitor` checks each limit alone, and counts one unit
+for a command that is not applied, so it proves a utilization of only 0.81. The check was not loosened for this case.
