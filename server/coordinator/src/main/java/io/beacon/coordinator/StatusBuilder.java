@@ -165,8 +165,7 @@ final class StatusBuilder {
         for (PairView pair : context.view.pairs) {
             PairCopy owner = failures.findOwner(pair);
             if (owner != null && owner.outOfMemory) {
-                problems.add(pair.definition.symbol()
-                        + " refuses new orders: its book has reached its share of direct_memory_mebibytes");
+                problems.add(pair.definition.symbol() + ClusterStatus.FULL_BOOK_SUFFIX);
             }
         }
         Map<String, List<String>> symbolsByReason = new LinkedHashMap<>();

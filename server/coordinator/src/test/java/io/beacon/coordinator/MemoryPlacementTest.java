@@ -195,6 +195,20 @@ class MemoryPlacementTest {
         assertThat(cluster.getMigrations()).hasSize(1);
     }
 
+    @Test
+    void shouldNotCountAFullBookAsAStartProblem() {
+        cluster.getLog(1).growing = true;
+        setBudgets(150, 0, 1, 2, 3, 4);
+        setSizes(110, 1);
+        assertThat(cluster.getStatus().problems()).singleElement().asString().startsWith("PAIR-1 refuses new orders");
+        assertThat(cluster.getStatus().listStartProblems()).isEmpty();
+
+        cluster.getPartition(2).crashProcess();
+        cluster.runMillis(1_000);
+
+        assertThat(cluster.getStatus().listStartProblems()).containsExactly("partition-2: connection lost");
+    }
+
     private void removeStandbys(int... pairIds) {
         for (int pairId : pairIds) {
             IntStream.range(0, 5)

@@ -152,7 +152,7 @@ final class ClusterCommand {
             cluster.detach();
             throw new IllegalStateException("the cluster keeps running, but is not ready: " + reason);
         }
-        return status.problems().isEmpty() ? null : reason;
+        return status.listStartProblems().isEmpty() ? null : reason;
     }
 
     /** Until a leader has read the acceptances from the catalog's log, coordinators also report accepted losses. */

@@ -88,11 +88,11 @@ public final class AdminClient {
                 .toList());
     }
 
-    /** Returns whether the cluster has no problem other than degraded nodes. Does not throw. */
+    /** Returns whether the cluster has no problem other than degraded nodes and full books. Does not throw. */
     public boolean isServing() {
         try {
             ClusterStatus status = getStatus();
-            return status.problems().size()
+            return status.listStartProblems().size()
                     == status.nodes().stream()
                             .filter(ClusterStatus.NodeStatus::degraded)
                             .count();

@@ -27,6 +27,17 @@ public record ClusterStatus(
         List<PairStatus> pairs,
         List<MigrationRecord> activeMigrations) {
 
+    /** Follows the symbol in the problem of a pair that is out of memory. */
+    public static final String FULL_BOOK_SUFFIX =
+            " refuses new orders: its book has reached its share of direct_memory_mebibytes";
+
+    /** Returns the problems other than full books. Those outlast a restart, and their remedy needs the running cluster. */
+    public List<String> listStartProblems() {
+        return problems.stream()
+                .filter(problem -> !problem.endsWith(FULL_BOOK_SUFFIX))
+                .toList();
+    }
+
     /** unavailableReason is null if the node is ready. A degraded node serves, but lacks redundancy and is not ready. */
     public record NodeStatus(
             String name,
