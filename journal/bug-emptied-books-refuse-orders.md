@@ -9,4 +9,5 @@
   The registry has no credit limit.
 - **Test:** `OrderCreditTest`. The first script also required orders on books without pages; its adapted copy omits those.
 - **Limits:** With under 1/32 free, a book that lacks records of any kind refuses until a pair migrates or the memory is raised.
-  Empty levels can use up a small book's level records. A migration may still use the target's reserve.
+  Empty levels can use up a small book's level records. Both are the documented refusal of a full partition, and
+  `shouldAcceptAnOrderOnABookWithoutPagesOnceThePolicyHasMovedAPair` shows that the policy ends it if another partition has room.

@@ -9,6 +9,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
@@ -87,6 +88,47 @@ class OrderCreditTest {
         }
 
         assertThat(trySendCommands(PAIR_ID, EntryType.NEW_ORDER, 1)).isTrue();
+    }
+
+    @Test
+    void shouldAcceptAnOrderOnABookWithoutPagesOnceThePolicyHasMovedAPair() {
+        for (int pairId = 1; pairId < PAIR_COUNT; pairId++) {
+            fillBook(pairId);
+        }
+        assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).isFalse();
+
+        run.cluster.callAdmin(admin -> admin.setPolicyEnabled(true));
+        run.world.runFor(20 * SECOND);
+
+        assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).isTrue();
+    }
+
+    @Test
+    void shouldRefuseAMigrationIntoTheTargetsReserve() {
+        long limitBytes = 3 << 20;
+        run.world.getHost(run.target.host()).setDirectMemoryLimitBytes(limitBytes);
+        run.injectFault(run.target, NodeFault.KILL, SECOND);
+        run.world.runFor(3 * SECOND);
+        long migratedBytes = 0;
+
+        for (int pairId = 1; pairId <= PAIR_COUNT; pairId++) {
+            assertThat(trySendCommands(pairId, EntryType.NEW_ORDER, 1)).isTrue();
+            migratedBytes += migrateToTarget(pairId);
+        }
+
+        long maxBytes = MemoryBudget.divideLimit(limitBytes).computeReserveLimitBytes(0, 0);
+        assertThat(migratedBytes).isBetween(maxBytes * 9 / 10, maxBytes);
+    }
+
+    /** Returns the pair's size, or 0 if the target has refused it. */
+    private long migrateToTarget(int pairId) {
+        run.waitUntilFinished(run.cluster
+                .callAdmin(admin -> admin.migratePair(pairId, run.target.index()))
+                .migrationId());
+        return run.target.equals(run.cluster.findOwner(pairId))
+                ? run.cluster.callAdmin(
+                        admin -> admin.getStatus().findPair(pairId).sizeBytes())
+                : 0;
     }
 
     /** Returns the number of orders in the bursts that had no refusal. */

@@ -2,6 +2,7 @@ package io.beacon.partition.lifecycle;
 
 import io.beacon.matching.PageAllocator;
 import io.beacon.partition.memory.MemoryBudget;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,12 +47,17 @@ public final class PageAccounting {
         return budgetBytes - totalBytes - MemoryBudget.computeHeadroomBytes(largestBytes);
     }
 
-    /** Returns whether this partition's copy of the pair, if any, may be replaced by one of sizeBytes. */
+    /** Returns whether this partition's copy of the pair, if any, may be replaced by one of sizeBytes. In the reserve, every book here would refuse orders. */
     public boolean canHostPair(int pairId, long sizeBytes) {
         PairLifecycle pair = pairs.findPair(pairId);
         long addedBytes = sizeBytes - (pair == null ? 0 : pair.getChargedBytes());
         long standbyBytes = pair != null && pair.isStandby() ? pair.getChargedBytes() : 0;
-        return standbyBytes + MemoryBudget.computeRequiredBytes(addedBytes) <= getOwnerAvailableBytes();
+        long servingBytes = Arrays.stream(pairs.getPairs())
+                .filter(other -> !other.isStandby())
+                .mapToLong(PairLifecycle::getChargedBytes)
+                .sum();
+        return standbyBytes + MemoryBudget.computeRequiredBytes(addedBytes) <= getOwnerAvailableBytes()
+                && standbyBytes + addedBytes <= budget.computeReserveLimitBytes(servingBytes, 0);
     }
 
     public void enforceBudgetIfUsageChanged() {
