@@ -26,6 +26,7 @@ final class Leader {
     final NewestEntries newestEntries;
 
     private final LostKeys lostKeys;
+    private final PairSizes pairSizes;
     private final CoordinatorContext context;
     private final RunClock clock;
     private final StandbyPlanner standbys;
@@ -49,6 +50,7 @@ final class Leader {
         lostKeys = new LostKeys(context, log, catalogs);
         keys = new KeyIssuer(context, log, catalogs, lostKeys, apiKeys);
         placements = new Placements(context, log, log.getRecords(), store, records);
+        pairSizes = new PairSizes(context, store, records);
         ownership = new OwnershipReconciler(context, control, placements);
         standbys = new StandbyPlanner(context, ownership);
         migrations = new MigrationDriver(context, control, placements, ownership, standbys, store, records);
@@ -82,6 +84,7 @@ final class Leader {
             standbys.reconcileStandbys();
             reserveSpareMemory();
             placements.updatePlacements();
+            pairSizes.updateRecord();
             newestEntries.updateRecord();
             newestEntries.sendRequiredEntries();
             lossAcceptances.updateRecord();

@@ -49,7 +49,8 @@ final class LoadReports {
         }
         partition.incarnation = report.incarnation();
         partition.availableBytes = Math.max(0, report.availableBytes());
-        partition.ownerAvailableBytes = Math.max(0, report.ownerAvailableBytes());
+        long ownerAvailableBytes = report.ownerAvailableBytes();
+        partition.ownerAvailableBytes = Math.max(0, ownerAvailableBytes);
         partition.reportConnectionNumber = partition.connectionNumber;
         long monotonicNanos = report.monotonicNanos();
         long busyNanos = report.busyNanos();
@@ -73,6 +74,7 @@ final class LoadReports {
                 changed = true;
             }
         }
+        updateBudget(partition, ownerAvailableBytes);
 
         long intervalNanos = monotonicNanos - partition.sampledMonotonicNanos;
         if (restarted || intervalNanos >= MIN_SAMPLE_NANOS) {
@@ -96,6 +98,24 @@ final class LoadReports {
             copy.disconnectedGateways = new byte[offset + length - payloadOffset];
             buffer.getBytes(payloadOffset, copy.disconnectedGateways);
         }
+    }
+
+    /**
+     * ownerAvailableBytes is the budget less the copies other than standbys, and less the headroom of the largest. The sizeBytes
+     * of an incoming copy omits what it is loading, so a report with one is skipped.
+     */
+    private static void updateBudget(PartitionView partition, long ownerAvailableBytes) {
+        long ownedBytes = 0;
+        long headroomBytes = 0;
+        for (PairCopy copy : partition.copies) {
+            if (copy.role == PairRole.OWNER) {
+                ownedBytes += copy.sizeBytes;
+                headroomBytes = Math.max(headroomBytes, copy.requiredBytes - copy.sizeBytes);
+            } else if (!copy.isStandby()) {
+                return;
+            }
+        }
+        partition.budgetBytes = ownerAvailableBytes + ownedBytes + headroomBytes;
     }
 
     private static PairCopy getCopy(PairView pair, PartitionView partition) {

@@ -65,6 +65,7 @@ final class OwnershipReconciler {
     private @Nullable PlacementPlan plan;
 
     private @Nullable PlacementPlan lastResortPlan;
+    private @Nullable MemoryReservations roundReservations;
 
     OwnershipReconciler(CoordinatorContext context, ControlState control, Placements placements) {
         this.context = context;
@@ -87,6 +88,7 @@ final class OwnershipReconciler {
         clusterStart.updateProgress();
         plan = null;
         lastResortPlan = null;
+        roundReservations = null;
         if (failures.isViewReliable()) {
             dutyCycle.runIfDue(() -> context.view.pairs.stream().filter(filter).forEach(this::reconcilePair));
         }
@@ -222,10 +224,14 @@ final class OwnershipReconciler {
     }
 
     private void orderTakeover(PairView pair, Recovery recovery, @Nullable PairCopy stalledOwner) {
-        PartitionView target = chooseSuccessor(pair, stalledOwner);
+        MemoryReservations reservations = Objects.requireNonNullElseGet(
+                roundReservations, () -> new MemoryReservations(context, this::findSuccessor));
+        roundReservations = reservations;
+        PartitionView target = chooseSuccessor(pair, stalledOwner, reservations);
         if (target == null) {
             return;
         }
+        reservations.recordTakeover(pair, target);
         LOG.info(
                 "ordering a takeover: pairId={}, epoch={}, partitionId={}, cause={}",
                 pair.getId(),
@@ -239,8 +245,8 @@ final class OwnershipReconciler {
         sendOrder(pair, recovery, target);
     }
 
-    private PlacementPlan selectPlan(PairView pair) {
-        if (!faults.hasReadyHost(pair) && failures.hasLastResortOwner(pair)) {
+    private PlacementPlan selectPlan(boolean lastResort) {
+        if (lastResort) {
             lastResortPlan = Objects.requireNonNullElseGet(lastResortPlan, placementInputs::createLastResortPlan);
             return lastResortPlan;
         }
@@ -248,12 +254,17 @@ final class OwnershipReconciler {
         return plan;
     }
 
-    private @Nullable PartitionView chooseSuccessor(PairView pair, @Nullable PairCopy stalledOwner) {
-        PlacementPlan selectedPlan = selectPlan(pair);
+    private @Nullable PartitionView chooseSuccessor(
+            PairView pair, @Nullable PairCopy stalledOwner, MemoryReservations reservations) {
+        PartitionView reserved = reservations.findReservedPartition(pair);
+        boolean reservedIsReady = reserved != null && failures.isReady(reserved);
+        boolean lastResort = !reservedIsReady && !faults.hasReadyHost(pair) && failures.hasLastResortOwner(pair);
+        PlacementPlan selectedPlan = selectPlan(lastResort);
         boolean suspect = pair.quarantine.isSuspect();
         IntPredicate filter = partitionId -> {
             PartitionView successor = Objects.requireNonNull(context.view.findPartition(partitionId));
             return faults.canTakeOver(successor, pair)
+                    && reservations.allowsTakeover(pair, successor)
                     && clusterStart.allowsOwner(successor, pair)
                     && (stalledOwner == null || faults.canSucceed(successor, stalledOwner.partition, pair))
                     && !(suspect && isLoadingSuspect(partitionId));
@@ -263,25 +274,9 @@ final class OwnershipReconciler {
         if (successorId < 0) {
             successorId = selectedPlan.assignSuccessor(pair.getId(), suspect, filter);
         }
-        return successorId < 0 && stalledOwner == null
-                ? findFullPreviousOwner(pair, filter)
+        return successorId < 0 && reserved != null && (reservedIsReady || lastResort) && filter.test(reserved.getId())
+                ? reserved
                 : context.view.findPartition(successorId);
-    }
-
-    /**
-     * Books may grow into the headroom that a placement requires, so a restarted partition would not get all of them back.
-     * It gets one at a time, so that its report includes each before the next.
-     */
-    private @Nullable PartitionView findFullPreviousOwner(PairView pair, IntPredicate filter) {
-        PartitionView previous = pair.lastOwner == null ? null : pair.lastOwner.partition;
-        return previous != null
-                        && failures.isReady(previous)
-                        && pair.fitsOnlyWithoutHeadroom(previous)
-                        && pair.quarantine.isPartitionAllowed(previous.getId())
-                        && filter.test(previous.getId())
-                        && recoveries.values().stream().noneMatch(recovery -> recovery.target == previous)
-                ? previous
-                : null;
     }
 
     /** A partition loads one suspect at a time, so that its loss can be attributed. */

@@ -26,6 +26,8 @@ final class PairView {
     /** The latest owner's last report, also after it has failed or dropped the pair. */
     @Nullable
     PairCopy lastOwner;
+    /** What an earlier leader has stored. It applies while {@link #lastOwner} is null. */
+    PairSizes.PairSize storedSize = PairSizes.PairSize.UNKNOWN;
 
     Overview.@Nullable Takeover lastTakeover;
     /** When the pair was last the only hot pair of a spare, where a surge needs no migration. */
@@ -62,7 +64,18 @@ final class PairView {
 
     /** Returns the available memory that a partition needs for a copy, or 0 if no owner has reported it. */
     long getRequiredBytes() {
-        return lastOwner == null ? 0 : lastOwner.requiredBytes;
+        return getLastSize().requiredBytes();
+    }
+
+    /** Returns 0 if no owner has reported the size. */
+    long getSizeBytes() {
+        return getLastSize().sizeBytes();
+    }
+
+    PairSizes.PairSize getLastSize() {
+        return lastOwner == null
+                ? storedSize
+                : new PairSizes.PairSize(lastOwner.partition.getId(), lastOwner.sizeBytes, lastOwner.requiredBytes);
     }
 
     /** Returns null if the partition has a copy of the pair, or the memory for one. */
@@ -72,18 +85,6 @@ final class PairView {
                 ? null
                 : "it lacks memory: requiredBytes=" + getRequiredBytes() + ", availableBytes="
                         + partition.ownerAvailableBytes;
-    }
-
-    /** The headroom of a copy is requiredBytes - sizeBytes. A partition subtracts the largest from its available memory. */
-    boolean fitsOnlyWithoutHeadroom(PartitionView partition) {
-        long headroomBytes = partition.copies.stream()
-                .filter(copy -> copy.role == PairRole.OWNER)
-                .mapToLong(copy -> copy.requiredBytes - copy.sizeBytes)
-                .max()
-                .orElse(0);
-        return lastOwner != null
-                && describeMissingMemory(partition) != null
-                && lastOwner.sizeBytes <= partition.ownerAvailableBytes + headroomBytes;
     }
 
     /** Returns why no partition is ordered to take the pair over, or null if neither failures nor memory prevent it. */

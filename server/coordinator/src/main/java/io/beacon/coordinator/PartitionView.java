@@ -35,6 +35,8 @@ final class PartitionView extends NodeView {
     long queueDelayNanos;
     long availableBytes;
     long ownerAvailableBytes;
+    /** Its memory for books, or 0 until a report has shown it. */
+    long budgetBytes;
     /** The part of the last sample's work that was not a replay. */
     double ownedWorkFraction;
     /** When it last ran but could not serve or load a pair, and for how long it then receives none. */

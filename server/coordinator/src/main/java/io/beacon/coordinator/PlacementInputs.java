@@ -105,7 +105,7 @@ final class PlacementInputs {
                 Math.max(pair.surge.getExpectedDemand(), minDemand),
                 pair.surge.getThresholdRate(),
                 pair.getRequiredBytes(),
-                pair.lastOwner == null ? 0 : pair.lastOwner.sizeBytes,
+                pair.getSizeBytes(),
                 owner != null && owner.outOfMemory,
                 pair.lastOwner == null ? 0 : StandbyPlanner.estimateLoadMillis(pair.lastOwner, context),
                 pair.surge.getCoolNanos());

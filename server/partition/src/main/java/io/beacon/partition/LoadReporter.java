@@ -53,7 +53,7 @@ final class LoadReporter {
                 .monotonicNanos(context.getNanos())
                 .busyNanos(updateBusyNanos())
                 .availableBytes(Math.max(0, pages.getAvailableBytes()))
-                .ownerAvailableBytes(Math.max(0, pages.getOwnerAvailableBytes()))
+                .ownerAvailableBytes(pages.getOwnerAvailableBytes())
                 .pairsCount(pairs.getPairs().length);
         for (PairLifecycle lifecycle : pairs.getPairs()) {
             HostedPair pair = lifecycle.getState();
