@@ -8,4 +8,8 @@
   before it sends anything, and ends the subscription permanently if it differs. The Java client sends it on each reconnect.
 - **Tests:** `LostEntriesTest.shouldEndASubscriptionThatReconnectsAfterItsOutcomesWereLost` and `SubscriberHistoryTest`.
 - **Cost:** 8 bytes in each of those messages. A reconnect reads one earlier outcome, which the feed may have to regenerate.
-- **Limit:** The subscription ends only once the pair has reached its position again. Until then it gets no outcomes, and retries, as on a feed that lags.
+- **A position beyond the end** (independent model-run check, protocols8-4): The first fix ended a subscription only once the pair had reached its
+  position again. The feed now also ends it after the usual wait, if the owner confirms an earlier end whose outcome is newer. The sequence alone would
+  not do, because a feed that follows the journal can be ahead of the owner.
+- **Limit:** That case compares two timestamps. If the restored cluster's clock is behind the lost outcome's, the subscription ends only once the pair has a
+  newer outcome or reaches the position. It receives nothing until then.

@@ -15,7 +15,6 @@ import io.beacon.protocol.codec.HeartbeatDecoder;
 import io.beacon.protocol.codec.HeartbeatEncoder;
 import io.beacon.protocol.codec.ListPairsDecoder;
 import io.beacon.protocol.codec.MessageHeaderDecoder;
-import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.StreamOutcomesEncoder;
 import io.beacon.protocol.codec.SubscribeDropCopyDecoder;
 import io.beacon.protocol.codec.SubscribeOutcomesDecoder;
@@ -56,11 +55,7 @@ final class SubscriberConnection implements ConnectionHandler {
         private int unknownSeconds;
         private boolean absenceConfirmed;
 
-        /** The timestampNanos of the outcome before nextSequence, or 0 if it is unknown. */
-        private long previousTimestampNanos;
-
-        /** Whether previousTimestampNanos is the subscriber's, and has yet to be compared with the stream. */
-        private boolean comparingHistory;
+        private final PreviousOutcome previous;
 
         /** The last position that a drop copy was sent. */
         private long reportedSequence;
@@ -76,12 +71,13 @@ final class SubscriberConnection implements ConnectionHandler {
         /** Whether the last attempt to send found the next outcome missing from memory. */
         private boolean awaitingBlock;
 
-        private Subscription(int pairId) {
+        private Subscription(int pairId, long previousTimestampNanos) {
             this.pairId = pairId;
+            previous = new PreviousOutcome(previousTimestampNanos);
         }
 
         private long getReadSequence() {
-            return comparingHistory ? nextSequence - 1 : nextSequence;
+            return previous.needsComparison() ? nextSequence - 1 : nextSequence;
         }
     }
 
@@ -89,7 +85,6 @@ final class SubscriberConnection implements ConnectionHandler {
     private final MessageBuffer message;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final StreamOutcomesEncoder outcomesEncoder = new StreamOutcomesEncoder();
-    private final OutcomeDecoder outcome = new OutcomeDecoder();
     private final List<Subscription> subscriptions = new ArrayList<>();
     private @Nullable Connection openConnection;
     private ApiKeys.@Nullable Identity identity;
@@ -254,7 +249,11 @@ final class SubscriberConnection implements ConnectionHandler {
             } else {
                 subscription.waitNanos = canReadOutcome(subscription, stream) ? 0 : stream.getStalenessNanos();
             }
-            if (subscription.waitNanos > LiveSource.MAX_STALENESS_NANOS) {
+            boolean timedOut = subscription.waitNanos > LiveSource.MAX_STALENESS_NANOS;
+            if (subscription.previous.pollAbsence(stream, server.streams.getLinks(), subscription.nextSequence - 1)
+                    && timedOut) {
+                disconnectAfterLoss(subscription.pairId);
+            } else if (timedOut) {
                 disconnect(
                         DisconnectReason.UNAVAILABLE,
                         true,
@@ -312,29 +311,17 @@ final class SubscriberConnection implements ConnectionHandler {
         if (!isDropCopy()) {
             return;
         }
-        PairStream stream = subscription.stream;
-        long previousSequence = subscription.nextSequence - 1;
-        if (subscription.previousTimestampNanos == 0
-                && stream != null
-                && previousSequence > 0
-                && previousSequence <= stream.getLastSequence()) {
-            Block block = stream.requestChainBlock(previousSequence);
-            subscription.previousTimestampNanos = block == null ? 0 : readTimestampNanos(block, previousSequence);
+        if (subscription.stream != null) {
+            subscription.previous.loadIfUnknown(subscription.stream, subscription.nextSequence - 1);
         }
+        long timestampNanos = subscription.previous.getTimestampNanos();
         if (subscription.nextSequence > subscription.reportedSequence
-                || subscription.previousTimestampNanos != subscription.reportedTimestampNanos) {
+                || timestampNanos != subscription.reportedTimestampNanos) {
             subscription.reportedSequence = subscription.nextSequence;
-            subscription.reportedTimestampNanos = subscription.previousTimestampNanos;
+            subscription.reportedTimestampNanos = timestampNanos;
             server.dropCopy.sendPosition(
-                    getConnection(),
-                    subscription.pairId,
-                    subscription.nextSequence,
-                    subscription.previousTimestampNanos);
+                    getConnection(), subscription.pairId, subscription.nextSequence, timestampNanos);
         }
-    }
-
-    private long readTimestampNanos(Block block, long sequence) {
-        return outcome.wrap(block.outcomes, block.getOffset(sequence)).timestampNanos();
     }
 
     private void requestPairList() {
@@ -404,12 +391,9 @@ final class SubscriberConnection implements ConnectionHandler {
                             + subscriptions.size());
             return;
         }
-        Subscription subscription = new Subscription(pairId);
+        Subscription subscription = new Subscription(pairId, firstSequence > 1 ? previousTimestampNanos : 0);
         subscription.nextSequence = firstSequence;
-        if (firstSequence > 1) {
-            subscription.previousTimestampNanos = previousTimestampNanos;
-            subscription.comparingHistory = previousTimestampNanos != 0;
-        } else if (firstSequence == 0) {
+        if (firstSequence == 0) {
             long nowNanos = server.environment.getMonotonicNanos();
             long requestNanos = ageMillis <= 0
                     ? nowNanos
@@ -472,7 +456,7 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         server.readQueue.remove(subscription);
         subscription.waitNanos = 0;
-        if (subscription.comparingHistory) {
+        if (subscription.previous.needsComparison()) {
             compareHistory(subscription, block);
             return 0;
         }
@@ -504,14 +488,12 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         silentSeconds = 0;
         subscription.nextSequence = endSequence;
-        subscription.previousTimestampNanos = readTimestampNanos(block, endSequence - 1);
+        subscription.previous.recordOutcome(block, endSequence - 1);
         return length;
     }
 
-    /** After a restore or an accepted loss, the pair reuses sequence numbers, with other timestamps. */
     private void compareHistory(Subscription subscription, Block block) {
-        if (readTimestampNanos(block, subscription.getReadSequence()) == subscription.previousTimestampNanos) {
-            subscription.comparingHistory = false;
+        if (subscription.previous.tryMatchOutcome(block, subscription.getReadSequence())) {
             hasMoreOutcomes = true;
         } else {
             disconnectAfterLoss(subscription.pairId);

@@ -14,6 +14,7 @@ import io.beacon.runtime.ConnectionKind;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A drop copy reconnects from its last DropCopyPosition. It started at sequence 1, or at the end of an idle pair. */
@@ -35,19 +36,40 @@ class SubscriberHistoryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 1})
-    void shouldEndADropCopyWhosePositionIsFromAnotherHistory(long firstSequence) {
+    @CsvSource({"0, 200", "1, 200", "0, 10", "1, 10"})
+    void shouldEndADropCopyWhosePositionIsFromAnotherHistory(long firstSequence, int newEntryCount) {
         DropCopyPositionDecoder position =
                 readLastPosition(subscribeToDropCopy(startCluster(0, 100), firstSequence, 0));
 
         TestConnection subscriber = subscribeToDropCopy(
-                startCluster(5000, 200), position.nextSequence(), position.previousTimestampNanos());
+                startCluster(5000, newEntryCount), position.nextSequence(), position.previousTimestampNanos());
 
         assertThat(subscriber.getFrames(StreamOutcomesDecoder.TEMPLATE_ID)).isEmpty();
-        assertThat(subscriber.getFrames(DisconnectDecoder.TEMPLATE_ID))
+        assertThat(readRetryableFlags(subscriber)).containsExactly(BooleanType.FALSE);
+    }
+
+    /** Another feed may be ahead of the owner, by following the journal, or of this one, after a move to a slower clock. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldLetASubscriberRetryIfItsPositionMayStillArrive(boolean ownerIsCutOff) {
+        FeedFixture fixture = startCluster(0, 100);
+        if (ownerIsCutOff) {
+            fixture.world.getNetwork().cut("partition", FeedFixture.FEED.host());
+        }
+
+        TestConnection subscriber = subscribeToDropCopy(
+                fixture,
+                fixture.partition.outcomes.size() + 2L,
+                ownerIsCutOff ? 1 : fixture.feedProcess.getEnvironment().getEpochNanos());
+
+        assertThat(readRetryableFlags(subscriber)).containsExactly(BooleanType.TRUE);
+    }
+
+    private static List<BooleanType> readRetryableFlags(TestConnection subscriber) {
+        return subscriber.getFrames(DisconnectDecoder.TEMPLATE_ID).stream()
                 .map(frame ->
                         Messages.wrapMessage(new DisconnectDecoder(), frame, 0).retryable())
-                .containsExactly(BooleanType.FALSE);
+                .toList();
     }
 
     private static FeedFixture startCluster(long idleMillis, int entryCount) {
@@ -71,7 +93,7 @@ class SubscriberHistoryTest {
                 .firstSequence(firstSequence)
                 .ageMillis(0)
                 .previousTimestampNanos(previousTimestampNanos));
-        fixture.runMillis(1500);
+        fixture.runMillis(3500);
         return subscriber;
     }
 
