@@ -14,3 +14,4 @@
 - **Still open:** With four clients that kept sending resting orders, the loaded books grew while one of 44 MiB loaded, and the partition
   dropped that one. A partition charges a takeover only for what it has loaded, so the other books' limits are too high meanwhile. The
   takeover order would have to carry the pair's size; that was not attempted.
+  `FullRestartTest.shouldDropNoPairIfOrdersArriveDuringTheRestart` is expected to fail.

@@ -17,9 +17,12 @@ import io.beacon.protocol.codec.Side;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts of two partitions whose books fill their memory. The pairs' home is a third one with little memory. */
 class FullRestartTest {
@@ -73,6 +76,33 @@ class FullRestartTest {
         checkRestart(firstDownMillis, secondDownMillis);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a takeover is charged only for what it has loaded",
+            withExceptions = BrokenPromiseException.class)
+    void shouldDropNoPairIfOrdersArriveDuringTheRestart() {
+        Member owner = run.cluster.findOwner(PAIR_COUNT);
+        List<Integer> pairIds = IntStream.range(1, PAIR_COUNT)
+                .filter(pairId -> owner.equals(run.cluster.findOwner(pairId)))
+                .boxed()
+                .toList();
+        run.injectFault(owner, NodeFault.KILL, SECOND);
+        run.world.runFor(SECOND);
+
+        for (int index = 100_000;
+                index < 120_000 && run.cluster.findOwner(PAIR_COUNT) == null && droppedCopyCount == 0;
+                index += 100) {
+            run.world.runUntil(
+                    () -> pairIds.stream().anyMatch(pairId -> owner.equals(run.cluster.findOwner(pairId))), 5 * SECOND);
+            for (int pairId : pairIds) {
+                IntStream.range(index, index + 100).forEach(orderIndex -> sendOrder(pairId, orderIndex));
+            }
+            run.world.runFor(MILLISECOND / 4);
+        }
+
+        checkOwners();
+    }
+
     private void restartCoordinators() {
         for (Member coordinator : run.cluster.catalog.getMembers(Role.COORDINATOR)) {
             run.injectFault(coordinator, NodeFault.KILL, SECOND);
@@ -82,12 +112,16 @@ class FullRestartTest {
     private void checkRestart(int firstDownMillis, int secondDownMillis) {
         run.injectFault(partitions.get(1), NodeFault.KILL, firstDownMillis * MILLISECOND);
         run.injectFault(partitions.get(2), NodeFault.KILL, secondDownMillis * MILLISECOND);
+        checkOwners();
+    }
+
+    private void checkOwners() {
         run.world.runFor(25 * SECOND);
 
         for (int pairId = 0; pairId <= PAIR_COUNT; pairId++) {
             BrokenPromiseException.checkPromise(run.cluster.findOwner(pairId) != null, "no owner: pairId=" + pairId);
         }
-        assertThat(droppedCopyCount).isZero();
+        BrokenPromiseException.checkPromise(droppedCopyCount == 0, "droppedCopyCount=" + droppedCopyCount);
     }
 
     private void restartWithLimit(Member partition, long limitBytes) {
@@ -100,21 +134,25 @@ class FullRestartTest {
     private void fillBook(int pairId) {
         long refusalCount = run.trader.getRefusalCount();
         for (int index = 1; index <= 40 * BURST_ORDER_COUNT && run.trader.getRefusalCount() == refusalCount; index++) {
-            run.trader.sendCommand(new Trader.Command(
-                    pairId,
-                    EntryType.NEW_ORDER,
-                    Side.SELL,
-                    OrderType.GOOD_TILL_CANCELLED,
-                    SelfTradePrevention.CANCEL_TAKER,
-                    5_000_000 + index,
-                    1_000 + index,
-                    1,
-                    0));
+            sendOrder(pairId, index);
             if (index % BURST_ORDER_COUNT == 0) {
                 run.world.runFor(200 * MILLISECOND);
             }
         }
         assertThat(run.trader.getRefusalCount()).isGreaterThan(refusalCount);
+    }
+
+    private void sendOrder(int pairId, int index) {
+        run.trader.sendCommand(new Trader.Command(
+                pairId,
+                EntryType.NEW_ORDER,
+                Side.SELL,
+                OrderType.GOOD_TILL_CANCELLED,
+                SelfTradePrevention.CANCEL_TAKER,
+                5_000_000 + index,
+                1_000 + index,
+                1,
+                0));
     }
 
     private static ClusterPlan createPlan() {
