@@ -31,6 +31,15 @@ import org.jspecify.annotations.Nullable;
  * every account's orders, so only their owner can read them.
  */
 public final class FileDisk implements Disk, AutoCloseable {
+    /** Another FileDisk, in this process or another, holds the directory's lock. */
+    public static final class DirectoryLockedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        private DirectoryLockedException(Path directory) {
+            super("data directory is in use by another node: directory=" + directory);
+        }
+    }
+
     private static final String LOCK_FILE_NAME = ".lock";
     /** Closing any descriptor of a file releases the process's POSIX lock, so a second open must fail before that. */
     private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -72,7 +81,7 @@ public final class FileDisk implements Disk, AutoCloseable {
                 }
             }
         }
-        throw new IOException("data directory is in use by another node: directory=" + root);
+        throw new DirectoryLockedException(root);
     }
 
     @Override

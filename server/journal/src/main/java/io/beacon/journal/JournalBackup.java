@@ -50,15 +50,30 @@ public final class JournalBackup {
                 .toList();
     }
 
-    /**
-     * Returns each group's new manifest. The catalog and the session registry of group 0 must cover the entries of the
-     * other groups, so its files are copied last, and its manifest is replaced first.
-     */
+    /** Returns each group's new manifest. Fails without a change if another backup to the directory is running. */
+    @SuppressWarnings("try") // The FileDisk only holds the lock.
     public List<Manifest> updateBackup(NettyEnvironment environment, Catalog catalog) throws IOException {
+        try (FileDisk unused = FileDisk.open(directory)) {
+            return copyAllGroups(environment, catalog);
+        } catch (FileDisk.DirectoryLockedException e) {
+            throw new IOException(
+                    "another journal backup is writing to the directory; repeat the command after it has ended: directory="
+                            + directory,
+                    e);
+        }
+    }
+
+    /**
+     * The catalog and the session registry of group 0 must cover the entries of the other groups, so its files are
+     * copied last, and its manifest is replaced first.
+     */
+    private List<Manifest> copyAllGroups(NettyEnvironment environment, Catalog catalog) throws IOException {
         var unused = verifyClusterId(catalog.clusterId());
+        // JournalRestore compares the groups' values, and the wall clock can step backward between two groups.
+        String startTime = Instant.now().toString();
         List<Manifest> manifests = new ArrayList<>();
         for (int group = catalog.getJournalGroupCount() - 1; group >= 0; group--) {
-            manifests.add(0, copyGroup(environment, catalog.getJournalGroup(group), catalog.clusterId()));
+            manifests.add(0, copyGroup(environment, catalog.getJournalGroup(group), catalog.clusterId(), startTime));
         }
         for (Manifest manifest : manifests) {
             Path groupDirectory = directory.resolve(manifest.member());
@@ -128,8 +143,8 @@ public final class JournalBackup {
     }
 
     /** Copies from the replica of the previous backup, or without one from the first replica that is complete. */
-    private Manifest copyGroup(NettyEnvironment environment, List<Member> group, String clusterId) throws IOException {
-        String startTime = Instant.now().toString();
+    private Manifest copyGroup(NettyEnvironment environment, List<Member> group, String clusterId, String startTime)
+            throws IOException {
         List<Member> previousSources =
                 group.stream().filter(member -> hasFile(member, MANIFEST_NAME)).toList();
         List<Member> sources = new ArrayList<>(previousSources.isEmpty() ? group : previousSources);

@@ -16,6 +16,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +72,35 @@ class JournalBackupTest {
 
         assertThat(restoreReplica("journal-0", null)).isEqualTo(manifests.get(0));
         assertThat(restoreReplica("journal-4", null)).isEqualTo(manifests.get(1));
+    }
+
+    @Test
+    void shouldRejectConcurrentBackupToSameDirectory() throws Exception {
+        updateBackup();
+        CompletableFuture<Boolean> resumeSignal = new CompletableFuture<>();
+        FutureTask<List<Manifest>> firstBackup = new FutureTask<>(() -> backup.updateBackup(client, file.getCatalog()));
+        environments.get(0).execute(resumeSignal::join);
+        try {
+            new Thread(firstBackup).start();
+            while (!Files.exists(directory.resolve("backup/journal-3/backup.json.pending"))) {
+                Thread.sleep(10);
+            }
+
+            assertThatThrownBy(() -> backup.updateBackup(client, file.getCatalog()))
+                    .hasMessageContaining("another journal backup");
+        } finally {
+            resumeSignal.complete(true);
+        }
+
+        assertThat(firstBackup.get())
+                .containsExactly(restoreReplica("journal-0", null), restoreReplica("journal-3", null));
+    }
+
+    @Test
+    void shouldUseSameStartTimeForAllGroups() throws Exception {
+        List<Manifest> manifests = updateBackup();
+
+        assertThat(manifests.get(1).startTime()).isEqualTo(manifests.get(0).startTime());
     }
 
     @Test

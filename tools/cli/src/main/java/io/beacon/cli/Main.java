@@ -1,6 +1,7 @@
 package io.beacon.cli;
 
 import io.beacon.coordinator.admin.AdminException;
+import io.beacon.runtime.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -74,6 +75,7 @@ public final class Main {
                 || failure instanceof IllegalStateException
                 || failure instanceof UncheckedIOException
                 || failure instanceof AdminException
+                || failure instanceof FileDisk.DirectoryLockedException
                 || failure.getClass() == IOException.class) {
             command.getErr().println("beacon: " + failure.getMessage());
         } else if (failure instanceof IOException) {
