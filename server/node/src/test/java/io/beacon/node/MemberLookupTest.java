@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemberLookupTest {
     private static final Member REPLACEMENT = new Member(Role.JOURNAL, 0, FreePorts.LOOPBACK_HOST, 4_000, false);
@@ -55,9 +56,7 @@ class MemberLookupTest {
     @Test
     void shouldIgnoreADirectoryThatWasMovedAside(@TempDir Path directory) throws IOException {
         ClusterFile file = ClusterFile.createTemporary("{}", directory);
-        Path memberDirectory = Files.createDirectories(file.getDataDirectory().resolve("journal-1"));
-        Files.writeString(
-                memberDirectory.resolve(".catalog"), "beacon-catalog 2\n" + Json.formatJson(changeMembers(file)));
+        Path memberDirectory = writeCatalogCopy(file, "journal-1", changeMembers(file));
         assertThat(MemberLookup.resolveMember(file, "journal-0").getMember("journal-0"))
                 .isEqualTo(REPLACEMENT);
 
@@ -65,6 +64,29 @@ class MemberLookupTest {
 
         assertThat(MemberLookup.resolveMember(file, "journal-0").getMember("journal-0"))
                 .isEqualTo(file.getMember("journal-0"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a member prefers its own copy of the catalog", withExceptions = AssertionError.class)
+    void shouldUseTheNewestAddressOfAReplicaThatWasReplacedWhileStopped(@TempDir Path directory) throws IOException {
+        ClusterFile file = ClusterFile.createTemporary("{}", directory);
+        Member expected = new Member(Role.JOURNAL, 0, FreePorts.LOOPBACK_HOST, 4_016, false);
+        Catalog ownCopy = changeMembers(file);
+        writeCatalogCopy(file, "journal-0", ownCopy);
+        writeCatalogCopy(
+                file,
+                "journal-1",
+                ownCopy.changeMembers(List.of(REPLACEMENT), List.of(expected)).withVersion(ownCopy.version() + 1));
+
+        assertThat(MemberLookup.resolveMember(file, "journal-0").getMember("journal-0"))
+                .isEqualTo(expected);
+    }
+
+    /** Returns the data directory of memberName. */
+    private static Path writeCatalogCopy(ClusterFile file, String memberName, Catalog catalog) throws IOException {
+        Path memberDirectory = Files.createDirectories(file.getDataDirectory().resolve(memberName));
+        Files.writeString(memberDirectory.resolve(".catalog"), "beacon-catalog 2\n" + Json.formatJson(catalog));
+        return memberDirectory;
     }
 
     private static Catalog changeMembers(ClusterFile file) {
