@@ -18,10 +18,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import org.agrona.collections.MutableLong;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A backup directory: for each journal group, the archive files of one replica, in a subdirectory with that replica's name.
@@ -31,6 +35,12 @@ public final class JournalBackup {
     /** The files up to lastFileId hold every entry that was committed before startTime. */
     public record Manifest(int formatVersion, String member, long lastFileId, String startTime) {}
 
+    /** Decodes the catalog from the backup of group 0 that manifest describes. */
+    public interface CatalogReader {
+        Catalog readCatalog(Manifest manifest) throws IOException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(JournalBackup.class);
     private static final int FORMAT_VERSION = 1;
     private static final int READ_ENTRY_COUNT = 4096;
     private static final String MANIFEST_NAME = "backup.json";
@@ -50,11 +60,15 @@ public final class JournalBackup {
                 .toList();
     }
 
-    /** Returns each group's new manifest. Fails without a change if another backup to the directory is running. */
+    /**
+     * Returns each group's new manifest, but omits an unavailable group that has no logs. Fails without a change if
+     * another backup to the directory is running.
+     */
     @SuppressWarnings("try") // The FileDisk only holds the lock.
-    public List<Manifest> updateBackup(NettyEnvironment environment, Catalog catalog) throws IOException {
+    public List<Manifest> updateBackup(NettyEnvironment environment, Catalog catalog, CatalogReader catalogReader)
+            throws IOException {
         try (FileDisk unused = FileDisk.open(directory)) {
-            return copyAllGroups(environment, catalog);
+            return copyAllGroups(environment, catalog, catalogReader);
         } catch (FileDisk.DirectoryLockedException e) {
             throw new IOException(
                     "another journal backup is writing to the directory; repeat the command after it has ended: directory="
@@ -67,13 +81,31 @@ public final class JournalBackup {
      * The catalog and the session registry of group 0 must cover the entries of the other groups, so its files are
      * copied last, and its manifest is replaced first.
      */
-    private List<Manifest> copyAllGroups(NettyEnvironment environment, Catalog catalog) throws IOException {
+    private List<Manifest> copyAllGroups(NettyEnvironment environment, Catalog catalog, CatalogReader catalogReader)
+            throws IOException {
         var unused = verifyClusterId(catalog.clusterId());
         // JournalRestore compares the groups' values, and the wall clock can step backward between two groups.
         String startTime = Instant.now().toString();
         List<Manifest> manifests = new ArrayList<>();
+        Map<Integer, IOException> failuresByOmittedGroup = new TreeMap<>();
         for (int group = catalog.getJournalGroupCount() - 1; group >= 0; group--) {
-            manifests.add(0, copyGroup(environment, catalog.getJournalGroup(group), catalog.clusterId(), startTime));
+            try {
+                manifests.add(
+                        0, copyGroup(environment, catalog.getJournalGroup(group), catalog.clusterId(), startTime));
+            } catch (BackupSource.SourceException e) {
+                IOException failure = new IOException("cannot back up the journal: " + e.getMessage(), e);
+                if (group == 0 || catalog.hasLogs(group)) {
+                    throw failure;
+                }
+                failuresByOmittedGroup.put(group, failure);
+            }
+        }
+        for (Map.Entry<Integer, IOException> omitted : failuresByOmittedGroup.entrySet()) {
+            // A pair may have been added to the group since catalog was read.
+            if (catalogReader.readCatalog(manifests.get(0)).hasLogs(omitted.getKey())) {
+                throw omitted.getValue();
+            }
+            LOG.warn("the backup omits an unavailable journal group that has no pair: group={}", omitted.getKey());
         }
         for (Manifest manifest : manifests) {
             Path groupDirectory = directory.resolve(manifest.member());
@@ -86,9 +118,9 @@ public final class JournalBackup {
         return manifests;
     }
 
-    /** Passes every archived entry of a log of group to listener, in order. */
-    public void readLog(List<Member> group, int logId, LogReader.Listener listener) throws IOException {
-        Manifest manifest = readManifest(group);
+    /** Passes every entry of a log of group in the files of manifest to listener, in order. */
+    public void readLog(List<Member> group, Manifest manifest, int logId, LogReader.Listener listener)
+            throws IOException {
         Member origin = group.stream()
                 .filter(member -> member.getName().equals(manifest.member()))
                 .findAny()
@@ -115,13 +147,18 @@ public final class JournalBackup {
         return clusterId;
     }
 
+    public boolean hasManifest(List<Member> group) {
+        return group.stream().anyMatch(member -> hasFile(member, MANIFEST_NAME));
+    }
+
     /** Throws IllegalArgumentException if the directory has no complete backup of group. */
-    Manifest readManifest(List<Member> group) throws IOException {
+    public Manifest readManifest(List<Member> group) throws IOException {
         Member origin = group.stream()
                 .filter(member -> hasFile(member, MANIFEST_NAME))
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("the directory has no complete backup of the group of "
-                        + group.get(0).getName() + ": directory=" + directory));
+                        + group.get(0).getName() + "; add that group's subdirectory, or use another backup: directory="
+                        + directory));
         Path path = directory.resolve(origin.getName()).resolve(MANIFEST_NAME);
         Manifest manifest = Json.parseJson(Files.readString(path), Manifest.class);
         if (manifest.formatVersion() != FORMAT_VERSION
@@ -166,8 +203,8 @@ public final class JournalBackup {
                 throw new IOException("cannot back up " + member.getName() + ": " + e.getMessage(), e);
             }
         }
-        throw new IOException("cannot back up the journal: " + refusals
-                + (previousSources.isEmpty() ? "" : "; only a new directory can use another replica"));
+        throw new BackupSource.SourceException(
+                refusals + (previousSources.isEmpty() ? "" : "; only a new directory can use another replica"));
     }
 
     private boolean hasFile(Member member, String name) {

@@ -30,8 +30,7 @@ public final class JournalRestore {
 
     /** Gives a replica without a journal the state of the backup. After an interruption it does not start until this is repeated. */
     public Manifest restoreReplica(Member replica, Path dataDirectory) throws IOException {
-        Manifest manifest = backup.readManifest(catalog.getJournalGroup(replica.index() / Catalog.JOURNAL_GROUP_SIZE));
-        requireCoveredByFirstGroup(manifest);
+        Manifest manifest = readVerifiedManifest(replica);
         String clusterId = ClusterMarkers.verifyMarker(
                 dataDirectory.resolve(JournalFiles.WAL_DIRECTORY), backup.verifyClusterId(ClusterIdentity.NONE));
         try (FileDisk disk = FileDisk.open(dataDirectory)) {
@@ -52,6 +51,31 @@ public final class JournalRestore {
             files.syncDirectory(JournalFiles.WAL_DIRECTORY);
         }
         return manifest;
+    }
+
+    /** Throws IllegalArgumentException if the backup of the group of replica is missing, or newer than that of group 0. */
+    public Manifest readVerifiedManifest(Member replica) throws IOException {
+        Manifest manifest = backup.readManifest(catalog.getJournalGroup(replica.index() / Catalog.JOURNAL_GROUP_SIZE));
+        requireCoveredByFirstGroup(manifest);
+        return manifest;
+    }
+
+    /** Throws IllegalArgumentException if dataDirectory has a journal, or a part of an interrupted restore. */
+    public static void requireEmptyJournal(Member replica, Path dataDirectory) throws IOException {
+        try (FileDisk disk = FileDisk.open(dataDirectory)) {
+            JournalFiles files = new JournalFiles(disk, replica.index());
+            files.offloadedId().set(Marker.OFFLOADED_ID.readValue(files));
+            if (files.findNewestArchiveId(0) > 0
+                    || !files.listSegmentIds().isEmpty()
+                    || files.hasMarker(JournalFiles.RESTORING_MARKER_PATH)) {
+                throw createExistingJournalException(dataDirectory);
+            }
+        }
+    }
+
+    private static IllegalArgumentException createExistingJournalException(Path dataDirectory) {
+        return new IllegalArgumentException(
+                "the replica already has a journal; move its data directory away first: directory=" + dataDirectory);
     }
 
     /** Release 0.2.0 replaced each group's manifest at once. A machine may have been given only its own group's directory. */
@@ -84,9 +108,7 @@ public final class JournalRestore {
         long newestId = files.findNewestArchiveId(0);
         List<Long> segmentIds = files.listSegmentIds();
         if ((newestId > 0 || !segmentIds.isEmpty()) && !files.hasMarker(JournalFiles.RESTORING_MARKER_PATH)) {
-            throw new IllegalArgumentException(
-                    "the replica already has a journal; move its data directory away first: directory="
-                            + dataDirectory);
+            throw createExistingJournalException(dataDirectory);
         }
         files.createMarker(JournalFiles.RESTORING_MARKER_PATH);
         files.disk().deleteFile(JournalFiles.INCOMPLETE_MARKER_PATH);

@@ -3,6 +3,7 @@ package io.beacon.journal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -39,6 +40,7 @@ class JournalBackupTest {
     private ClusterFile file;
     private NettyEnvironment client;
     private JournalBackup backup;
+    private final JournalBackup.CatalogReader catalogReader = manifest -> file.getCatalog();
 
     @BeforeEach
     void startGroups() {
@@ -78,7 +80,8 @@ class JournalBackupTest {
     void shouldRejectConcurrentBackupToSameDirectory() throws Exception {
         updateBackup();
         CompletableFuture<Boolean> resumeSignal = new CompletableFuture<>();
-        FutureTask<List<Manifest>> firstBackup = new FutureTask<>(() -> backup.updateBackup(client, file.getCatalog()));
+        FutureTask<List<Manifest>> firstBackup =
+                new FutureTask<>(() -> backup.updateBackup(client, file.getCatalog(), catalogReader));
         environments.get(0).execute(resumeSignal::join);
         try {
             new Thread(firstBackup).start();
@@ -86,7 +89,7 @@ class JournalBackupTest {
                 Thread.sleep(10);
             }
 
-            assertThatThrownBy(() -> backup.updateBackup(client, file.getCatalog()))
+            assertThatThrownBy(() -> backup.updateBackup(client, file.getCatalog(), catalogReader))
                     .hasMessageContaining("another journal backup");
         } finally {
             resumeSignal.complete(true);
@@ -94,6 +97,27 @@ class JournalBackupTest {
 
         assertThat(firstBackup.get())
                 .containsExactly(restoreReplica("journal-0", null), restoreReplica("journal-3", null));
+    }
+
+    @Test
+    void shouldOmitUnavailableGroupOnlyIfItHasNoLogs() throws Exception {
+        Catalog withPairInGroup = ClusterFile.createTemporary(
+                        "{pairs: [{symbol: BTC-USD, journal_group: 1}], journals: 6}",
+                        Files.createDirectory(directory.resolve("other")))
+                .getCatalog();
+        waitUntilRedundant();
+        while (nodes.size() > Catalog.JOURNAL_GROUP_SIZE) {
+            environments.remove(Catalog.JOURNAL_GROUP_SIZE).close();
+            nodes.remove(Catalog.JOURNAL_GROUP_SIZE);
+        }
+
+        List<Manifest> manifests = updateBackup();
+
+        assertThatThrownBy(() -> backup.updateBackup(client, withPairInGroup, catalogReader))
+                .hasMessageContaining("journal-3");
+        assertThatThrownBy(() -> backup.updateBackup(client, file.getCatalog(), manifest -> withPairInGroup))
+                .hasMessageContaining("journal-3");
+        assertThat(manifests).containsExactly(restoreReplica("journal-0", null));
     }
 
     @Test
@@ -118,9 +142,10 @@ class JournalBackupTest {
     void shouldNameTheClusterInABackupAndInARestoredJournal() throws Exception {
         String clusterId = "00000000000000aa";
         updateBackup();
-        backup.updateBackup(client, file.getCatalog().withClusterId(clusterId));
+        backup.updateBackup(client, file.getCatalog().withClusterId(clusterId), catalogReader);
 
-        assertThatThrownBy(() -> backup.updateBackup(client, file.getCatalog().withClusterId("00000000000000bb")))
+        assertThatThrownBy(() ->
+                        backup.updateBackup(client, file.getCatalog().withClusterId("00000000000000bb"), catalogReader))
                 .hasMessageContaining("the data of another cluster");
         restoreReplica("journal-1", new JournalRestore.Offload(directory.resolve("large"), 2));
         for (String name : List.of("wal", "archive", "offloaded")) {
@@ -136,7 +161,7 @@ class JournalBackupTest {
     @Test
     void shouldRepairDamagedFileThatBackupReads() throws Exception {
         commitEntry();
-        new JournalBackup(directory.resolve("other")).updateBackup(client, file.getCatalog());
+        new JournalBackup(directory.resolve("other")).updateBackup(client, file.getCatalog(), catalogReader);
         flipFirstBit(getSourcePath(1));
 
         assertThat(updateBackup().get(0).member()).isEqualTo("journal-0");
@@ -221,7 +246,7 @@ class JournalBackupTest {
 
     private List<Manifest> updateBackup() throws IOException, InterruptedException {
         waitUntilRedundant();
-        return backup.updateBackup(client, file.getCatalog());
+        return backup.updateBackup(client, file.getCatalog(), catalogReader);
     }
 
     private void waitUntilRedundant() throws InterruptedException {

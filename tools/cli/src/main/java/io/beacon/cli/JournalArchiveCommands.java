@@ -26,6 +26,8 @@ import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -36,6 +38,7 @@ import picocli.CommandLine.Parameters;
 /** The subcommands of `beacon journal` that copy or move archive files. */
 @SuppressWarnings("NullAway.Init") // Injected by picocli.
 final class JournalArchiveCommands {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalArchiveCommands.class);
     private static final int DEFAULT_KEPT_FILE_COUNT = 1000;
     private static final String KEEP_FILES_DESCRIPTION =
             "The newest files that are not offloaded. Default: " + DEFAULT_KEPT_FILE_COUNT + ".";
@@ -50,6 +53,13 @@ final class JournalArchiveCommands {
 
     private static String formatManifest(JournalBackup.Manifest manifest) {
         return "every entry committed before " + manifest.startTime() + ", file_count=" + manifest.lastFileId();
+    }
+
+    private static Catalog readBackupCatalog(JournalBackup backup, List<Member> group, JournalBackup.Manifest manifest)
+            throws IOException {
+        CatalogDecoder decoder = new CatalogDecoder();
+        backup.readLog(group, manifest, CatalogLog.LOG_ID, decoder);
+        return decoder.getCatalog();
     }
 
     static final class OffloadOptions {
@@ -109,11 +119,13 @@ final class JournalArchiveCommands {
         public Integer call() throws IOException {
             ClusterFile file = cluster.readFile();
             Catalog catalog = PairLookup.readCatalog(file);
+            JournalBackup backup = new JournalBackup(directory);
+            JournalBackup.CatalogReader catalogReader =
+                    manifest -> readBackupCatalog(backup, catalog.getJournalGroup(CatalogLog.JOURNAL_GROUP), manifest);
             Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
             try (NettyEnvironment environment = NettyEnvironment.start("backup")) {
                 environment.setSecurity(file.createClientSecurity(catalog));
-                for (JournalBackup.Manifest manifest :
-                        new JournalBackup(directory).updateBackup(environment, catalog)) {
+                for (JournalBackup.Manifest manifest : backup.updateBackup(environment, catalog, catalogReader)) {
                     manifests.put(manifest.member(), manifest);
                 }
             }
@@ -156,13 +168,28 @@ final class JournalArchiveCommands {
                                     + name);
                 }
             }
-            verifyCatalog(backup, file);
+            Catalog stored = readVerifiedCatalog(backup, file);
             Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
             JournalRestore restore = new JournalRestore(
                     backup,
                     file.getCatalog(),
                     offload == null ? null : new JournalRestore.Offload(offload.directory, offload.keptFileCount));
+            List<Member> restorableMembers = new ArrayList<>();
             for (Member member : selectMembers(file)) {
+                int group = member.index() / Catalog.JOURNAL_GROUP_SIZE;
+                if (stored.isCommitted()
+                        && !stored.hasLogs(group)
+                        && !backup.hasManifest(file.getCatalog().getJournalGroup(group))) {
+                    JournalRestore.requireEmptyJournal(member, file.getDataDirectory(member));
+                    LOG.warn(
+                            "the replica starts empty, because its group has no pair in the backup: member={}",
+                            member.getName());
+                } else {
+                    var unused = restore.readVerifiedManifest(member);
+                    restorableMembers.add(member);
+                }
+            }
+            for (Member member : restorableMembers) {
                 manifests.put(member.getName(), restore.restoreReplica(member, file.getDataDirectory(member)));
             }
             json.printResult(
@@ -170,15 +197,13 @@ final class JournalArchiveCommands {
             return ExitCode.OK;
         }
 
-        /** Has no effect on a machine that has only another group's part of the backup. */
-        private void verifyCatalog(JournalBackup backup, ClusterFile file) throws IOException {
+        /** Returns {@link Catalog#EMPTY} on a machine that has only another group's part of the backup. */
+        private Catalog readVerifiedCatalog(JournalBackup backup, ClusterFile file) throws IOException {
             List<Member> group = file.getCatalog().getJournalGroup(CatalogLog.JOURNAL_GROUP);
-            if (group.stream().map(Member::getName).noneMatch(backup.listMemberNames()::contains)) {
-                return;
+            if (!backup.hasManifest(group)) {
+                return Catalog.EMPTY;
             }
-            CatalogDecoder decoder = new CatalogDecoder();
-            backup.readLog(group, CatalogLog.LOG_ID, decoder);
-            Catalog stored = decoder.getCatalog();
+            Catalog stored = readBackupCatalog(backup, group, backup.readManifest(group));
             RestoredMembers.verifyMembers(stored, file);
             if (!revokesUnregisteredKeys
                     && !stored.keys().unregisteredRanges().isEmpty()
@@ -190,6 +215,7 @@ final class JournalArchiveCommands {
                                 + " and any newer one in " + SecretFiles.getStagedFile(file.getSecretFile())
                                 + " on every machine, or add --revoke-unregistered-keys");
             }
+            return stored;
         }
     }
 

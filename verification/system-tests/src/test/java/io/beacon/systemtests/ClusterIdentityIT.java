@@ -96,10 +96,7 @@ class ClusterIdentityIT {
             cluster.getMembers(Role.JOURNAL)
                     .forEach(replica ->
                             IoUtil.delete(cluster.file.getDataDirectory(replica).toFile(), false));
-            int firstPort = FreePorts.findRange(Catalog.JOURNAL_GROUP_SIZE * Member.PORT_COUNT);
-            List<String> addresses = IntStream.range(0, Catalog.JOURNAL_GROUP_SIZE)
-                    .mapToObj(index -> FreePorts.LOOPBACK_HOST + ":" + (firstPort + index * Member.PORT_COUNT))
-                    .toList();
+            List<String> addresses = findFreeGroupAddresses();
 
             setList(cluster.file, "journals", addresses);
             CommandResult refusal = TestCommands.runCommand(cluster.file, "journal", "restore", backup);
@@ -119,6 +116,44 @@ class ClusterIdentityIT {
             placeOrders(cluster, 1_002);
             assertThat(runCommand(cluster.file, "export", "book", "BTC-USD")).contains("1001", "1002");
         }
+    }
+
+    @Test
+    void shouldBackUpAndRestoreWithAnAddedGroupThatNeverStarted() {
+        String backup = directory.resolve("backup").toString();
+        try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
+            cluster.start();
+            placeOrders(cluster, 1_001);
+            List<String> addresses = findFreeGroupAddresses();
+            runCommand(cluster.file, "member", "add", "journal", addresses.get(0), addresses.get(1), addresses.get(2));
+
+            runCommand(cluster.file, "journal", "backup", backup);
+            cluster.processes.stop();
+            cluster.getMembers(Role.JOURNAL)
+                    .forEach(replica ->
+                            IoUtil.delete(cluster.file.getDataDirectory(replica).toFile(), false));
+
+            assertThat(runCommand(
+                            cluster.file,
+                            "journal",
+                            "restore",
+                            backup,
+                            "journal-0",
+                            "journal-1",
+                            "journal-2",
+                            "journal-3"))
+                    .contains("journal-2: restored")
+                    .doesNotContain("journal-3: restored");
+            runCommand(cluster.file, "cluster", "start");
+            assertThat(runCommand(cluster.file, "export", "book", "BTC-USD")).contains("1001");
+        }
+    }
+
+    private static List<String> findFreeGroupAddresses() {
+        int firstPort = FreePorts.findRange(Catalog.JOURNAL_GROUP_SIZE * Member.PORT_COUNT);
+        return IntStream.range(0, Catalog.JOURNAL_GROUP_SIZE)
+                .mapToObj(index -> FreePorts.LOOPBACK_HOST + ":" + (firstPort + index * Member.PORT_COUNT))
+                .toList();
     }
 
     private static void setList(ClusterFile file, String key, List<String> values) throws IOException {
