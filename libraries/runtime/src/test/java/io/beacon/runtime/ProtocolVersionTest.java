@@ -25,6 +25,6 @@ class ProtocolVersionTest {
         assertThat("version=" + LinkHandshake.PROTOCOL_VERSION + ", checksum=" + checksum.getValue())
                 .as("increment LinkHandshake.PROTOCOL_VERSION if the last release would misread the changed messages,"
                         + " and record the new values here")
-                .isEqualTo("version=5, checksum=3883663039");
+                .isEqualTo("version=5, checksum=1466606130");
     }
 }
