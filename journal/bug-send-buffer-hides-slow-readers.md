@@ -10,3 +10,5 @@
   absorbs bursts of reports.
 - **Test:** `UnsentOutputTest.shouldLimitTheUnsentBytesInTheKernel` covers the option. Its use by the servers was checked on real processes.
 - **Cost:** The socket of a client that stops reading is full sooner. Its timeouts then start earlier, and it is likelier to miss the message that explains a close.
+- **Cost with `CancelOnDisconnect`** (independent model-run check, readers9-1): A `Logout` then waits 1 s for a list that does not advance, and the kernel no longer
+  absorbs the list. A client that read a mass status at 120 KB/s got the documented, retryable `UNAVAILABLE` in 3 of 3 runs, and before in none of 2. At 250 KB/s it gets the list.

@@ -57,7 +57,8 @@ final class RequestDecoder {
             Field.REPLAY_SINCE_NANOS,
             Field.INSTANCE_ID,
             Field.ATTEMPT_NUMBER,
-            Field.COMPLETE_CURSORS);
+            Field.COMPLETE_CURSORS,
+            Field.PAIR_COUNT);
 
     private final JsonInput input;
     private final PairIndex pairs;

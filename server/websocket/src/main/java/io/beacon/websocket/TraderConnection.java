@@ -3,16 +3,12 @@ package io.beacon.websocket;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.gateway.CommandFields;
-import io.beacon.gateway.LoginRequest;
 import io.beacon.gateway.PairCursor;
 import io.beacon.gateway.RateLimiter;
 import io.beacon.gateway.Session;
 import io.beacon.gateway.SessionTransport;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
-import io.beacon.protocol.codec.EntryType;
-import io.beacon.protocol.codec.OutcomeDecoder;
-import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.websocketprotocol.ErrorCode;
 import io.beacon.websocketprotocol.Field;
@@ -62,10 +58,9 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
 
     private boolean loggedIn;
     private int listedPairCount;
-    private long firstUnresolvedRequestSequence;
 
-    /** The unresolved commands that the login has named. */
-    private int unresolvedCount;
+    /** The pair_count of the login, or 0 without one. */
+    private int loginPairCount;
 
     TraderConnection(WebSocketAdapter adapter) {
         this.adapter = adapter;
@@ -139,10 +134,18 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         return stream.tryAdmit(outputBudgetBytes);
     }
 
-    /** The replay may send a pair list. */
     @Override
     public boolean needsEveryPair() {
-        return unresolvedCount > 0;
+        return loginPairCount > 0;
+    }
+
+    /** No journal entry records the pair_count of an unresolved message, so the login repeats it. */
+    @Override
+    public void onPairsFenced() {
+        int pairCount = adapter.pairs.listPairs().size();
+        if (loginPairCount > 0 && loginPairCount != pairCount && listedPairCount != pairCount) {
+            writePairList();
+        }
     }
 
     @Override
@@ -162,9 +165,6 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
 
     @Override
     public void sendReport(int pairId, int partitionId, long epoch, DirectBuffer outcome, int offset) {
-        if (!loggedIn && listedPairCount == 0 && mayResolvePairCountMessage(adapter.outcome.wrap(outcome, offset))) {
-            writePairList();
-        }
         adapter.encoder
                 .writeReport(adapter.pairs.getPair(pairId), partitionId, epoch, outcome, offset)
                 .sendMessage(stream);
@@ -222,20 +222,8 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     }
 
     private void startLogin() throws MessageException {
-        LoginRequest request = adapter.decoder.decodeLogin();
-        firstUnresolvedRequestSequence = request.firstUnresolvedRequestSequence();
-        unresolvedCount = request.unresolvedCount();
-        session.startLogin(request);
-    }
-
-    /** Returns whether outcome can be an unresolved result of a message with pair_count, which no journal entry records. */
-    private boolean mayResolvePairCountMessage(OutcomeDecoder outcome) {
-        long commandIndex = outcome.requestSequence() - firstUnresolvedRequestSequence;
-        return (outcome.outcomeType() == OutcomeType.ACCEPTED || outcome.outcomeType() == OutcomeType.REJECTED)
-                && (outcome.entryType() == EntryType.MASS_CANCEL || outcome.entryType() == EntryType.LIST_ORDERS)
-                && outcome.clientOrderId() == 0
-                && commandIndex >= 0
-                && commandIndex < unresolvedCount;
+        loginPairCount = (int) input.getOptionalInteger(Field.PAIR_COUNT, Catalog.MAX_PAIR_COUNT);
+        session.startLogin(adapter.decoder.decodeLogin());
     }
 
     private void answerListPairs() throws MessageException {

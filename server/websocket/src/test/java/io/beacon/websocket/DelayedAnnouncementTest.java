@@ -64,7 +64,7 @@ class DelayedAnnouncementTest {
     void shouldListTheAddedPairBeforeTheLastResultOfAResumedMassCancel() {
         loseResults("{'type':'mass_cancel','request_id':1,'pair_count':2}");
 
-        assertPairsPrecedeResults(resumeSession(1, 1, 2));
+        assertPairsPrecedeResults(resumeSession(1, 2, ",'pair_count':2"));
     }
 
     @ParameterizedTest
@@ -72,41 +72,40 @@ class DelayedAnnouncementTest {
     void shouldListTheAddedPairOnAResumeBeforeTheGatewayHasItsCatalog(String type) {
         loseResults("{'type':'" + type + "','request_id':1,'pair_count':2}");
 
-        assertPairsPrecedeResults(resumeSession(0, 1, 2));
+        assertPairsPrecedeResults(resumeSession(0, 2, ",'pair_count':2"));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cancel", "list_orders"})
-    void shouldNotListThePairsForAResumedCommandWithAClientOrderId(String type) {
-        loseResults("{'type':'" + type + "','request_id':1,'symbol':'BTC-USD','client_order_id':1}");
+    @ValueSource(strings = {"", ",'pair_count':3"})
+    void shouldNotListThePairsForALoginWithoutAnOutdatedCount(String loginFields) {
+        loseResults("{'type':'mass_cancel','request_id':1,'symbol':'BTC-USD'}");
 
-        assertThat(listMessageTypes(resumeSession(1, 1, 1))).hasSize(2).endsWith("login_accepted");
+        assertThat(listMessageTypes(resumeSession(1, 1, loginFields))).containsExactly("accepted", "login_accepted");
     }
 
     @Test
-    void shouldNotListThePairsForAReplayedResultOfAResolvedMassCancel() {
+    @ExpectedToFail(value = "no journal entry records pair_count", withExceptions = BrokenPromiseException.class)
+    void shouldListTheAddedPairOnAResumeWithoutAPairCount() {
         loseResults("{'type':'mass_cancel','request_id':1,'pair_count':2}");
 
-        assertThat(listMessageTypes(resumeSession(1, 3, 1)))
-                .containsExactly("accepted", "accepted", "refused", "login_accepted");
+        List<String> messageTypes = listMessageTypes(resumeSession(1, 2, ""));
+
+        assertThat(messageTypes).containsSubsequence("accepted", "accepted", "login_accepted");
+        BrokenPromiseException.checkPromise(
+                messageTypes.subList(0, messageTypes.lastIndexOf("accepted")).contains("pairs"),
+                "messageTypes=" + messageTypes);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the type of an unsequenced command is unknown",
-            withExceptions = BrokenPromiseException.class)
     void shouldListTheAddedPairBeforeRefusingAResumedMassCancel() {
         JsonClient client = venue.logIn(1);
         addPairWithDelayTo("gateway-0");
         venue.world.getNetwork().isolate("gateway-0");
         client.sendText("{'type':'mass_cancel','request_id':1,'pair_count':2}");
 
-        List<String> messageTypes = listMessageTypes(resumeSession(1, 1, 2));
+        List<String> messageTypes = listMessageTypes(resumeSession(1, 2, ",'pair_count':2"));
 
-        assertThat(messageTypes).containsSubsequence("refused", "refused", "login_accepted");
-        BrokenPromiseException.checkPromise(
-                messageTypes.subList(0, messageTypes.lastIndexOf("refused")).contains("pairs"),
-                "messageTypes=" + messageTypes);
+        assertThat(messageTypes).containsExactly("pairs", "refused", "refused", "login_accepted");
     }
 
     @Test
@@ -140,10 +139,10 @@ class DelayedAnnouncementTest {
         assertThat(client.messages).isEmpty();
     }
 
-    private JsonClient resumeSession(int gatewayIndex, int firstUnresolvedRequestId, int unresolvedCount) {
+    private JsonClient resumeSession(int gatewayIndex, int unresolvedCount, String loginFields) {
         JsonClient client = venue.connectClient(Role.GATEWAY, gatewayIndex);
         client.sendText("{'type':'login','api_key':'" + venue.createKey(1) + "','previous_generation':1,"
-                + "'first_unresolved_request_id':" + firstUnresolvedRequestId + ",'unresolved_count':" + unresolvedCount
+                + "'first_unresolved_request_id':1,'unresolved_count':" + unresolvedCount + loginFields
                 + ",'cursors':{'BTC-USD':0,'WIDE-USD':0}}");
         venue.runForMillis(1000);
         return client;

@@ -129,11 +129,7 @@ public final class JsonConnector implements ClientContext.Connector {
             }
             try {
                 input.parseMessage(bytes, offset, length);
-                String type = input.getString(Field.TYPE);
-                if (type.equals("pairs")) {
-                    return; // A resume sends it for a client that uses pair_count, which this one does not.
-                }
-                decodeMessage(type);
+                decodeMessage(input.getString(Field.TYPE));
             } catch (MessageException e) {
                 onInvalidInput(e.code, e.getDescription());
                 return;
