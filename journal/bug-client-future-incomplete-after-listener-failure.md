@@ -5,4 +5,4 @@
 - **Cause:** `SessionDriver` had removed the command before it called the listener, and caught only `RuntimeException`.
 - **Fix:** The future completes in a `finally` block. `SessionDriver` and `FeedClient` catch `Exception`. An `Error` still ends
   the client.
-- **Test:** The two `BeaconClientTest.shouldCompleteTheFutureIfTheListenerThrows` cases.
+- **Test:** `BeaconClientTest.shouldCompleteTheFutureIfTheListenerThrowsACheckedException` and `shouldCompleteTheFutureIfTheListenerThrowsAnError`.

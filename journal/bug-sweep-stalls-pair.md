@@ -7,7 +7,7 @@
 - **Cause:** A pair applies commands in sequence, an order has no limit on its trades, and commands are admitted before that cost is
   known.
 - **Test:** `LargeCommandTest.shouldRespondWithinBoundToAnOrderBehindASweep`, expected to fail. On a slowed partition, an order waits
-  650 ms behind a sweep of 10,000 orders. The encoding of a FIX checkpoint in one step has no test.
+  650 ms behind a sweep of 10,000 orders. The encoding of a FIX checkpoint in one step is [fixed](bug-fix-checkpoint-stalls-thread.md).
 
 ## Why the wait remains
 

@@ -55,7 +55,7 @@ The kernel unmaps a killed process before it closes its sockets. For an idle spa
 whose heap is shared memory on small pages, and 45 and 51 ms with the serial collector on huge pages. The serial
 collector's pauses rule it out. A gateway, with a 1 GiB heap, takes about 350 ms.
 
-## Open
+## Open at the time of these runs
 
 - A leader's failure adds about 1.5 s to a takeover that is needed at the same time.
 - No run of `slow-catch-up` has yet completed a throttled migration. The cause is not isolated. One candidate: a single

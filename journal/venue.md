@@ -130,7 +130,7 @@ the others. The last generator now records it.
 
 ## Final runs
 
-Every run of the last session, in order. Each has both migrations' figures. The commits are `b1b5bab` (runs 1 to 9),
+Every run of the last series, in order. Each has both migrations' figures. The commits are `b1b5bab` (runs 1 to 9),
 `1d1640f` (10 to 15) and `2ffa5c0`. Roles were reassigned between most runs by recent steal time, and three gateway machines
 were replaced. Steal is the mean, in cores, of the worst gateway and the worst partition.
 
