@@ -251,6 +251,24 @@ class LostEntriesTest {
         assertFeedServesOnlyNewOrders(4);
     }
 
+    /** Only the store has evidence of the loss, and an acting leader cannot read it. */
+    @Test
+    void shouldAppendToNoLogIfTheClusterStartsWithoutZooKeeper() {
+        placeOrders(LOST_ORDER_ID, 4);
+        run.cluster.ensemble.setAvailable(false);
+        restoreJournal(member -> false);
+        run.cluster.getDisk(feed).wipe();
+        List<AtomicInteger> appendCounts = run.cluster.catalog.getMembers(Role.PARTITION).stream()
+                .map(member -> run.countSends(member, JournalAppendDecoder.TEMPLATE_ID))
+                .toList();
+
+        run.world.runFor(20 * SECOND);
+
+        assertThat(appendCounts).allMatch(count -> count.get() == 0);
+        run.cluster.ensemble.setAvailable(true);
+        assertStopped();
+    }
+
     @Test
     void shouldAppendToNoLogIfDisksAreExchangedUnderRunningCoordinators() {
         run.world.runFor(3 * SECOND);

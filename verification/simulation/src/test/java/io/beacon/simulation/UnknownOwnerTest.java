@@ -1,0 +1,90 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static io.beacon.simulation.Choices.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The coordinators restart and none can become the leader. The owner pauses before or after its first report to them. */
+class UnknownOwnerTest {
+    private static final String FAILURE_REASON = "an acting leader skips a pair whose lastOwner is null";
+    private static final long FAULT_DURATION_NANOS = 60 * SECOND;
+
+    private final ScriptedRun run = new ScriptedRun(1);
+
+    @Test
+    @ExpectedToFail(value = FAILURE_REASON, withExceptions = BrokenPromiseException.class)
+    void shouldReplaceAnUnknownOwnerWithoutTheCatalogLog() {
+        cutCoordinatorsFromJournal();
+        restartCoordinators();
+
+        verifyTakeoverAfterOwnerPause();
+    }
+
+    @Test
+    void shouldReplaceAKnownOwnerWithoutTheCatalogLog() {
+        cutCoordinatorsFromJournal();
+        restartCoordinators();
+        run.world.runFor(2 * SECOND);
+
+        verifyTakeoverAfterOwnerPause();
+    }
+
+    @Test
+    @ExpectedToFail(value = FAILURE_REASON, withExceptions = BrokenPromiseException.class)
+    void shouldReplaceAnUnknownOwnerWithoutZooKeeper() {
+        run.cluster.ensemble.setAvailable(false);
+        restartCoordinators();
+
+        verifyTakeoverAfterOwnerPause();
+    }
+
+    @Test
+    void shouldReplaceAKnownOwnerWithoutZooKeeper() {
+        run.cluster.ensemble.setAvailable(false);
+        restartCoordinators();
+        run.world.runFor(2 * SECOND);
+
+        verifyTakeoverAfterOwnerPause();
+    }
+
+    private void cutCoordinatorsFromJournal() {
+        for (Member coordinator : run.cluster.catalog.getMembers(Role.COORDINATOR)) {
+            run.injectFault(coordinator, NodeFault.CUT, FAULT_DURATION_NANOS, run.journals.subList(0, 2));
+        }
+    }
+
+    private void restartCoordinators() {
+        for (Member coordinator : run.cluster.catalog.getMembers(Role.COORDINATOR)) {
+            run.cluster.getProcess(coordinator).kill();
+            run.cluster.startMember(coordinator);
+        }
+    }
+
+    /** Also requires, before the promise, that a leader replaces the paused owner once the other faults end. */
+    private void verifyTakeoverAfterOwnerPause() {
+        run.injectFault(run.source, NodeFault.PAUSE, FAULT_DURATION_NANOS);
+        run.world.runFor(20 * SECOND);
+        assertThat(run.cluster.findLeader()).isNull();
+        String ownerHostWithoutLeader = getOwnerHost();
+
+        run.world.getNetwork().healAll();
+        run.cluster.ensemble.setAvailable(true);
+        run.world.runFor(20 * SECOND);
+        assertThat(getOwnerHost()).isNotEqualTo(run.source.host());
+        run.verifyRecovery();
+
+        checkPromise(
+                !run.source.host().equals(ownerHostWithoutLeader),
+                "no takeover: ownerHostWithoutLeader=" + ownerHostWithoutLeader);
+    }
+
+    private String getOwnerHost() {
+        return run.simulation.monitor.getOwnerHost(ScriptedRun.PAIR_ID);
+    }
+}
