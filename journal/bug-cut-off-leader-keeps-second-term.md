@@ -13,3 +13,5 @@
   `shouldReplaceAnOwnerIfTheCutResetsTheLeadersConnections`.
 - **Cost:** Two fields in `LeaderStatus`. While a coordinator, a partition and most gateways are all down, each other coordinator resigns about
   12 times in the first hour.
+- **Measured cost** (independent model-run check, control9): With a coordinator, a partition and two of three gateways killed, there were 8 resignations in
+  each of two runs, and none before the fix. The admin API had no leader for up to 1 s, and a takeover in that gap was ordered after 118 ms instead of 4.

@@ -96,6 +96,7 @@ final class OwnershipReconciler {
 
     private void reconcilePair(PairView pair) {
         if (context.losses.findStopReason(pair) != null) {
+            pair.storedSize = PairSizes.PairSize.UNKNOWN; // It may describe a book with the lost orders.
             recoveries.remove(pair.getId());
             pair.copies.forEach(copy -> context.instructions.sendRelease(copy, pair.highestEpoch + 1, clock));
             return;

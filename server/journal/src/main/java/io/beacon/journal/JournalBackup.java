@@ -100,9 +100,16 @@ public final class JournalBackup {
                 failuresByOmittedGroup.put(group, failure);
             }
         }
+        // A group or a pair may have been added since catalog was read.
+        Catalog copied = catalogReader.readCatalog(manifests.get(0));
+        for (int group = catalog.getJournalGroupCount(); group < copied.getJournalGroupCount(); group++) {
+            if (copied.hasLogs(group)) {
+                throw new IOException(
+                        "a journal group was added during the backup; repeat the command: group=" + group);
+            }
+        }
         for (Map.Entry<Integer, IOException> omitted : failuresByOmittedGroup.entrySet()) {
-            // A pair may have been added to the group since catalog was read.
-            if (catalogReader.readCatalog(manifests.get(0)).hasLogs(omitted.getKey())) {
+            if (copied.hasLogs(omitted.getKey())) {
                 throw omitted.getValue();
             }
             LOG.warn("the backup omits an unavailable journal group that has no pair: group={}", omitted.getKey());
@@ -115,7 +122,19 @@ public final class JournalBackup {
                     StandardCopyOption.ATOMIC_MOVE);
             FileDisk.forceDirectory(groupDirectory);
         }
+        deleteManifestsOfRemovedGroups(copied);
         return manifests;
+    }
+
+    /** Only a group without logs can be removed. A restore would otherwise require its replicas. */
+    private void deleteManifestsOfRemovedGroups(Catalog copied) throws IOException {
+        for (Member member : copied.memberChanges().removed()) {
+            if (member.index() / Catalog.JOURNAL_GROUP_SIZE >= copied.getJournalGroupCount()
+                    && hasFile(member, MANIFEST_NAME)) {
+                Files.delete(directory.resolve(member.getName()).resolve(MANIFEST_NAME));
+                FileDisk.forceDirectory(directory.resolve(member.getName()));
+            }
+        }
     }
 
     /** Passes every entry of a log of group in the files of manifest to listener, in order. */

@@ -121,6 +121,32 @@ class JournalBackupTest {
     }
 
     @Test
+    void shouldKeepPreviousBackupIfAGroupWithAPairIsAddedDuringTheCopy() throws Exception {
+        Catalog withPairInGroup = ClusterFile.createTemporary(
+                        "{pairs: [{symbol: BTC-USD, journal_group: 1}], journals: 6}",
+                        Files.createDirectory(directory.resolve("other")))
+                .getCatalog();
+        Catalog oneGroup = createCatalogWithOneGroup();
+        waitUntilRedundant();
+        List<Manifest> manifests = backup.updateBackup(client, oneGroup, manifest -> oneGroup);
+
+        assertThatThrownBy(() -> backup.updateBackup(client, oneGroup, manifest -> withPairInGroup))
+                .hasMessageContaining("added during the backup");
+
+        assertThat(manifests).containsExactly(restoreReplica("journal-0", null));
+    }
+
+    @Test
+    void shouldDropTheManifestOfARemovedGroup() throws Exception {
+        Catalog oneGroup = createCatalogWithOneGroup();
+        updateBackup();
+
+        backup.updateBackup(client, oneGroup, manifest -> oneGroup);
+
+        assertThat(backup.listMemberNames()).containsExactly("journal-0");
+    }
+
+    @Test
     void shouldUseSameStartTimeForAllGroups() throws Exception {
         List<Manifest> manifests = updateBackup();
 
@@ -247,6 +273,11 @@ class JournalBackupTest {
     private List<Manifest> updateBackup() throws IOException, InterruptedException {
         waitUntilRedundant();
         return backup.updateBackup(client, file.getCatalog(), catalogReader);
+    }
+
+    private Catalog createCatalogWithOneGroup() {
+        Catalog catalog = file.getCatalog();
+        return catalog.changeMembers(catalog.getJournalGroup(1), List.of());
     }
 
     private void waitUntilRedundant() throws InterruptedException {

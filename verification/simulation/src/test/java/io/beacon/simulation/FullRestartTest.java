@@ -8,6 +8,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.AdminService;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
@@ -15,6 +16,7 @@ import io.beacon.protocol.codec.PairFailureDecoder;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -31,6 +33,9 @@ class FullRestartTest {
 
     private final ScriptedRun run = new ScriptedRun(1, createPlan());
     private final List<Member> partitions = run.cluster.catalog.getMembers(Role.PARTITION);
+    private final List<SimulatedDisk.Image> initialJournals = run.journals.stream()
+            .map(journal -> run.cluster.getDisk(journal).copyImage())
+            .toList();
     private int droppedCopyCount;
 
     @BeforeEach
@@ -74,6 +79,23 @@ class FullRestartTest {
         restartCoordinators();
 
         checkRestart(firstDownMillis, secondDownMillis);
+    }
+
+    @Test
+    void shouldServeEveryPairAfterARestoreToSmallerBooksWithLessMemory() {
+        run.world.runFor(3 * SECOND);
+        run.simulation.monitor.recordEntryLoss();
+        run.simulation.workload.getLiveTraders().forEach(trader -> trader.stopProcess(false));
+        partitions.forEach(partition -> run.world.getHost(partition.host()).setDirectMemoryLimitBytes(2 << 20));
+        run.cluster.catalog.members().forEach(member -> run.injectFault(member, NodeFault.KILL, SECOND));
+        for (int index = 0; index < initialJournals.size(); index++) {
+            run.cluster.getDisk(run.journals.get(index)).restoreImage(initialJournals.get(index));
+        }
+        run.world.runFor(10 * SECOND);
+
+        run.cluster.callAdmin(AdminService::acceptJournalLoss);
+
+        checkOwners();
     }
 
     @Test
