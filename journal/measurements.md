@@ -445,3 +445,30 @@ slice errors=0 worst=9.28/13.1/9.34/9.41 p50=2.13 refused%=0 cores=14.5 steal%=0
 choke errors=0 worst=22.3/15/19.8/12.2 p50=6.14 refused%=0 cores=14.8 steal%=1 moves/reversed=1/0 delay=84.6 cutover=25.7 response=25.7 duration=7.08 pause=0
 capacity errors=0 worst=-/-/-/inf p50=17 refused%=6.31 cores=11.7 steal%=1 rate=1800749
 ```
+
+## 0.3.0, alternately with 0aabf4a
+
+Each cell has the runs in order. No run had a violation. Steal time was at most 1%, and 4% in the runs of d733b20e.
+
+| Commit | Figure | 0aabf4a | Commit's runs |
+|---|---|---|---|
+| d733b20e | `weak-source`: response | 65, 63.5, 57.3 | 58.1, 32.8, 74.8 |
+| d733b20e | `choke-saturated`: response | 154, 96.8, 59.1 | 39.7, 43.8, 123 |
+| d733b20e | `slow-catch-up`: response | 20, 30.7, 27.9 | 33.5, 20.7, 23.3 |
+| 1ab13440 | `weak-source`: response | 46.8, 62.7, 51.5 | 52.2, 72.7, 76.8 |
+| 1ab13440 | `weak-source`: worst of `hot` | 95.2, 48.6, 49.4 | 56.1, 99.3, 77.3 |
+| 1ab13440 | `weak-source`: worst of `colocated` | 52.5, 59.9, 56.1 | 59.1, 81.9, 79.9 |
+| 1ab13440 | `weak-source-saturated`: response | 67.6, 66, 93.2 | 87, 37.6, 48.6 |
+| 1ab13440 | `weak-source-saturated`: worst of `colocated` | 75.8, 79.9, 91.1 | 86, 78.8, 65 |
+| 1ab13440 | `choke:no-standby`: response | 118, 26.5, 56.6 | 47.6, 23, 126 |
+| 1ab13440 | `venue-local`: response | 16.5, 12.5, 16.6 | 21, 14.1, 30.2 |
+| 1ab13440 | `venue-local`: worst | 18.2, 13, 19.3 | 16.6, 13.5, 33.5 |
+| 1ab13440 | `venue-local`: moves | 40, 74, 19 | 2, 7, 8 |
+| 27e646e5 | `slice`: worst | 10.7, 14.3, 9.02, 20.1, 15.8 | 23.9, 28.5, 55.6, 10.6, 15.6 |
+| 27e646e5 | `slice`: cutover | 7.39, 7.84, 8.03, 7.17, 10.6 | 8, 8.7, 6.82, 7.62, 6.97 |
+| 27e646e5 | `slice`: p50 | 2.3, 2.13, 2.21, 1.91, 2 | 2.59, 2.17, 2.14, 1.88, 2.06 |
+| 27e646e5 | `slice`: cores | 14.7, 14.4, 14.6, 14.2, 14.1 | 15, 14.6, 14.7, 14.3, 14.5 |
+| 27e646e5 | `slice`: duration | 178, 191, 195, 180, 200 | 173, 178, 174, 188, 183 |
+| 27e646e5 | `slice`: pause | 0.712, 0.578, 0.798, 0.463, 0.522 | 0.428, 0.836, 0.232, 0.24, 1.69 |
+| 27e646e5 | `choke`: response | 11.5, 22, 25, 9.09, 13.4 | 32.6, 19.3, 22.9, 28.8, 20.2 |
+| 27e646e5 | `choke`: worst | 55.6, 39.9, 22.7, 81.4, 11.4 | 25.3, 22.8, 25.3, 19.5, 14.1 |
