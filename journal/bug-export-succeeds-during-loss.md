@@ -6,3 +6,4 @@
 - **Fix:** After printing, the command exits with 1 if the leader reports a loss for an exported pair.
 - **Test:** `LostEntriesIT`.
 - **Cost and limits:** Without a leader, the command still exports what the journal holds.
+  It then exits with 0. This is open, and has no test.

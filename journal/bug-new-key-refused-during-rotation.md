@@ -6,3 +6,4 @@
 - **Fix:** A node whose catalog names a secret that it lacks answers an unverifiable key with the retryable `UNAVAILABLE`, on every protocol.
 - **Test:** `LoginTest.shouldNotRejectKeyOfAStagedSecretThatTheGatewayLacks`.
 - **Limit:** a node that has received neither the file nor the catalog still refuses the key.
+  This is open: `LoginTest.shouldNotRejectKeyOfAStagedSecretWithAnOutdatedCatalog` is expected to fail.

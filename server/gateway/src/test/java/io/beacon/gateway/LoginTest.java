@@ -7,12 +7,14 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.HeartbeatEncoder;
 import io.beacon.protocol.codec.ListPairsEncoder;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoginTest {
     private final ScriptedCluster cluster = new ScriptedCluster(1, Map.of("max_pending_fence_count", 16));
@@ -95,6 +97,21 @@ class LoginTest {
         client.logIn(0);
 
         assertThat(client.takeEvents()).containsExactly("DISCONNECT UNAVAILABLE retryable");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the gateway has no evidence of the rotation",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotRejectKeyOfAStagedSecretWithAnOutdatedCatalog() {
+        ApiKeys leaderKeys = new ApiKeys(new byte[] {1});
+        var unused = leaderKeys.applySecrets(cluster.keyState, Stream.empty());
+        client.apiKey = leaderKeys.createKey(new ApiKeys.Identity(1, 1, false));
+
+        client.logIn(0);
+
+        var events = client.takeEvents();
+        BrokenPromiseException.checkPromise(!events.contains("DISCONNECT AUTHENTICATION_FAILED"), "events=" + events);
     }
 
     @Test

@@ -91,6 +91,36 @@ class OrderBurstTest {
         checkPromise(resultNanos < 50 * MILLISECOND, "resultNanos=" + resultNanos);
     }
 
+    @Test
+    void shouldRespondWithinBoundToASustainedOverload() {
+        assertThat(measureOverloadLatencyMillis(MILLISECOND)).isLessThan(50);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a saturated pair still grants MIN_PAIR_WORK",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRespondWithinBoundToASustainedOverloadOnASlowPartition() {
+        long latencyMillis = measureOverloadLatencyMillis(4 * MILLISECOND);
+
+        checkPromise(latencyMillis < 50, "latencyMillis=" + latencyMillis);
+    }
+
+    /** Sends twice round_work_units orders per round. Measures after the backlog from the idle pair's credits. */
+    private long measureOverloadLatencyMillis(long roundDelayNanos) {
+        run = new ScriptedRun(1, TestPlans.createPlan("partition: {round_work_units: 8, slice_work_units: 8}"));
+        var unused = run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
+        CommandFlow flow = new CommandFlow(run, 0);
+        run.cluster.getProcess(run.source).setRoundDelayNanos(roundDelayNanos);
+        flow.sendPeriodically(CommandFlow.UNFILLED_ORDER, 16, roundDelayNanos);
+        run.world.runFor(5 * SECOND);
+
+        long latencyMillis = flow.measureMaxLatencyMillis(SECOND);
+        assertThat(run.cluster.findOwner(ScriptedRun.PAIR_ID)).isEqualTo(run.source);
+        assertThat(flow.trader.getRefusalCount()).isPositive();
+        return latencyMillis;
+    }
+
     private void sendBurst(int orderCount, long workUnitNanos) {
         sendBurst(orderCount, workUnitNanos, 0, 0);
     }

@@ -18,6 +18,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair keeps its owner when a change of owner cannot help. */
 class OwnershipStabilityTest {
+    /** Added to the round trip from the target to the journal: between half of handoff_timeout_millis=50 and all of it. */
+    private static final long JOURNAL_DELAY_NANOS = 28 * MILLISECOND;
+
     @Test
     void shouldNotRepeatAReturnToAHomePartitionThatStaysSlow() {
         ScriptedRun run = startRunWithPendingReturn();
@@ -70,6 +73,50 @@ class OwnershipStabilityTest {
         assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.target);
     }
 
+    @Test
+    void shouldCompleteADrainWithASlowJournal() {
+        ScriptedRun run = startDrainWithSlowJournal(JOURNAL_DELAY_NANOS);
+
+        run.world.runFor(45 * SECOND);
+
+        assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.target);
+        assertThat(countUnconfirmedHandoffs(run)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a completed migration ends the exclusion of a target that reports SLOW",
+            withExceptions = BrokenPromiseException.class)
+    void shouldResumeADrainWithASlowJournalAfterAnUnconfirmedHandoff() {
+        ScriptedRun run = startDrainWithSlowJournal(3 * JOURNAL_DELAY_NANOS);
+        run.world.runFor(8 * SECOND);
+        assertThat(countUnconfirmedHandoffs(run)).isOne();
+
+        setJournalDelay(run, JOURNAL_DELAY_NANOS);
+        run.world.runFor(45 * SECOND);
+
+        Member owner = run.cluster.findOwner(PAIR_ID);
+        assertThat(owner).isNotNull();
+        assertThat(countUnconfirmedHandoffs(run)).isOne();
+        checkPromise(run.target.equals(owner), "owner=" + owner);
+    }
+
+    private static ScriptedRun startDrainWithSlowJournal(long delayNanos) {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("partition: {handoff_timeout_millis: 50}"));
+        setJournalDelay(run, delayNanos);
+        run.world.runFor(SECOND);
+        for (int partitionId : new int[] {0, 2}) {
+            var unused = run.cluster.callAdmin(admin -> admin.setDraining(partitionId, true));
+        }
+        return run;
+    }
+
+    private static void setJournalDelay(ScriptedRun run, long delayNanos) {
+        for (Member journal : run.journals) {
+            run.world.getNetwork().setLinkDelayNanos(run.target.host(), journal.host(), delayNanos / 2);
+        }
+    }
+
     /** The only fast partition has no journal quorum. */
     @Test
     void shouldNotReplaceASlowOwnerWithAnEquallySlowIdlePartition() {
@@ -99,10 +146,14 @@ class OwnershipStabilityTest {
 
     private static void checkAtMostOneUnconfirmedHandoff(ScriptedRun run) {
         run.world.runFor(45 * SECOND);
-        long abortCount = run.cluster.callAdmin(AdminService::getMigrations).stream()
+        long abortCount = countUnconfirmedHandoffs(run);
+        checkPromise(abortCount <= 1, "abortCount=" + abortCount);
+    }
+
+    private static long countUnconfirmedHandoffs(ScriptedRun run) {
+        return run.cluster.callAdmin(AdminService::getMigrations).stream()
                 .filter(migration -> migration.progress().abortReason().equals("HANDOFF_UNCONFIRMED"))
                 .count();
-        checkPromise(abortCount <= 1, "abortCount=" + abortCount);
     }
 
     @Test
