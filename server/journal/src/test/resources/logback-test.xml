@@ -1,5 +1,5 @@
 <configuration>
   <!-- ReplacementTest captures this logger's events. -->
-  <logger name="io.beacon.journal.ReadServer" level="ERROR"/>
+  <logger name="io.beacon.journal.replica.ReadServer" level="ERROR"/>
   <root level="OFF"/>
 </configuration>

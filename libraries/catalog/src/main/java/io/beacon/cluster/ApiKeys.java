@@ -2,8 +2,8 @@ package io.beacon.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.beacon.runtime.ClusterSecrets;
-import io.beacon.runtime.Hmac;
+import io.beacon.runtime.security.ClusterSecrets;
+import io.beacon.runtime.security.Hmac;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;

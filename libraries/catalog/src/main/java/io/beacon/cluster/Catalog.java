@@ -2,7 +2,7 @@ package io.beacon.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.protocol.codec.TradingStatus;
-import io.beacon.runtime.ClusterIdentity;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.beacon.cluster;
 
-import io.beacon.runtime.TlsProtocol;
+import io.beacon.runtime.security.TlsProtocol;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;

@@ -2,7 +2,7 @@ package io.beacon.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.IntNode;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.beacon.cluster;
 
-import io.beacon.runtime.ClusterIdentity;
-import io.beacon.runtime.Disk;
+import io.beacon.runtime.disk.Disk;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

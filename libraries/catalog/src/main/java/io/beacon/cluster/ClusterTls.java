@@ -1,9 +1,9 @@
 package io.beacon.cluster;
 
 import io.beacon.runtime.ClientTls;
-import io.beacon.runtime.FreePorts;
-import io.beacon.runtime.ServerTls;
-import io.beacon.runtime.TlsProtocol;
+import io.beacon.runtime.network.FreePorts;
+import io.beacon.runtime.security.ServerTls;
+import io.beacon.runtime.security.TlsProtocol;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

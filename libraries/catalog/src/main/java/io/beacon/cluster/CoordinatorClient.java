@@ -13,7 +13,7 @@ import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
-import io.beacon.runtime.MetricSource;
+import io.beacon.runtime.metrics.MetricSource;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;

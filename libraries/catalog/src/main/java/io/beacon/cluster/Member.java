@@ -1,7 +1,7 @@
 package io.beacon.cluster;
 
 import io.beacon.runtime.Address;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 
 /**
  * One node of a cluster. It may use the {@link #PORT_COUNT} ports that start at port.

@@ -2,8 +2,8 @@ package io.beacon.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.beacon.runtime.ClusterSecrets;
-import io.beacon.runtime.Hmac;
+import io.beacon.runtime.security.ClusterSecrets;
+import io.beacon.runtime.security.Hmac;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Base64;

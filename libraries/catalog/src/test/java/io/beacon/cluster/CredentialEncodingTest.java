@@ -3,8 +3,8 @@ package io.beacon.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.beacon.runtime.ServerTls;
-import io.beacon.runtime.TlsProtocol;
+import io.beacon.runtime.security.ServerTls;
+import io.beacon.runtime.security.TlsProtocol;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

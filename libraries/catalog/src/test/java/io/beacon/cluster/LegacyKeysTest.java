@@ -3,7 +3,7 @@ package io.beacon.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.runtime.ClusterSecrets;
+import io.beacon.runtime.security.ClusterSecrets;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;

@@ -1,5 +1,9 @@
 package io.beacon.runtime;
 
+import io.beacon.runtime.network.FreePorts;
+import io.beacon.runtime.security.ServerTls;
+import io.beacon.runtime.security.TlsContexts;
+import io.beacon.runtime.security.TlsProtocol;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslContext;
@@ -98,7 +102,7 @@ public final class ClientTls {
         }
     }
 
-    boolean appliesTo(Address server) {
+    public boolean appliesTo(Address server) {
         return !exemptsLoopback || !FreePorts.isLoopback(server);
     }
 

@@ -1,5 +1,9 @@
 package io.beacon.runtime;
 
+import io.beacon.runtime.disk.Disk;
+import io.beacon.runtime.metrics.LatencyRecorder;
+import io.beacon.runtime.metrics.LatencyStage;
+import io.beacon.runtime.metrics.MetricSource;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;

@@ -1,5 +1,18 @@
 package io.beacon.runtime;
 
+import io.beacon.runtime.disk.Disk;
+import io.beacon.runtime.disk.FileDisk;
+import io.beacon.runtime.loop.EventLoop;
+import io.beacon.runtime.loop.PollerList;
+import io.beacon.runtime.loop.ThreadPipe;
+import io.beacon.runtime.loop.ThreadStage;
+import io.beacon.runtime.loop.ThreadWorker;
+import io.beacon.runtime.metrics.LatencyHistogram;
+import io.beacon.runtime.metrics.LatencyStage;
+import io.beacon.runtime.metrics.MetricSource;
+import io.beacon.runtime.network.NettyNetwork;
+import io.beacon.runtime.network.PortProbe;
+import io.beacon.runtime.network.SharedListener;
 import io.netty.channel.Channel;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
@@ -103,12 +116,12 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     /** Returns the accepted connections that the thread has not registered yet. */
-    int getAcceptBacklogCount() {
+    public int getAcceptBacklogCount() {
         return network.getAcceptBacklogCount();
     }
 
     /** Replaces the clock of the time slices, so that a test of them does not depend on scheduling. Call on the thread. */
-    void setSliceClock(LongSupplier busyNanos) {
+    public void setSliceClock(LongSupplier busyNanos) {
         network.setSliceClock(busyNanos);
     }
 
@@ -211,12 +224,12 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     /** Runs flush after this round's pollers, before any socket is written. */
-    void requestPipeFlush(Runnable flush) {
+    public void requestPipeFlush(Runnable flush) {
         pipeFlushes.add(flush);
     }
 
     /** Callable from any thread. */
-    void executeInNextRound(Runnable task) {
+    public void executeInNextRound(Runnable task) {
         loop.executeInNextRound(task);
     }
 

@@ -1,5 +1,7 @@
 package io.beacon.runtime;
 
+import io.beacon.runtime.security.LinkKey;
+import io.beacon.runtime.security.ServerTls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,7 @@ public record NetworkSecurity(
                 linkKey, serverTls, clientTls == null ? null : clientTls.withServerName(hostName), encryptsLinks);
     }
 
-    boolean allowsTls(ConnectionKind kind) {
+    public boolean allowsTls(ConnectionKind kind) {
         return kind != ConnectionKind.INTERNAL || encryptsLinks;
     }
 }

@@ -1,6 +1,7 @@
 package io.beacon.runtime;
 
 import com.sun.management.ThreadMXBean;
+import io.beacon.runtime.network.FreePorts;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package io.beacon.snapshot;
 
-import io.beacon.runtime.Disk;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
+import io.beacon.runtime.disk.Disk;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.beacon.snapshot;
 
 import io.beacon.runtime.Connection;
-import io.beacon.runtime.DiskFile;
+import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.util.Objects;
 import org.agrona.DirectBuffer;

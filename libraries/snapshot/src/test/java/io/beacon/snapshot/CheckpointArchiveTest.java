@@ -3,7 +3,7 @@ package io.beacon.snapshot;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.runtime.Disk;
+import io.beacon.runtime.disk.Disk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.IOException;

@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.store.StoredRecord;
+
 import io.beacon.runtime.RecordStore;
 import java.util.List;
 import java.util.Map;
@@ -7,20 +9,20 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /** The operators' stored settings. */
-final class ControlState {
+public final class ControlState {
     static final String KEY = "control";
 
     private record Document(
             boolean policyEnabled, List<Integer> drainingPartitionIds, List<Integer> addedPartitionIds) {}
 
-    final StoredRecord record;
-    final SortedSet<Integer> drainingPartitionIds = new TreeSet<>();
+    public final StoredRecord record;
+    public final SortedSet<Integer> drainingPartitionIds = new TreeSet<>();
     /** Partitions that release 0.1.0 added by command. They stay in the catalog although the cluster file omits them. */
-    final SortedSet<Integer> addedPartitionIds = new TreeSet<>();
+    public final SortedSet<Integer> addedPartitionIds = new TreeSet<>();
 
-    boolean policyEnabled = true;
+    public boolean policyEnabled = true;
 
-    ControlState(RecordStore store, Map<String, String> records) {
+    public ControlState(RecordStore store, Map<String, String> records) {
         Document stored = StoredRecord.parseRecord(records, KEY, Document.class);
         if (stored != null) {
             policyEnabled = stored.policyEnabled();

@@ -1,10 +1,18 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.catalog.CatalogCopies;
+import io.beacon.coordinator.detection.FailureDetector;
+import io.beacon.coordinator.loss.JournalLosses;
+import io.beacon.coordinator.migration.MigrationLog;
+import io.beacon.coordinator.status.TrafficLog;
+import io.beacon.coordinator.view.ClusterView;
+import io.beacon.coordinator.view.LoadReports;
+
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
-import io.beacon.journal.JournalClient;
-import io.beacon.journal.JournalClientSettings;
+import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.client.JournalClientSettings;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
@@ -16,39 +24,39 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The state that a coordinator keeps whether or not it is the leader. */
-final class CoordinatorContext {
+public final class CoordinatorContext {
     private static final long MAX_CLOCK_STEP_NANOS = 100_000_000;
 
-    final Member member;
-    final Catalog fileCatalog;
-    final CoordinatorSettings settings;
-    final RunClock clock;
+    public final Member member;
+    public final Catalog fileCatalog;
+    public final CoordinatorSettings settings;
+    public final RunClock clock;
     /** Includes this coordinator's own delays, so it must not time a failure. */
-    final RunClock elapsedClock;
+    public final RunClock elapsedClock;
 
-    final ClusterView view;
-    final CatalogCopies copies;
-    final FailureDetector failures;
+    public final ClusterView view;
+    public final CatalogCopies copies;
+    public final FailureDetector failures;
 
-    final LoadReports loadReports;
-    final JournalLosses losses;
-    final MigrationLog migrations;
-    final TrafficLog traffic;
-    final Instructions instructions = new Instructions();
+    public final LoadReports loadReports;
+    public final JournalLosses losses;
+    public final MigrationLog migrations;
+    public final TrafficLog traffic;
+    public final Instructions instructions = new Instructions();
 
-    Supplier<List<String>> storeProblemSource = List::of;
+    public Supplier<List<String>> storeProblemSource = List::of;
     /** The status messages of a leader, which may be this coordinator. */
-    final PeerLiveness leaderHeartbeats;
+    public final PeerLiveness leaderHeartbeats;
     /** The heartbeats of a leader that other nodes relay. */
-    final PeerLiveness relayedLeaderHeartbeats;
+    public final PeerLiveness relayedLeaderHeartbeats;
 
     /** Whether this coordinator is elected, and has not replayed the catalog's log yet. */
-    boolean openingCatalogLog;
+    public boolean openingCatalogLog;
 
-    RandomGenerator keyNonceSource;
+    public RandomGenerator keyNonceSource;
 
     /** Returns the client of a journal group, which the first call connects. */
-    final IntFunction<JournalClient> journalSource;
+    public final IntFunction<JournalClient> journalSource;
 
     CoordinatorContext(
             Environment environment,
@@ -84,7 +92,7 @@ final class CoordinatorContext {
     }
 
     /** Replaces the view's catalog by a newer one, which some leader has stored. */
-    void adoptCatalog(Catalog catalog) {
+    public void adoptCatalog(Catalog catalog) {
         copies.adoptCatalog(catalog);
     }
 }

@@ -1,5 +1,15 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.coordinator.detection.PartitionVerdicts;
+import io.beacon.coordinator.election.ActingLeader;
+import io.beacon.coordinator.election.LeaderElection;
+import io.beacon.coordinator.election.LeaderIsolation;
+import io.beacon.coordinator.status.CoordinatorMetrics;
+import io.beacon.coordinator.status.TrafficLog;
+import io.beacon.coordinator.takeover.PartitionLosses;
+import io.beacon.coordinator.view.NodeConnections;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.ApiKeys;
@@ -9,7 +19,7 @@ import io.beacon.cluster.Member;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.Environment;
-import io.beacon.runtime.MetricSink;
+import io.beacon.runtime.metrics.MetricSink;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

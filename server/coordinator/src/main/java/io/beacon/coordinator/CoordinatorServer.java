@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.api.AdminServer;
+
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
@@ -11,9 +13,9 @@ import io.beacon.coordinator.store.ZooKeeperMonitor;
 import io.beacon.coordinator.store.ZooKeeperStore;
 import io.beacon.coordinator.store.ZooKeeperTls;
 import io.beacon.monitoring.NodeMonitor;
-import io.beacon.runtime.ClusterSecrets;
+import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.runtime.Environment;
-import io.beacon.runtime.ServerTls;
+import io.beacon.runtime.security.ServerTls;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,18 +6,18 @@ import io.beacon.runtime.RunClock;
  * Limits a periodic task to a fifth of the thread's time. With thousands of pairs, back-to-back rounds would otherwise
  * delay the heartbeats until running partitions count as failed.
  */
-final class DutyCycle {
+public final class DutyCycle {
     private static final int PERIOD_FACTOR = 5;
 
     private final RunClock clock;
     private long previousDurationNanos;
     private long nextStartNanos = RunClock.NEVER;
 
-    DutyCycle(RunClock clock) {
+    public DutyCycle(RunClock clock) {
         this.clock = clock;
     }
 
-    void runIfDue(Runnable task) {
+    public void runIfDue(Runnable task) {
         long startNanos = clock.getNanos();
         if (startNanos >= nextStartNanos) {
             task.run();

@@ -1,5 +1,10 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.loss.JournalLosses;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
+import io.beacon.coordinator.view.PartitionView;
+
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Records;
@@ -22,15 +27,15 @@ import io.beacon.runtime.RunClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Encodes the leader's messages to partitions. Any may be lost; callers repeat until a report shows the effect. */
-final class Instructions {
-    static final long REPEAT_INTERVAL_MILLIS = 100;
+public final class Instructions {
+    public static final long REPEAT_INTERVAL_MILLIS = 100;
 
     private static final long MAX_QUEUED_BYTES = 4 << 20;
     private static final UnsafeBuffer NO_PAYLOAD = new UnsafeBuffer(new byte[0]);
 
     private final MessageBuffer message = new MessageBuffer();
 
-    void sendTakeOver(PartitionView partition, PairView pair, JournalLosses.LogEntry required, long validityNanos) {
+    public void sendTakeOver(PartitionView partition, PairView pair, JournalLosses.LogEntry required, long validityNanos) {
         message.beginMessage(new TakeOverPairEncoder())
                 .pairId(pair.getId())
                 .requiredLogId(required.logId())
@@ -44,7 +49,7 @@ final class Instructions {
         sendMessage(partition, payload == null ? NO_PAYLOAD : new UnsafeBuffer(payload));
     }
 
-    void sendRequiredEntry(PartitionView partition, JournalLosses.LogEntry required) {
+    public void sendRequiredEntry(PartitionView partition, JournalLosses.LogEntry required) {
         message.beginMessage(new CommittedEntryEncoder())
                 .pairId(required.logId())
                 .sequence(required.entry().sequence())
@@ -52,12 +57,12 @@ final class Instructions {
         sendMessage(partition, NO_PAYLOAD);
     }
 
-    void sendFollow(PartitionView partition, PairView pair) {
+    public void sendFollow(PartitionView partition, PairView pair) {
         message.beginMessage(new FollowPairEncoder()).pairId(pair.getId());
         sendMessage(partition, NO_PAYLOAD);
     }
 
-    void sendCheckpointDelegation(PairCopy owner, PairCopy standby) {
+    public void sendCheckpointDelegation(PairCopy owner, PairCopy standby) {
         message.beginMessage(new DelegateCheckpointsEncoder())
                 .pairId(owner.pair.getId())
                 .checkpointSequence(Math.max(owner.checkpointSequence, standby.checkpointSequence));
@@ -71,12 +76,12 @@ final class Instructions {
     }
 
     /** Returns false, and sends nothing, if the copy was released within the repeat interval. */
-    boolean sendRelease(PairCopy copy, RunClock clock) {
+    public boolean sendRelease(PairCopy copy, RunClock clock) {
         return sendRelease(copy, copy.pair.highestEpoch, clock);
     }
 
     /** Also releases an owner whose epoch is below endEpoch. */
-    boolean sendRelease(PairCopy copy, long endEpoch, RunClock clock) {
+    public boolean sendRelease(PairCopy copy, long endEpoch, RunClock clock) {
         if (!clock.hasElapsed(copy.releaseSentNanos, REPEAT_INTERVAL_MILLIS)) {
             return false;
         }
@@ -85,12 +90,12 @@ final class Instructions {
         return true;
     }
 
-    void sendRelease(PartitionView partition, PairView pair, long endEpoch) {
+    public void sendRelease(PartitionView partition, PairView pair, long endEpoch) {
         message.beginMessage(new ReleasePairEncoder()).pairId(pair.getId()).observedEpoch(endEpoch);
         sendMessage(partition, NO_PAYLOAD);
     }
 
-    void sendMigrate(PartitionView source, MigrationRecord migration) {
+    public void sendMigrate(PartitionView source, MigrationRecord migration) {
         message.beginMessage(new MigratePairEncoder())
                 .migrationId(migration.migrationId())
                 .pairId(migration.pairId())
@@ -101,7 +106,7 @@ final class Instructions {
         sendMessage(source, NO_PAYLOAD);
     }
 
-    void sendAbort(PartitionView source, MigrationRecord migration, AbortReason reason) {
+    public void sendAbort(PartitionView source, MigrationRecord migration, AbortReason reason) {
         message.beginMessage(new AbortMigrationEncoder())
                 .migrationId(migration.migrationId())
                 .pairId(migration.pairId())
@@ -109,7 +114,7 @@ final class Instructions {
         sendMessage(source, NO_PAYLOAD);
     }
 
-    void sendTradingStatus(PairCopy owner, TradingStatus status, long revision) {
+    public void sendTradingStatus(PairCopy owner, TradingStatus status, long revision) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
         new StatusEntryEncoder()
                 .wrap(entry, 0)

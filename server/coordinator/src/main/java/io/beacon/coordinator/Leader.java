@@ -1,5 +1,22 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.access.AccessChanges;
+import io.beacon.coordinator.access.KeyIssuer;
+import io.beacon.coordinator.access.LostKeys;
+import io.beacon.coordinator.api.PendingRequests;
+import io.beacon.coordinator.catalog.CatalogKeeper;
+import io.beacon.coordinator.catalog.PairAdditions;
+import io.beacon.coordinator.catalog.PairSettingsChanges;
+import io.beacon.coordinator.catalog.TradingStatusChanges;
+import io.beacon.coordinator.loss.LossAcceptances;
+import io.beacon.coordinator.loss.NewestEntries;
+import io.beacon.coordinator.migration.MigrationDriver;
+import io.beacon.coordinator.migration.Placements;
+import io.beacon.coordinator.migration.StandbyPlanner;
+import io.beacon.coordinator.takeover.OwnershipReconciler;
+import io.beacon.coordinator.takeover.PairSizes;
+import io.beacon.coordinator.view.PartitionView;
+
 import io.beacon.cluster.ApiKeys;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.runtime.CoordinatorStore;
@@ -7,23 +24,23 @@ import io.beacon.runtime.RunClock;
 import java.util.Map;
 
 /** One term of leadership: the stored records, and the loop that reconciles the cluster with them. */
-final class Leader {
+public final class Leader {
     private static final long SLOW_INTERVAL_MILLIS = 200;
 
-    final ControlState control;
-    final CatalogKeeper catalogs;
-    final KeyIssuer keys;
-    final Placements placements;
-    final OwnershipReconciler ownership;
-    final MigrationDriver migrations;
-    final TradingStatusChanges tradingStatuses;
-    final PairSettingsChanges pairSettings;
-    final PairAdditions pairAdditions;
-    final AccessChanges accessChanges;
-    final PendingRequests requests;
+    public final ControlState control;
+    public final CatalogKeeper catalogs;
+    public final KeyIssuer keys;
+    public final Placements placements;
+    public final OwnershipReconciler ownership;
+    public final MigrationDriver migrations;
+    public final TradingStatusChanges tradingStatuses;
+    public final PairSettingsChanges pairSettings;
+    public final PairAdditions pairAdditions;
+    public final AccessChanges accessChanges;
+    public final PendingRequests requests;
 
-    final LossAcceptances lossAcceptances;
-    final NewestEntries newestEntries;
+    public final LossAcceptances lossAcceptances;
+    public final NewestEntries newestEntries;
 
     private final LostKeys lostKeys;
     private final PairSizes pairSizes;
@@ -32,7 +49,7 @@ final class Leader {
     private final StandbyPlanner standbys;
     private long slowRoundNanos = RunClock.NEVER;
 
-    Leader(
+    public Leader(
             CoordinatorContext context,
             CatalogLog log,
             CoordinatorStore store,

@@ -1,5 +1,9 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.coordinator.catalog.CatalogAdditions;
+import io.beacon.coordinator.catalog.Membership;
+
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +23,7 @@ import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
-import io.beacon.runtime.ClusterIdentity;
+import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.catalog.CatalogAdditions;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;

@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.api.AdminService;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,5 +1,8 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.coordinator.catalog.CatalogAdditions;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,13 +15,13 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.catalog.ReleasedCatalogLog;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
-import io.beacon.journal.LogWriter;
+import io.beacon.journal.client.LogWriter;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
-import io.beacon.runtime.ClusterIdentity;
+import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.runtime.Environment;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;

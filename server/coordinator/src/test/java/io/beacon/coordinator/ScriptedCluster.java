@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.api.AdminService;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,37 +40,37 @@ import java.util.function.Function;
  * Three real coordinators among scripted nodes in a simulated world. Partitions 0 to 2 are shared and 3 and 4 are
  * spares. Pairs 1 to 9 trade 3,000 commands per second; pair p is at home on partition (p - 1) / 3.
  */
-final class ScriptedCluster {
-    static final byte[] SECRET = "the secret of the scripted cluster".getBytes(UTF_8);
-    static final int PAIR_COUNT = 9;
+public final class ScriptedCluster {
+    public static final byte[] SECRET = "the secret of the scripted cluster".getBytes(UTF_8);
+    public static final int PAIR_COUNT = 9;
     /** The fault suites run a second time with this property. See pom.xml. */
     static final boolean DEFAULT_STANDBYS = Boolean.getBoolean("beacon.defaultStandbys");
 
     record TakeoverOrder(int pairId, int partitionId) {}
 
     /** What the journal would hold, and the traders' demand. */
-    static final class PairLog {
-        List<Integer> disabledAccountIds = List.of();
-        long accessRevision;
-        long statusRevision;
-        long epoch;
+    public static final class PairLog {
+        public List<Integer> disabledAccountIds = List.of();
+        public long accessRevision;
+        public long statusRevision;
+        public long epoch;
         double sequence;
-        double commandsPerSecond;
+        public double commandsPerSecond;
         double workPerCommand = 1;
-        long sizeBytes;
+        public long sizeBytes;
         boolean growing;
         long replayWorkCount;
         /** Runs on each partition that has just replayed or matched the pair's entries. */
         Consumer<ScriptedPartition> onApply = partition -> {};
 
-        TradingStatus tradingStatus = TradingStatus.OPEN;
+        public TradingStatus tradingStatus = TradingStatus.OPEN;
     }
 
-    final SimulatedWorld world;
-    final InMemoryEnsemble ensemble = new InMemoryEnsemble();
-    final Set<TakeoverOrder> takeoverOrders = new LinkedHashSet<>();
-    final List<CoordinatorClient> gatewayShards = new ArrayList<>();
-    Catalog fileCatalog = createCatalog();
+    public final SimulatedWorld world;
+    public final InMemoryEnsemble ensemble = new InMemoryEnsemble();
+    public final Set<TakeoverOrder> takeoverOrders = new LinkedHashSet<>();
+    public final List<CoordinatorClient> gatewayShards = new ArrayList<>();
+    public Catalog fileCatalog = createCatalog();
     byte[] secret = SECRET;
     /** Without DEFAULT_STANDBYS only a large pair has a standby, so that the others exercise recovery without one. */
     CoordinatorSettings settings = DEFAULT_STANDBYS
@@ -95,7 +97,7 @@ final class ScriptedCluster {
     }
 
     /** Returns a ready cluster whose policy has learned the baseline rates. */
-    static ScriptedCluster startCluster(long seed) {
+    public static ScriptedCluster startCluster(long seed) {
         return startCluster(new ScriptedCluster(seed));
     }
 
@@ -143,18 +145,18 @@ final class ScriptedCluster {
         }));
     }
 
-    void restartMembers(Role role) {
+    public void restartMembers(Role role) {
         for (Member member : fileCatalog.getMembers(role)) {
             getProcess(member.getName()).kill();
             startMember(member);
         }
     }
 
-    SimulatedProcess getProcess(String memberName) {
+    public SimulatedProcess getProcess(String memberName) {
         return processes.get(memberName);
     }
 
-    ScriptedPartition getPartition(int partitionId) {
+    public ScriptedPartition getPartition(int partitionId) {
         return partitions.get(partitionId);
     }
 
@@ -162,12 +164,12 @@ final class ScriptedCluster {
         return getProcess("partition-" + partitionId).isAlive();
     }
 
-    PairLog getLog(int pairId) {
+    public PairLog getLog(int pairId) {
         return logs.computeIfAbsent(pairId, key -> new PairLog());
     }
 
     /** Returns the live partition that owns the pair in the log's epoch, or -1. */
-    int getOwnerId(int pairId) {
+    public int getOwnerId(int pairId) {
         for (var entry : partitions.entrySet()) {
             ScriptedPartition.Copy copy = entry.getValue().copies.get(pairId);
             if (copy != null
@@ -180,17 +182,17 @@ final class ScriptedCluster {
         return -1;
     }
 
-    List<Integer> getOwnerIds(int... pairIds) {
+    public List<Integer> getOwnerIds(int... pairIds) {
         return Arrays.stream(pairIds).mapToObj(this::getOwnerId).toList();
     }
 
     /** Returns the name of a running coordinator that considers itself the leader, or null. */
-    String findLeaderName() {
+    public String findLeaderName() {
         CoordinatorNode leader = findLeader();
         return leader == null ? null : leader.getAdmin().getLeadership().coordinator();
     }
 
-    ClusterStatus getStatus() {
+    public ClusterStatus getStatus() {
         return callAdmin(AdminService::getStatus);
     }
 
@@ -203,7 +205,7 @@ final class ScriptedCluster {
     }
 
     /** Runs an operation on the leader's environment, and rethrows its exception outside of it. */
-    <T> T callAdmin(Function<AdminService, T> operation) {
+    public <T> T callAdmin(Function<AdminService, T> operation) {
         waitUntil("a leader", () -> findLeader() != null);
         AtomicReference<T> result = new AtomicReference<>();
         AtomicReference<RuntimeException> failure = new AtomicReference<>();
@@ -220,7 +222,7 @@ final class ScriptedCluster {
         return result.get();
     }
 
-    <T> T completeRequest(Function<AdminService, CompletableFuture<T>> operation) {
+    public <T> T completeRequest(Function<AdminService, CompletableFuture<T>> operation) {
         CompletableFuture<T> result = callAdmin(operation);
         waitUntil("the admin response", result::isDone);
         return result.join();
@@ -232,18 +234,18 @@ final class ScriptedCluster {
         return callAdmin(read);
     }
 
-    void waitUntilReady() {
+    public void waitUntilReady() {
         waitUntil("a ready cluster", () -> findLeader() != null && getStatus().ready());
     }
 
-    void waitUntil(String description, BooleanSupplier condition) {
+    public void waitUntil(String description, BooleanSupplier condition) {
         for (int elapsedMillis = 0; elapsedMillis < 60_000 && !condition.getAsBoolean(); elapsedMillis += 5) {
             runMillis(5);
         }
         assertThat(condition.getAsBoolean()).as(description).isTrue();
     }
 
-    void runMillis(long durationMillis) {
+    public void runMillis(long durationMillis) {
         world.runFor(MILLISECONDS.toNanos(durationMillis));
     }
 

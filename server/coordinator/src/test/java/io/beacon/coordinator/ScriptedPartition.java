@@ -36,7 +36,7 @@ import org.agrona.DirectBuffer;
  * A partition that follows the coordinator's side of cluster.xml without a journal or a book. Its load comes from the
  * rates in {@link ScriptedCluster.PairLog}, with a capacity of one million units of work per second.
  */
-final class ScriptedPartition implements CoordinatorClient.Listener {
+public final class ScriptedPartition implements CoordinatorClient.Listener {
     static final double CAPACITY_PER_SECOND = 1_000_000;
     private static final double MATCHING_FRACTION = 0.45;
 
@@ -65,17 +65,17 @@ final class ScriptedPartition implements CoordinatorClient.Listener {
         AbortReason abortReason = AbortReason.NONE;
     }
 
-    final Map<Integer, Copy> copies = new TreeMap<>();
-    final CoordinatorClient client;
+    public final Map<Integer, Copy> copies = new TreeMap<>();
+    public final CoordinatorClient client;
     boolean commitsStall;
-    boolean takeoversStall;
+    public boolean takeoversStall;
     /** Whether the memory of a stalled takeover keeps growing. */
     boolean loadsCheckpoints;
 
     boolean refusesMigrations;
-    boolean discardsEntries;
+    public boolean discardsEntries;
     /** Whether it drops a pair that another partition has taken over, without an order to release it. */
-    boolean detectsFencing;
+    public boolean detectsFencing;
 
     String notReadyReason;
 

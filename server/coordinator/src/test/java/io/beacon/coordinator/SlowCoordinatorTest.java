@@ -13,7 +13,7 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.admin.AdminMessages.Leadership;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -3,7 +3,7 @@ package io.beacon.feed;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import io.beacon.runtime.DiskFile;
+import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;

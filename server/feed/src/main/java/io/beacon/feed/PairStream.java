@@ -3,7 +3,7 @@ package io.beacon.feed;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.protocol.EntryMark;
 import io.beacon.runtime.Environment;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.beacon.feed;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import io.beacon.runtime.Disk;
-import io.beacon.runtime.DiskFile;
+import io.beacon.runtime.disk.Disk;
+import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.beacon.feed;
 
-import io.beacon.runtime.Disk;
+import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.beacon.feed;
 
 import io.beacon.cluster.LossReporter;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.protocol.EntryMark;
 import io.beacon.runtime.Environment;
 import org.jspecify.annotations.Nullable;

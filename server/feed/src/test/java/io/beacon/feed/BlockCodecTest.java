@@ -4,7 +4,7 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.beacon.runtime.DiskFile;
+import io.beacon.runtime.disk.DiskFile;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.beacon.fix;
 
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;

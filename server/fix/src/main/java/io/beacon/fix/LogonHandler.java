@@ -1,7 +1,7 @@
 package io.beacon.fix;
 
 import io.beacon.fixprotocol.InboundMessage;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 
 /** Decides whose session a Logon opens. */
 interface LogonHandler {

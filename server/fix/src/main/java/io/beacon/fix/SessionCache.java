@@ -1,6 +1,6 @@
 package io.beacon.fix;
 
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

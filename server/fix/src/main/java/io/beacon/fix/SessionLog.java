@@ -3,8 +3,8 @@ package io.beacon.fix;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static java.util.Objects.requireNonNull;
 
-import io.beacon.journal.JournalClient;
-import io.beacon.journal.LogWriter;
+import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.client.LogWriter;
 import io.beacon.replay.LogReader;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,6 +1,6 @@
 package io.beacon.fix;
 
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -2,7 +2,7 @@ package io.beacon.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionKind;
 import java.util.HashSet;

@@ -12,7 +12,7 @@ import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.CoordinatorNode;
 import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.feed.FeedNode;

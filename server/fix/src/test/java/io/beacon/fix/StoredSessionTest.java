@@ -3,7 +3,7 @@ package io.beacon.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.protocol.Records;
 import org.junit.jupiter.api.Test;
 

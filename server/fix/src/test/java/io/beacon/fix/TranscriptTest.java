@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.beacon.cluster.Role;
 import io.beacon.fixprotocol.InboundMessage;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.runtime.Address;
 import java.io.IOException;
 import java.nio.file.Files;

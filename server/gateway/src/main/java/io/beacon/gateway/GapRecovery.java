@@ -4,7 +4,7 @@ import io.beacon.cluster.PairSubscription;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesEncoder;
-import io.beacon.runtime.TransportTimeouts;
+import io.beacon.runtime.network.TransportTimeouts;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 

@@ -6,7 +6,7 @@ import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
-import io.beacon.runtime.TransportTimeouts;
+import io.beacon.runtime.network.TransportTimeouts;
 
 /**
  * Mirrors the timeouts with which a pair's owner declares this shard lost. The owner's notice cannot cross the fault that

@@ -14,7 +14,7 @@ import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
-import io.beacon.runtime.LatencyStage;
+import io.beacon.runtime.metrics.LatencyStage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -2,7 +2,7 @@ package io.beacon.gateway;
 
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.protocol.codec.GatewayTrafficEncoder;
-import io.beacon.runtime.LatencyBuckets;
+import io.beacon.runtime.metrics.LatencyBuckets;
 
 /** The results that a shard or a gateway has sent to its clients on one pair since the last GatewayTraffic report. */
 final class PairTraffic {

@@ -17,7 +17,7 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Link;
-import io.beacon.runtime.TransportTimeouts;
+import io.beacon.runtime.network.TransportTimeouts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

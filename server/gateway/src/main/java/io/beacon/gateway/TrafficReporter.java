@@ -1,14 +1,14 @@
 package io.beacon.gateway;
 
-import static io.beacon.runtime.LatencyBuckets.BUCKETS_PER_DOUBLING;
-import static io.beacon.runtime.LatencyBuckets.BUCKET_COUNT;
+import static io.beacon.runtime.metrics.LatencyBuckets.BUCKETS_PER_DOUBLING;
+import static io.beacon.runtime.metrics.LatencyBuckets.BUCKET_COUNT;
 
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.GatewayTrafficEncoder;
 import io.beacon.protocol.codec.RefusalReason;
-import io.beacon.runtime.LatencyBuckets;
-import io.beacon.runtime.Metric;
-import io.beacon.runtime.MetricSink;
+import io.beacon.runtime.metrics.LatencyBuckets;
+import io.beacon.runtime.metrics.Metric;
+import io.beacon.runtime.metrics.MetricSink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,9 +1,9 @@
 package io.beacon.journal;
 
 /** Identifies an entry, and thereby the whole log up to it, because an epoch has one writer. */
-record LogPosition(long sequence, long epoch) {
+public record LogPosition(long sequence, long epoch) {
     /** Returns whether a log that ends here is preferred to one that ends at other. */
-    boolean isAfter(LogPosition other) {
+    public boolean isAfter(LogPosition other) {
         return epoch > other.epoch || (epoch == other.epoch && sequence > other.sequence);
     }
 }

@@ -6,28 +6,28 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The entries of the frame that was decoded last, both at their fixed length and as they arrived. */
-final class ReceivedEntries {
+public final class ReceivedEntries {
     private final EntryCodec codec = new EntryCodec();
     private final UnsafeBuffer payload = new UnsafeBuffer();
     private int entryCount;
 
     /** Returns this object, which is valid as long as the frame. */
-    ReceivedEntries decodeFrame(DirectBuffer frame, int offset, int length) {
+    public ReceivedEntries decodeFrame(DirectBuffer frame, int offset, int length) {
         int payloadOffset = Messages.getPayloadOffset(frame, offset);
         payload.wrap(frame, payloadOffset, offset + length - payloadOffset);
         entryCount = codec.decodeEntries(payload, 0, payload.capacity());
         return this;
     }
 
-    int getEntryCount() {
+    public int getEntryCount() {
         return entryCount;
     }
 
-    DirectBuffer getEntries() {
+    public DirectBuffer getEntries() {
         return codec.getEntries();
     }
 
-    DirectBuffer getPayload() {
+    public DirectBuffer getPayload() {
         return payload;
     }
 }

@@ -15,8 +15,8 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Links to several replicas, which are addressed by their index in the list of members. They follow a replica that moves. */
-final class ReplicaLinks {
-    interface Listener {
+public final class ReplicaLinks {
+    public interface Listener {
         /** The link was opened or closed. Requests on its previous connection get no answer. */
         void onLinkChange(int linkIndex);
 
@@ -30,7 +30,7 @@ final class ReplicaLinks {
     private final List<Link> links = new ArrayList<>();
     private List<Member> members;
 
-    ReplicaLinks(Environment environment, Supplier<List<Member>> memberSource, Listener listener) {
+    public ReplicaLinks(Environment environment, Supplier<List<Member>> memberSource, Listener listener) {
         this.environment = environment;
         this.listener = listener;
         members = memberSource.get();
@@ -38,25 +38,24 @@ final class ReplicaLinks {
         environment.scheduleRepeating(ADDRESS_CHECK_NANOS, () -> updateMembers(memberSource.get()));
     }
 
-    int getLinkCount() {
+    public int getLinkCount() {
         return links.size();
     }
 
-    @Nullable
-    Connection getConnection(int linkIndex) {
+    public @Nullable Connection getConnection(int linkIndex) {
         return links.get(linkIndex).getConnection();
     }
 
-    boolean isConnected(int linkIndex) {
+    public boolean isConnected(int linkIndex) {
         return getConnection(linkIndex) != null;
     }
 
     /** Sends the message, or discards it if the link is down. */
-    void sendMessage(int linkIndex, MessageBuffer message) {
+    public void sendMessage(int linkIndex, MessageBuffer message) {
         links.get(linkIndex).send(message.getBuffer(), message.getLength());
     }
 
-    void broadcastMessage(MessageBuffer message) {
+    public void broadcastMessage(MessageBuffer message) {
         for (int linkIndex = 0; linkIndex < links.size(); linkIndex++) {
             sendMessage(linkIndex, message);
         }

@@ -1,11 +1,13 @@
 package io.beacon.journal;
 
-import static io.beacon.journal.JournalFiles.ARCHIVE_DIRECTORY;
-import static io.beacon.journal.JournalFiles.OFFLOAD_DIRECTORY;
 import static io.beacon.journal.SimulatedGroup.SECOND;
+import static io.beacon.journal.storage.JournalFiles.ARCHIVE_DIRECTORY;
+import static io.beacon.journal.storage.JournalFiles.OFFLOAD_DIRECTORY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.journal.storage.JournalFiles;
+import io.beacon.journal.storage.Marker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

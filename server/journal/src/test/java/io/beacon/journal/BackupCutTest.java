@@ -4,6 +4,10 @@ import static io.beacon.journal.SimulatedGroup.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.journal.archive.ArchiveReader;
+import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.storage.JournalFiles;
+import io.beacon.journal.storage.ReplicaState;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;

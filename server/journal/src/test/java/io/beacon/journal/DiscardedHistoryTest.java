@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Reader;
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.journal.storage.JournalFiles;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.journal.SimulatedClient.Handoff;
 import io.beacon.journal.SimulatedClient.Reader;
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.journal.storage.JournalFiles;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedNetwork;
 import io.beacon.simulatedruntime.SimulatedWorld;

@@ -4,6 +4,8 @@ import static io.beacon.journal.SimulatedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.storage.JournalFiles;
 import io.beacon.protocol.Records;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;

@@ -1,9 +1,11 @@
 package io.beacon.journal;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.client.LogWriter;
 import io.beacon.replay.LogReader;
-import io.beacon.runtime.FreePorts;
 import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.network.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -5,6 +5,15 @@ import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.journal.archive.IndexBuilder;
+import io.beacon.journal.archive.IndexPage;
+import io.beacon.journal.archive.IndexRow;
+import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.replica.Acceptor;
+import io.beacon.journal.storage.JournalFiles;
+import io.beacon.journal.storage.PairLog;
+import io.beacon.journal.storage.ReplicaState;
+import io.beacon.journal.storage.StorageLoader;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
 import java.util.List;

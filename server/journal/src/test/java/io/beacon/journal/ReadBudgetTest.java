@@ -5,6 +5,9 @@ import static io.beacon.journal.SimulatedGroup.SECOND;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.journal.client.JournalClientSettings;
+import io.beacon.journal.client.Takeover;
+import io.beacon.journal.client.WriterChannel;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.JournalReadEncoder;
 import io.beacon.runtime.Connection;

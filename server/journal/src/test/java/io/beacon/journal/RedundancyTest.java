@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.storage.JournalFiles;
 import io.beacon.simulatedruntime.SimulatedNetwork;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;

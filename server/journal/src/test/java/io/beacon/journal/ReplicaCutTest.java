@@ -5,6 +5,7 @@ import static io.beacon.journal.SimulatedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.journal.recovery.IncarnationVectors;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.JournalRecoverDecoder;
 import io.beacon.simulatedruntime.SimulatedNetwork;

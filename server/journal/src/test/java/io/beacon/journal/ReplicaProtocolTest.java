@@ -2,6 +2,7 @@ package io.beacon.journal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.journal.storage.JournalFiles;
 import org.junit.jupiter.api.Test;
 
 /** Checks a replica's rules with single messages. */

@@ -6,6 +6,7 @@ import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.journal.client.JournalClientSettings;
 import io.beacon.simulatedruntime.SimulatedNetwork;
 import java.util.List;
 import java.util.stream.IntStream;

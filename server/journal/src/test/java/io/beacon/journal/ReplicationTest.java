@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.beacon.journal.SimulatedClient.Handoff;
 import io.beacon.journal.SimulatedClient.Reader;
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.journal.client.JournalClientSettings;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.JournalCommitNoticeDecoder;

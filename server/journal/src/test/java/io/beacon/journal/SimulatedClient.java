@@ -4,6 +4,9 @@ import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.client.JournalClientSettings;
+import io.beacon.journal.client.LogWriter;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryEncoder;

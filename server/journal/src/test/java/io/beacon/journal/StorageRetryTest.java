@@ -3,8 +3,12 @@ package io.beacon.journal;
 import static io.beacon.journal.SimulatedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.runtime.Disk;
-import io.beacon.runtime.DiskFile;
+import io.beacon.journal.storage.JournalFiles;
+import io.beacon.journal.storage.Segment;
+import io.beacon.journal.storage.SegmentFormat;
+import io.beacon.journal.storage.StateRecords;
+import io.beacon.runtime.disk.Disk;
+import io.beacon.runtime.disk.DiskFile;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.IOException;

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.journal.SimulatedClient.Writer;
-import io.beacon.runtime.DiskFile;
+import io.beacon.journal.archive.ArchiveReader;
+import io.beacon.journal.storage.JournalFiles;
+import io.beacon.journal.storage.SegmentFormat;
+import io.beacon.journal.storage.StorageLoader;
+import io.beacon.runtime.disk.DiskFile;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -2,12 +2,12 @@ package io.beacon.monitoring;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.beacon.runtime.LatencyBuckets;
-import io.beacon.runtime.LatencyHistogram;
-import io.beacon.runtime.LatencyStage;
-import io.beacon.runtime.Metric;
-import io.beacon.runtime.MetricSink;
 import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.metrics.LatencyBuckets;
+import io.beacon.runtime.metrics.LatencyHistogram;
+import io.beacon.runtime.metrics.LatencyStage;
+import io.beacon.runtime.metrics.Metric;
+import io.beacon.runtime.metrics.MetricSink;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.beacon.monitoring;
 
-import io.beacon.runtime.Metric;
-import io.beacon.runtime.MetricSink;
-import io.beacon.runtime.MetricSource;
+import io.beacon.runtime.metrics.Metric;
+import io.beacon.runtime.metrics.MetricSink;
+import io.beacon.runtime.metrics.MetricSource;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.beacon.monitoring;
 
-import io.beacon.runtime.Metric;
-import io.beacon.runtime.MetricSource;
 import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.metrics.Metric;
+import io.beacon.runtime.metrics.MetricSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.beacon.monitoring;
 
-import io.beacon.runtime.Metric;
+import io.beacon.runtime.metrics.Metric;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;

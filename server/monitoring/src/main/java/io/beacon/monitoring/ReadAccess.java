@@ -1,9 +1,9 @@
 package io.beacon.monitoring;
 
 import io.beacon.runtime.Address;
-import io.beacon.runtime.ClusterSecrets;
-import io.beacon.runtime.FreePorts;
-import io.beacon.runtime.Hmac;
+import io.beacon.runtime.network.FreePorts;
+import io.beacon.runtime.security.ClusterSecrets;
+import io.beacon.runtime.security.Hmac;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.LegacyCatalog;
-import io.beacon.runtime.Disk;
+import io.beacon.runtime.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,12 +2,12 @@ package io.beacon.node;
 
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
-import io.beacon.journal.ArchiveDirectories;
+import io.beacon.journal.archive.ArchiveDirectories;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
-import io.beacon.runtime.Metric;
-import io.beacon.runtime.MetricSink;
-import io.beacon.runtime.MetricSource;
+import io.beacon.runtime.metrics.Metric;
+import io.beacon.runtime.metrics.MetricSink;
+import io.beacon.runtime.metrics.MetricSource;
 import io.beacon.snapshot.CheckpointServer;
 import io.beacon.snapshot.CheckpointSettings;
 import java.io.File;

@@ -6,7 +6,7 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.runtime.Address;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package io.beacon.node;
 
 import io.beacon.cluster.SecretFiles;
 import io.beacon.cluster.SecretRotation;
-import io.beacon.runtime.ClusterSecrets;
+import io.beacon.runtime.security.ClusterSecrets;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package io.beacon.node;
 import io.beacon.coordinator.store.ZooKeeperMonitor;
 import io.beacon.coordinator.store.ZooKeeperTls;
 import io.beacon.runtime.Address;
-import io.beacon.runtime.MetricSource;
+import io.beacon.runtime.metrics.MetricSource;
 import org.jspecify.annotations.Nullable;
 
 /** Asks this process's ZooKeeper member whether it serves requests. */

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.runtime.FileDisk;
+import io.beacon.runtime.disk.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,7 +10,7 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorServer;
 import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.monitoring.NodeMonitor;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;

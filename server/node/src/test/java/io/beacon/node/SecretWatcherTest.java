@@ -3,7 +3,7 @@ package io.beacon.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.runtime.ClusterSecrets;
+import io.beacon.runtime.security.ClusterSecrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,8 +7,8 @@ import io.beacon.partition.lifecycle.PageAccounting;
 import io.beacon.partition.lifecycle.PairLifecycle;
 import io.beacon.partition.lifecycle.PairTable;
 import io.beacon.partition.matcher.PairReplica;
-import io.beacon.runtime.Metric;
-import io.beacon.runtime.MetricSink;
+import io.beacon.runtime.metrics.Metric;
+import io.beacon.runtime.metrics.MetricSink;
 
 /** Reads a partition's metrics from the counters that it keeps anyway. */
 final class PartitionMetrics {

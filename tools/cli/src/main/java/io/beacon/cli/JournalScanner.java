@@ -5,7 +5,7 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
 import io.beacon.protocol.codec.OutcomeDecoder;

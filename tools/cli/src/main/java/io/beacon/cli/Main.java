@@ -1,7 +1,7 @@
 package io.beacon.cli;
 
 import io.beacon.coordinator.admin.AdminException;
-import io.beacon.runtime.FileDisk;
+import io.beacon.runtime.disk.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

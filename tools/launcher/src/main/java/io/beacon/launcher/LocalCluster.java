@@ -6,7 +6,7 @@ import io.beacon.node.LogRotation;
 import io.beacon.node.Machine;
 import io.beacon.node.PidFile;
 import io.beacon.runtime.Address;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package io.beacon.simulatedruntime;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
-import io.beacon.runtime.TransportTimeouts;
+import io.beacon.runtime.network.TransportTimeouts;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;

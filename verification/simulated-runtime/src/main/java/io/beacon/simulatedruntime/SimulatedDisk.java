@@ -1,6 +1,6 @@
 package io.beacon.simulatedruntime;
 
-import io.beacon.runtime.Disk;
+import io.beacon.runtime.disk.Disk;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.beacon.simulatedruntime;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
-import io.beacon.runtime.TransportTimeouts;
+import io.beacon.runtime.network.TransportTimeouts;
 import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.util.ArrayList;

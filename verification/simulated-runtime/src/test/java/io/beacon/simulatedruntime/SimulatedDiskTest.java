@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.beacon.runtime.Disk;
-import io.beacon.runtime.DiskFile;
 import io.beacon.runtime.Worker;
+import io.beacon.runtime.disk.Disk;
+import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -8,7 +8,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.feed.FeedSettings;
 import io.beacon.gateway.GatewaySettings;
-import io.beacon.journal.JournalClientSettings;
+import io.beacon.journal.client.JournalClientSettings;
 import io.beacon.journal.JournalSettings;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.snapshot.CheckpointSettings;

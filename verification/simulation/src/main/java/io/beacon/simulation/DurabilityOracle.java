@@ -4,7 +4,7 @@ import io.beacon.cluster.Member;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryDecoder;
-import io.beacon.runtime.DiskFile;
+import io.beacon.runtime.disk.DiskFile;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -6,7 +6,7 @@ import static io.beacon.simulation.Choices.SECOND;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.JournalFenceDecoder;
 import java.util.ArrayList;

@@ -6,7 +6,7 @@ import static io.beacon.simulation.Choices.SECOND;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.api.AdminService;
 import java.util.ArrayList;
 import java.util.List;
 

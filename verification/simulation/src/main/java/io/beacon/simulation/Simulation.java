@@ -1,7 +1,7 @@
 package io.beacon.simulation;
 
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.history.VerificationResult;
 import io.beacon.protocol.Messages;

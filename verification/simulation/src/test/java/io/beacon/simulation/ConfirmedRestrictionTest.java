@@ -9,7 +9,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryEncoder;

@@ -10,7 +10,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.EntryType;

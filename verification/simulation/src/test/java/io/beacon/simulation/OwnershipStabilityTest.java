@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.coordinator.AdminService;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.admin.ClusterStatus;
 import org.junit.jupiter.api.Test;
 

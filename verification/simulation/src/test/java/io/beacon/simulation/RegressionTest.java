@@ -11,7 +11,7 @@ import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.MigrationRecord;
-import io.beacon.journal.JournalClientSettings;
+import io.beacon.journal.client.JournalClientSettings;
 import io.beacon.journal.JournalSettings;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;

@@ -13,7 +13,7 @@ import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.StoreCheckpointDecoder;
-import io.beacon.runtime.DiskFile;
+import io.beacon.runtime.disk.DiskFile;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;

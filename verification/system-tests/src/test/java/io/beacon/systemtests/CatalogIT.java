@@ -18,7 +18,7 @@ import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Side;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import io.beacon.systemtests.StoredDataFixture.Expected;
 import io.beacon.systemtests.StoredDataFixture.ExpectedPair;
 import io.beacon.systemtests.TestCommands.CommandResult;

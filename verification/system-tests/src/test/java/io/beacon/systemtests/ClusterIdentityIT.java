@@ -11,7 +11,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.YamlFiles;
 import io.beacon.protocol.codec.Side;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.YamlFiles;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
 import java.net.Socket;

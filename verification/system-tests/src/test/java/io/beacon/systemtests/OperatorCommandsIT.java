@@ -16,7 +16,7 @@ import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.launcher.LocalCluster;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Address;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.nio.file.Path;
 import java.time.Duration;

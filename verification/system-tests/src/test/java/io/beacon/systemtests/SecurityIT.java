@@ -25,7 +25,7 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.ClientTls;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

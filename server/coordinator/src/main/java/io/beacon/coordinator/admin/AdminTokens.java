@@ -1,6 +1,6 @@
 package io.beacon.coordinator.admin;
 
-import io.beacon.runtime.Hmac;
+import io.beacon.runtime.security.Hmac;
 import java.util.HexFormat;
 
 /** Derives the admin API's bearer token. The token does not reveal the cluster secret. */

@@ -3,7 +3,7 @@ package io.beacon.coordinator.catalog;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.replay.LogReader;
 import java.util.HashMap;
 import java.util.Map;

@@ -7,7 +7,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogChange;
 import io.beacon.cluster.Json;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.RecordStore;
 import java.util.Collections;

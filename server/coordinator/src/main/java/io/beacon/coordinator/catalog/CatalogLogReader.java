@@ -1,7 +1,7 @@
 package io.beacon.coordinator.catalog;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
 import java.util.concurrent.TimeUnit;

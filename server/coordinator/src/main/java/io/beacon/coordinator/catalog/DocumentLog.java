@@ -4,8 +4,8 @@ import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.beacon.journal.JournalClient;
-import io.beacon.journal.LogWriter;
+import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.client.LogWriter;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.replay.LogReader;

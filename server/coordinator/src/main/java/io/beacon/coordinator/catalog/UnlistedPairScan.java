@@ -2,7 +2,7 @@ package io.beacon.coordinator.catalog;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.protocol.ConfigurationFields;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.ConfigurationEntryDecoder;

@@ -2,7 +2,7 @@ package io.beacon.coordinator.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.beacon.runtime.Hmac;
+import io.beacon.runtime.security.Hmac;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;

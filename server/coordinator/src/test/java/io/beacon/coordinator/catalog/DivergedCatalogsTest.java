@@ -13,7 +13,7 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.SkippedVersions;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
 import io.beacon.protocol.codec.TradingStatus;
-import io.beacon.runtime.ClusterSecrets;
+import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.Map;

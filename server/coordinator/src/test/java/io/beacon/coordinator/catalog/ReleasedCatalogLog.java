@@ -3,7 +3,7 @@ package io.beacon.coordinator.catalog;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogChange;
 import io.beacon.cluster.Json;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.runtime.Environment;
 
 /** Appends the first catalog without a clusterId, as release 0.2.0 did. */

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;

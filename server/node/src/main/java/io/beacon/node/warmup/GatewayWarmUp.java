@@ -8,7 +8,7 @@ import io.beacon.gateway.Gateway;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.gateway.GatewayShard;
 import io.beacon.partition.PartitionSettings;
-import io.beacon.runtime.Hmac;
+import io.beacon.runtime.security.Hmac;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.NetworkSecurity;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.beacon.node.warmup;
 
-import io.beacon.runtime.Disk;
-import io.beacon.runtime.DiskFile;
+import io.beacon.runtime.disk.Disk;
+import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.beacon.cluster.Role;
 import io.beacon.cluster.YamlFiles;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.runtime.Address;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import io.beacon.runtime.NetworkSecurity;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -4,7 +4,7 @@ import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.PeerLiveness;

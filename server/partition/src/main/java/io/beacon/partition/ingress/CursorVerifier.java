@@ -1,7 +1,7 @@
 package io.beacon.partition.ingress;
 
 import io.beacon.cluster.LossReporter;
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.SubscriptionRejection;

@@ -10,7 +10,7 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
-import io.beacon.runtime.TransportTimeouts;
+import io.beacon.runtime.network.TransportTimeouts;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;

@@ -1,6 +1,6 @@
 package io.beacon.partition.lifecycle;
 
-import io.beacon.journal.LogWriter;
+import io.beacon.journal.client.LogWriter;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.sequencer.WriterEvents;
 import org.agrona.collections.Int2IntHashMap;

@@ -3,7 +3,7 @@ package io.beacon.partition.lifecycle;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
-import io.beacon.journal.LogWriter;
+import io.beacon.journal.client.LogWriter;
 import io.beacon.matching.PairState;
 import io.beacon.partition.checkpoint.CheckpointSchedule;
 import io.beacon.partition.context.PartitionContext;

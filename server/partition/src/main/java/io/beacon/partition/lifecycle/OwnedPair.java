@@ -1,6 +1,6 @@
 package io.beacon.partition.lifecycle;
 
-import io.beacon.journal.LogWriter;
+import io.beacon.journal.client.LogWriter;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.checkpoint.CheckpointSchedule;
 import io.beacon.partition.context.PartitionContext;

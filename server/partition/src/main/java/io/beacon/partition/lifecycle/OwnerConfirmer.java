@@ -2,7 +2,7 @@ package io.beacon.partition.lifecycle;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.journal.LogWriter;
+import io.beacon.journal.client.LogWriter;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.codec.OwnerConfirmedEncoder;

@@ -1,7 +1,7 @@
 package io.beacon.partition.lifecycle;
 
-import io.beacon.runtime.LatencyRecorder;
-import io.beacon.runtime.LatencyStage;
+import io.beacon.runtime.metrics.LatencyRecorder;
+import io.beacon.runtime.metrics.LatencyStage;
 import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;

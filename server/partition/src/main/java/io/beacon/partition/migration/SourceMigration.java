@@ -19,7 +19,7 @@ import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
-import io.beacon.runtime.TransportTimeouts;
+import io.beacon.runtime.network.TransportTimeouts;
 import io.beacon.runtime.Worker;
 import io.beacon.snapshot.SnapshotSender;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.beacon.partition.migration;
 
-import io.beacon.journal.JournalClient;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.matching.PairState;
 import io.beacon.matching.SnapshotException;
 import io.beacon.partition.context.PartitionContext;

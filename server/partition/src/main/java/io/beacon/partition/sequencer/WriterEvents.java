@@ -1,6 +1,6 @@
 package io.beacon.partition.sequencer;
 
-import io.beacon.journal.LogWriter;
+import io.beacon.journal.client.LogWriter;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Records;
 import org.agrona.DirectBuffer;

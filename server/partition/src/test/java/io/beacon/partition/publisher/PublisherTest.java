@@ -6,7 +6,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.journal.JournalClientSettings;
+import io.beacon.journal.client.JournalClientSettings;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.protocol.Messages;

@@ -3,7 +3,7 @@ package io.beacon.bench.distributed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.cluster.Json;
-import io.beacon.runtime.Hmac;
+import io.beacon.runtime.security.Hmac;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

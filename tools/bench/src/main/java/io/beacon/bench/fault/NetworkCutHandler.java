@@ -4,7 +4,7 @@ import io.beacon.cluster.Member;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.NettyEnvironment;
-import io.beacon.runtime.TransportTimeouts;
+import io.beacon.runtime.network.TransportTimeouts;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;

@@ -8,7 +8,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.ProcessSettings;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.Address;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import io.beacon.runtime.NetworkSecurity;
 import java.util.ArrayList;
 import java.util.Collections;

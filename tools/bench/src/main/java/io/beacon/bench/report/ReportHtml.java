@@ -2,7 +2,7 @@ package io.beacon.bench.report;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.beacon.coordinator.ConsoleFiles;
+import io.beacon.coordinator.api.ConsoleFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

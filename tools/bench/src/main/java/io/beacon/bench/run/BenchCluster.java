@@ -16,7 +16,7 @@ import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminMessages;
 import io.beacon.launcher.LocalCluster;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

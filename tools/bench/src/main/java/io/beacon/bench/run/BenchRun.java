@@ -19,7 +19,7 @@ import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.history.HistoryVerifier;
 import io.beacon.history.VerificationResult;
 import io.beacon.runtime.Address;
-import io.beacon.runtime.FreePorts;
+import io.beacon.runtime.network.FreePorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

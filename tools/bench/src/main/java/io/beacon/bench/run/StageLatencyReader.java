@@ -6,7 +6,7 @@ import io.beacon.cluster.Member;
 import io.beacon.monitoring.LatencySummary;
 import io.beacon.monitoring.ReadAccess;
 import io.beacon.runtime.ClientTls;
-import io.beacon.runtime.HttpUris;
+import io.beacon.runtime.network.HttpUris;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

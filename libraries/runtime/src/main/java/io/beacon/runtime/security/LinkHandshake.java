@@ -1,0 +1,152 @@
+package io.beacon.runtime.security;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.beacon.runtime.Address;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/**
+ * One end of the mutual authentication of an internal connection. Each end sends MAGIC, its protocol version, a nonce,
+ * the listening member's name, its own name, its clusterId and a proof. The listener sends its proof only after
+ * it has verified the connector's, and zeros if that was invalid.
+ */
+public final class LinkHandshake {
+    /**
+     * Increment it with any change of the messages between nodes that the previous release would misread. It is sent as
+     * one byte, counted from the digit 0.
+     */
+    static final int PROTOCOL_VERSION = 5;
+
+    private static final byte[] MAGIC = "BEACON-".getBytes(US_ASCII);
+    private static final int NONCE_OFFSET = MAGIC.length + 1;
+    private static final int NONCE_LENGTH = 32;
+    private static final int NAME_OFFSET = NONCE_OFFSET + NONCE_LENGTH;
+    private static final int NAME_LENGTH = 24;
+    private static final int SENDER_NAME_OFFSET = NAME_OFFSET + NAME_LENGTH;
+    private static final int CLUSTER_ID_OFFSET = SENDER_NAME_OFFSET + NAME_LENGTH;
+    private static final int HELLO_LENGTH = CLUSTER_ID_OFFSET + ClusterIdentity.ID_LENGTH;
+
+    private final LinkKey key;
+    private final Address listenAddress;
+    private final boolean connector;
+    private final Consumer<byte[]> output;
+    private final Runnable closeAction;
+    private final byte[] ownHello;
+    private final byte[] received = new byte[HELLO_LENGTH + Hmac.LENGTH];
+    private int receivedLength;
+    private boolean complete;
+
+    public LinkHandshake(
+            LinkKey key, Address listenAddress, boolean connector, Consumer<byte[]> output, Runnable closeAction) {
+        this.closeAction = closeAction;
+        this.key = key;
+        this.listenAddress = listenAddress;
+        this.connector = connector;
+        this.output = output;
+        ownHello = ByteBuffer.allocate(HELLO_LENGTH)
+                .put(MAGIC)
+                .put((byte) ('0' + PROTOCOL_VERSION))
+                .put(key.createNonce(NONCE_LENGTH))
+                .put(listenAddress.memberName().getBytes(US_ASCII))
+                .put(SENDER_NAME_OFFSET, key.getIdentity().getMemberName().getBytes(US_ASCII))
+                .put(CLUSTER_ID_OFFSET, key.getIdentity().getClusterId().getBytes(US_ASCII))
+                .array();
+    }
+
+    public void sendHello() {
+        output.accept(ownHello.clone());
+    }
+
+    public void onClosed() {
+        key.getIdentity().removePeer(closeAction);
+    }
+
+    public boolean isComplete() {
+        return complete;
+    }
+
+    /** Returns how many of the first length bytes of input belong to the handshake. */
+    public int readBytes(DirectBuffer input, int length) throws GeneralSecurityException {
+        int previousLength = receivedLength;
+        int usedLength = Math.min(length, received.length - receivedLength);
+        input.getBytes(0, received, receivedLength, usedLength);
+        receivedLength += usedLength;
+        int magicLength = Math.min(receivedLength, MAGIC.length);
+        if (!Arrays.equals(received, 0, magicLength, MAGIC, 0, magicLength)) {
+            throw new GeneralSecurityException(
+                    TlsProtocol.isAlertOrHandshake(received[0])
+                            ? "the peer uses TLS and this node does not; check tls.between_nodes"
+                            : "the peer did not start link authentication; this port is for nodes, not for clients");
+        }
+        if (receivedLength >= NONCE_OFFSET) {
+            verifyVersion(Byte.toUnsignedInt(received[MAGIC.length]) - '0');
+        }
+        if (connector && previousLength < HELLO_LENGTH && receivedLength >= HELLO_LENGTH) {
+            output.accept(key.createProof(createTranscript(true)));
+        }
+        if (receivedLength == received.length) {
+            verifyProof();
+        }
+        return usedLength;
+    }
+
+    private static void verifyVersion(int peerVersion) throws GeneralSecurityException {
+        if (peerVersion != PROTOCOL_VERSION) {
+            throw new GeneralSecurityException("the peer runs an incompatible release: protocolVersion="
+                    + PROTOCOL_VERSION + ", peerProtocolVersion=" + peerVersion
+                    + "; stop all nodes and start them from one release");
+        }
+    }
+
+    private void verifyProof() throws GeneralSecurityException {
+        complete = key.verifyProof(
+                createTranscript(!connector), Arrays.copyOfRange(received, HELLO_LENGTH, received.length));
+        if (!connector) {
+            output.accept(complete ? key.createProof(createTranscript(false)) : new byte[Hmac.LENGTH]);
+        }
+        if (!complete) {
+            throw new GeneralSecurityException("link authentication failed: the peer has a different cluster secret,"
+                    + " or its cluster file has a different address for " + listenAddress);
+        }
+        verifyMemberName();
+        key.getIdentity()
+                .admitPeer(
+                        readText(SENDER_NAME_OFFSET, NAME_LENGTH),
+                        readText(CLUSTER_ID_OFFSET, ClusterIdentity.ID_LENGTH),
+                        connector,
+                        closeAction);
+    }
+
+    private String readText(int offset, int paddedLength) {
+        return new String(received, offset, paddedLength, US_ASCII).trim();
+    }
+
+    private void verifyMemberName() throws GeneralSecurityException {
+        String ownName = listenAddress.memberName();
+        String peerName = readText(NAME_OFFSET, NAME_LENGTH);
+        if (!peerName.equals(ownName)) {
+            throw new GeneralSecurityException("another member listens at " + listenAddress + ": expectedMember="
+                    + (connector ? ownName : peerName) + ", actualMember=" + (connector ? peerName : ownName));
+        }
+    }
+
+    /**
+     * The nonces prevent a replay, byConnector a reflection, and listenAddress a relay by a process that took the port
+     * of a stopped node.
+     */
+    private byte[] createTranscript(boolean byConnector) {
+        byte[] peerHello = Arrays.copyOf(received, HELLO_LENGTH);
+        byte[] address = listenAddress.toString().getBytes(UTF_8);
+        return ByteBuffer.allocate(1 + 2 * HELLO_LENGTH + address.length)
+                .put((byte) (byConnector ? 'C' : 'L'))
+                .put(connector ? ownHello : peerHello)
+                .put(connector ? peerHello : ownHello)
+                .put(address)
+                .array();
+    }
+}

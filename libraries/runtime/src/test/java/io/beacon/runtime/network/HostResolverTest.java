@@ -1,0 +1,31 @@
+package io.beacon.runtime.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.runtime.Address;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HostResolverTest {
+    @Test
+    void shouldResolveOtherNamesWhileOneLookupBlocks() {
+        Address slow = new Address("slow", 1);
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        HostResolver resolver = new HostResolver(address -> {
+            if (address.equals(slow)) {
+                release.join();
+            }
+            return InetSocketAddress.createUnresolved(address.host(), address.port());
+        });
+        CompletableFuture<InetSocketAddress> blocked = resolver.resolveAddress(slow);
+
+        assertThat(resolver.resolveAddress(new Address("fast", 1))).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(resolver.resolveAddress(slow)).isSameAs(blocked).isNotDone();
+
+        release.complete(null);
+        blocked.join();
+        assertThat(resolver.resolveAddress(slow)).isNotSameAs(blocked);
+    }
+}

@@ -1,0 +1,148 @@
+package io.beacon.coordinator.access;
+
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.api.PendingRequests;
+import io.beacon.coordinator.catalog.CatalogAdditions;
+import io.beacon.coordinator.catalog.CatalogKeeper;
+
+import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CommandVersions;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Stores each revocation, and each change of an account, as a new revision of the catalog's access lists. It responds once
+ * every trading pair has applied that revision. Owners journal it from their catalog, so a new leader has nothing to finish.
+ */
+public final class AccessChanges {
+    private static final int NO_ACCOUNT = 0;
+
+    private record Change(
+            long revision,
+            AtomicBoolean committed,
+            int accountId,
+            boolean denied,
+            CompletableFuture<Acknowledgement> result,
+            String message) {}
+
+    private final CoordinatorContext context;
+    private final CatalogKeeper catalogs;
+    private final PendingRequests requests;
+    private final List<Change> changes = new ArrayList<>();
+
+    public AccessChanges(CoordinatorContext context, CatalogKeeper catalogs, PendingRequests requests) {
+        this.context = context;
+        this.catalogs = catalogs;
+        this.requests = requests;
+    }
+
+    /** Returns next with its version as the access revision, if its access lists or their revision differ from previous. */
+    public static Catalog assignRevision(Catalog previous, Catalog next) {
+        boolean unchanged =
+                previous.keys().accessRevision() == next.keys().accessRevision() && hasSameLists(previous, next);
+        return unchanged ? next : next.withKeys(next.keys().withAccessRevision(next.version()));
+    }
+
+    public CompletableFuture<Acknowledgement> revokeKeys(Catalog changed, String message) {
+        return startChange(changed, NO_ACCOUNT, true, message);
+    }
+
+    public CompletableFuture<Acknowledgement> setAccountDisabled(int accountId, boolean disabled) {
+        CompletableFuture<Acknowledgement> result = startChange(
+                catalogs.recordCommand(
+                        CatalogAdditions.setAccountDisabled(catalogs.getLatest(), accountId, disabled),
+                        Stream.of(CommandVersions.formatAccountTarget(accountId))),
+                accountId,
+                disabled,
+                "account " + accountId + (disabled ? " is disabled, and its orders are cancelled" : " is enabled"));
+        // An owner may skip the revision of the opposite change.
+        for (Change change : changes) {
+            if (change.accountId() == accountId && change.denied() != disabled) {
+                change.result()
+                        .completeExceptionally(new AdminException(
+                                Kind.TIMEOUT,
+                                "a later request reversed this one before every pair had applied it: accountId="
+                                        + accountId));
+            }
+        }
+        return result;
+    }
+
+    public void advanceChanges() {
+        if (changes.isEmpty()) {
+            return;
+        }
+        long appliedRevision = computeAppliedRevision();
+        for (Change change : List.copyOf(changes)) {
+            if (change.committed().get()
+                    && change.revision() <= appliedRevision
+                    && !change.result().isDone()) {
+                PendingRequests.acknowledgeRequest(change.result(), change.message());
+            }
+        }
+        changes.removeIf(change -> change.result().isDone());
+    }
+
+    /**
+     * If the catalog's log has lost entries, a pair can have a higher revision than any catalog, and its owner would
+     * admit nothing. The current lists then get a revision above it. So do the lists of release 0.2.0, which have none.
+     */
+    public void replaceLostRevision() {
+        Catalog catalog = catalogs.getLatest();
+        long revision = catalog.keys().accessRevision();
+        if (context.view.getCatalog().version() != catalog.version() || context.view.isCatalogBehind()) {
+            return;
+        }
+        if (streamPairRevisions().anyMatch(pairRevision -> pairRevision > revision)
+                || (revision == 0 && !hasSameLists(catalog, Catalog.EMPTY))) {
+            storeRevision(catalog, () -> {});
+        }
+    }
+
+    private static boolean hasSameLists(Catalog first, Catalog second) {
+        return AccessLists.copyFromCatalog(first).hasSameContent(AccessLists.copyFromCatalog(second));
+    }
+
+    private CompletableFuture<Acknowledgement> startChange(
+            Catalog changed, int accountId, boolean denied, String message) {
+        CompletableFuture<Acknowledgement> result = requests.addRequest("the journal, and the owner of every pair");
+        AtomicBoolean committed = new AtomicBoolean();
+        storeRevision(changed, () -> committed.set(true));
+        changes.add(new Change(
+                catalogs.getLatest().keys().accessRevision(), committed, accountId, denied, result, message));
+        return result;
+    }
+
+    /** Unchanged lists get a new revision too, so that no earlier report confirms a repeated request. */
+    private void storeRevision(Catalog changed, Runnable onCommitted) {
+        long version = Math.max(changed.version(), streamPairRevisions().max().orElse(0));
+        catalogs.storeCatalog(changed.withKeys(changed.keys().withAccessRevision(version + 1)), version, onCommitted);
+    }
+
+    /** Returns the highest revision that is in effect on every trading pair and running gateway. */
+    private long computeAppliedRevision() {
+        LongStream gatewayVersions = context.view.nodes.stream()
+                .filter(node -> node.member.role() == Role.GATEWAY && context.failures.isRunning(node))
+                .mapToLong(node -> node.catalogVersion);
+        return LongStream.concat(gatewayVersions, streamPairRevisions()).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** Every copy applies only committed entries, so any copy's report shows a revision of the pair's log. */
+    private LongStream streamPairRevisions() {
+        return context.view.pairs.stream()
+                .filter(pair -> pair.definition.isTradingPair())
+                .mapToLong(pair -> pair.copies.stream()
+                        .mapToLong(copy -> copy.accessRevision)
+                        .max()
+                        .orElse(0));
+    }
+}

@@ -1,0 +1,93 @@
+package io.beacon.coordinator.catalog;
+
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.Instructions;
+import io.beacon.coordinator.api.PendingRequests;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
+import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.RunClock;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Repeats each requested TRADING_STATUS entry until the owner reports its revision. The revision is a newly committed
+ * catalog version, which orders the requests of all leaders, and an owner discards an entry with an older one. So
+ * a restored catalog cannot reopen a halted pair.
+ */
+public final class TradingStatusChanges {
+    private static final class Change {
+        final PairView pair;
+        final TradingStatus status;
+        final CompletableFuture<Acknowledgement> result;
+        long revision;
+        boolean revisionCommitted;
+        long sentNanos = RunClock.NEVER;
+
+        Change(PairView pair, TradingStatus status, CompletableFuture<Acknowledgement> result) {
+            this.pair = pair;
+            this.status = status;
+            this.result = result;
+        }
+    }
+
+    private final CoordinatorContext context;
+    private final CatalogKeeper catalogs;
+    private final PendingRequests requests;
+    private final Map<Integer, Change> changes = new TreeMap<>();
+
+    public TradingStatusChanges(CoordinatorContext context, CatalogKeeper catalogs, PendingRequests requests) {
+        this.context = context;
+        this.catalogs = catalogs;
+        this.requests = requests;
+    }
+
+    /** Throws AdminException if another change of the pair is pending. A change is dropped when its request times out. */
+    public CompletableFuture<Acknowledgement> startChange(PairView pair, TradingStatus status) {
+        Change previous = changes.get(pair.getId());
+        if (previous != null && !previous.result.isDone()) {
+            throw new AdminException(Kind.CONFLICT, "another trading status change is pending: pairId=" + pair.getId());
+        }
+        Change change =
+                new Change(pair, status, requests.addRequest("the journal, and the owner of pair " + pair.getId()));
+        changes.put(pair.getId(), change);
+        Catalog catalog = catalogs.getLatest();
+        // The pair is ahead of a catalog whose log has lost entries.
+        long version =
+                pair.copies.stream().mapToLong(copy -> copy.statusRevision).reduce(catalog.version(), Math::max);
+        catalogs.storeCatalog(catalog, version, () -> change.revisionCommitted = true);
+        change.revision = catalogs.getLatest().version();
+        return change.result;
+    }
+
+    public void advanceChanges() {
+        changes.values().removeIf(change -> change.result.isDone());
+        changes.values().forEach(this::advanceChange);
+    }
+
+    private void advanceChange(Change change) {
+        PairCopy owner = context.failures.findOwner(change.pair);
+        if (owner == null || !change.revisionCommitted) {
+            return;
+        }
+        if (owner.statusRevision == change.revision && owner.tradingStatus == change.status.value()) {
+            PendingRequests.acknowledgeRequest(change.result, change.pair.definition.symbol() + " is " + change.status);
+        } else if (owner.tradingStatus == TradingStatus.DELISTED.value() && change.status != TradingStatus.DELISTED) {
+            change.result.completeExceptionally(createDelistedConflict(change.pair));
+        } else if (context.clock.hasElapsed(change.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS)) {
+            change.sentNanos = context.clock.getNanos();
+            context.instructions.sendTradingStatus(owner, change.status, change.revision);
+        }
+    }
+
+    public static AdminException createDelistedConflict(PairView pair) {
+        return new AdminException(
+                Kind.CONFLICT, "the pair is delisted, which is final: symbol=" + pair.definition.symbol());
+    }
+}

@@ -1,0 +1,54 @@
+package io.beacon.coordinator.catalog;
+
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.protocol.codec.TradingStatus;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Copies the trading statuses that the owners report into the catalog, for pair lists and for a log that loses the entry. */
+final class TradingStatusPublisher {
+    /** For a status in the catalog of an earlier release. It is below that of every request, also a pending one. */
+    private static final long LEGACY_REVISION = 1;
+
+    private TradingStatusPublisher() {}
+
+    static void publishStatuses(CoordinatorContext context, CatalogKeeper catalogs) {
+        Catalog catalog = catalogs.getLatest();
+        Map<Integer, TradingStatus> statuses = new TreeMap<>(catalog.tradingStatusesByPairId());
+        Map<Integer, Long> revisions = new TreeMap<>(catalog.statusRevisionsByPairId());
+        for (PairView pair : context.view.pairs) {
+            PairCopy owner = context.failures.findOwner(pair);
+            TradingStatus status = owner == null ? TradingStatus.NULL_VAL : TradingStatus.get(owner.tradingStatus);
+            long revision = catalog.getStatusRevision(pair.getId());
+            if (owner == null || status == TradingStatus.NULL_VAL) {
+                continue;
+            }
+            if (owner.statusRevision < revision) {
+                context.instructions.sendTradingStatus(owner, catalog.getTradingStatus(pair.getId()), revision);
+            } else if (owner.statusRevision == 0
+                    && statuses.containsKey(pair.getId())
+                    && !revisions.containsKey(pair.getId())) {
+                revisions.put(pair.getId(), LEGACY_REVISION);
+                if (status == TradingStatus.DELISTED) {
+                    statuses.put(pair.getId(), status);
+                }
+            } else {
+                // A stored revision of 0 marks a status that only the log has, which may be an older one from a backup.
+                revisions.put(pair.getId(), owner.statusRevision);
+                statuses.put(pair.getId(), status);
+                // The catalog omits the default values.
+                if (statuses.remove(pair.getId(), TradingStatus.OPEN)) {
+                    revisions.remove(pair.getId(), 0L);
+                }
+            }
+        }
+        if (!statuses.equals(catalog.tradingStatusesByPairId())
+                || !revisions.equals(catalog.statusRevisionsByPairId())) {
+            catalogs.storeCatalog(catalog.withTradingStatuses(statuses, revisions), () -> {});
+        }
+    }
+}

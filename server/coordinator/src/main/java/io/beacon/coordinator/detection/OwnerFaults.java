@@ -1,0 +1,125 @@
+package io.beacon.coordinator.detection;
+
+import io.beacon.coordinator.ControlState;
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
+import io.beacon.coordinator.view.PartitionView;
+
+import static io.beacon.coordinator.policy.PartitionLoad.MIN_SLOW_RESPONSE_NANOS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.protocol.codec.PairRole;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from a partition's {@link Verdict} whether a pair should leave it, and which partitions may succeed it. */
+public final class OwnerFaults {
+    /** A takeover takes about this long in any case, so a copy that needs less replay is current. */
+    private static final long TAKEOVER_MILLIS = 20;
+    /** A takeover would also abort the pair's migration, so its mistake costs this much more. */
+    private static final long MIGRATION_MILLIS = 100;
+
+    private final CoordinatorContext context;
+    private final ControlState control;
+    private final CommitStalls stalls;
+
+    public OwnerFaults(CoordinatorContext context, ControlState control, CommitStalls stalls) {
+        this.context = context;
+        this.control = control;
+        this.stalls = stalls;
+    }
+
+    /** Returns why a running owner should be replaced, or null. */
+    public @Nullable
+    String findFault(PairCopy owner) {
+        if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS
+                && (!context.failures.isLastResort(owner.partition) || hasReadyHost(owner.pair))) {
+            return "most gateways cannot reach it";
+        }
+        if (isReplaceable(owner.partition, owner.pair)) {
+            return "the gateways get no response";
+        }
+        if (isSlow(owner)) {
+            return "it is slow";
+        }
+        return stalls.isCutOff(owner) ? "its commits stalled for " + owner.commitStallNanos / 1_000_000 + " ms" : null;
+    }
+
+    /** Returns whether a ready partition can serve the pair and has the memory, so that no last resort is needed. */
+    public boolean hasReadyHost(PairView pair) {
+        return context.view.partitions.stream()
+                .anyMatch(partition -> context.failures.isReady(partition)
+                        && partition.canServePair(pair)
+                        && pair.describeMissingMemory(partition) == null);
+    }
+
+    /** Returns whether partition has been unresponsive for as long as a needless takeover of the pair would take. */
+    public boolean isReplaceable(PartitionView partition, PairView pair) {
+        return partition.verdict == Verdict.UNRESPONSIVE
+                && pair.copies.stream().anyMatch(copy -> canSucceed(copy.partition, partition, pair));
+    }
+
+    /** Returns whether a pair still trades on an owner that this leader cannot hear, so that another leader should try first. */
+    public boolean isServingUnheard(PartitionView owner) {
+        return owner.verdict == Verdict.CUT_OFF_FROM_COORDINATOR
+                && !context.clock.hasElapsed(owner.verdictNanos, 3 * context.settings.heartbeatTimeoutMillis());
+    }
+
+    /** Returns false for a partition that is probably in the same cut as the owner, or has stalled. */
+    public boolean canTakeOver(PartitionView successor, PairView pair) {
+        return successor.canServePair(pair)
+                && 2 * successor.heartbeats.getSilenceNanos()
+                        < MILLISECONDS.toNanos(context.settings.heartbeatTimeoutMillis())
+                && !isReplaceable(successor, pair);
+    }
+
+    /** An owner that may still serve is stopped only for a successor that would serve better. */
+    public boolean canSucceed(PartitionView successor, PartitionView owner, PairView pair) {
+        if (successor == owner) {
+            return false;
+        }
+        return switch (owner.verdict) {
+            case UNRESPONSIVE -> isHealthy(successor, pair) && isWorthTakeover(pair.findCopy(successor), owner);
+            case SLOW ->
+                isHealthy(successor, pair)
+                        && pair.describeMissingMemory(successor) == null
+                        && !isEquallySlow(successor, owner);
+            default -> true;
+        };
+    }
+
+    /** An idle partition has no late results, so only pings show that it is slow. A third one rules out this coordinator's delay. */
+    private boolean isEquallySlow(PartitionView successor, PartitionView owner) {
+        return !owner.pingResponses.isSlowerThan(successor.pingResponses, MIN_SLOW_RESPONSE_NANOS)
+                && context.view.partitions.stream()
+                        .anyMatch(other -> other != owner
+                                && context.failures.isRunning(other)
+                                && successor.pingResponses.isSlowerThan(other.pingResponses, MIN_SLOW_RESPONSE_NANOS));
+    }
+
+    /** Like the policy's migrations, the replacement of a slow owner is optional. One that has begun comes first. */
+    private boolean isSlow(PairCopy owner) {
+        return owner.partition.verdict == Verdict.SLOW
+                && control.policyEnabled
+                && context.migrations.getActiveRecords().stream()
+                        .noneMatch(migration -> migration.sourcePartitionId() == owner.partition.getId())
+                && context.view.partitions.stream().anyMatch(other -> canSucceed(other, owner.partition, owner.pair));
+    }
+
+    private boolean isHealthy(PartitionView partition, PairView pair) {
+        return partition.verdict == Verdict.HEALTHY
+                && partition.candidateVerdict == Verdict.HEALTHY
+                && context.failures.isReady(partition)
+                && partition.canServePair(pair);
+    }
+
+    private boolean isWorthTakeover(@Nullable PairCopy copy, PartitionView owner) {
+        if (copy == null || copy.role == PairRole.LOADING || copy.appliedSequence == 0) {
+            return false;
+        }
+        long lagEntryCount = copy.pair.newestEntry.sequence() - copy.appliedSequence;
+        long costMillis = lagEntryCount * 1_000 / context.settings.replayEntriesPerSecond()
+                + (context.migrations.findActiveRecord(copy.pair.getId()) == null ? 0 : MIGRATION_MILLIS);
+        return context.clock.hasElapsed(owner.verdictNanos, costMillis - TAKEOVER_MILLIS);
+    }
+}

@@ -1,0 +1,118 @@
+package io.beacon.coordinator.detection;
+
+import io.beacon.protocol.codec.PeerStatus;
+import java.util.Collections;
+import java.util.List;
+
+/** What all nodes observe of each partition at one time. The verdicts are a pure function of it. */
+record ReachabilityMatrix(List<Column> columns) {
+    /** The coordinator's own observation. */
+    enum Heartbeats {
+        REGULAR,
+        OVERDUE,
+        TIMED_OUT,
+        DISCONNECTED
+    }
+
+    /** What a partition's load reports show about its late results. */
+    enum Load {
+        /** Its work or a backlog that it has inherited would delay any partition. */
+        HIGH,
+        /** It has little work, and time to spare. */
+        LOW,
+        /** It has little work, but that takes all of its time. */
+        LOW_BUT_SATURATED
+    }
+
+    /**
+     * The observations of one partition.
+     *
+     * @param probeAccepted whether its port has accepted a connection during its current silence
+     * @param gatewayStatuses one for each running gateway that has reported
+     * @param pingStatuses its own observation of each further gateway, which only partitions hear
+     * @param hearsGateway false if neither this coordinator nor the partition hears a gateway
+     * @param ready false also during its grace period, in which its reachability is assumed and not observed
+     */
+    record Column(
+            Heartbeats heartbeats,
+            boolean probeAccepted,
+            List<PeerStatus> gatewayStatuses,
+            List<PeerStatus> pingStatuses,
+            boolean hearsGateway,
+            boolean ready,
+            Load load) {
+
+        private boolean isRunning() {
+            return heartbeats == Heartbeats.REGULAR || heartbeats == Heartbeats.OVERDUE;
+        }
+
+        private int countGateways(PeerStatus minStatus) {
+            int gatewayCount = 0;
+            for (PeerStatus status : gatewayStatuses) {
+                gatewayCount += status.value() >= minStatus.value() ? 1 : 0;
+            }
+            return gatewayCount;
+        }
+
+        private boolean hasGatewayMajority(PeerStatus minStatus) {
+            return 2 * countGateways(minStatus) > gatewayStatuses.size();
+        }
+
+        private boolean isUnreachable() {
+            int unreachableCount =
+                    countGateways(PeerStatus.UNREACHABLE) + Collections.frequency(pingStatuses, PeerStatus.UNREACHABLE);
+            return !hearsGateway || 2 * unreachableCount > gatewayStatuses.size() + pingStatuses.size();
+        }
+
+        /** Returns whether most gateways get no response, whatever this coordinator observes. */
+        boolean isUnresponsive() {
+            return hasGatewayMajority(PeerStatus.UNRESPONSIVE);
+        }
+
+        private boolean isSlow() {
+            return load != Load.HIGH && hasGatewayMajority(load == Load.LOW ? PeerStatus.SLOW : PeerStatus.LATE);
+        }
+    }
+
+    /** A running partition is at fault only beside one that does better, because a takeover would not help otherwise. */
+    Verdict decideVerdict(int columnIndex) {
+        Column column = columns.get(columnIndex);
+        if (column.heartbeats() == Heartbeats.DISCONNECTED) {
+            return Verdict.CRASHED;
+        }
+        if (column.heartbeats() == Heartbeats.TIMED_OUT) {
+            if (2 * column.countGateways(PeerStatus.LATE)
+                    < column.gatewayStatuses().size()) {
+                return Verdict.CUT_OFF_FROM_COORDINATOR;
+            }
+            boolean heardByGateway = column.countGateways(PeerStatus.UNRESPONSIVE)
+                    < column.gatewayStatuses().size();
+            return heardByGateway || !column.probeAccepted() ? Verdict.CUT_OFF : Verdict.SILENT;
+        }
+        if (column.isUnreachable() && !hasReachablePartition()) {
+            return Verdict.HEALTHY;
+        }
+        // A pause explains the gateways' reports, but not the partition's own report that it hears none.
+        if (!column.hearsGateway() || (column.isUnreachable() && column.heartbeats() == Heartbeats.REGULAR)) {
+            return Verdict.CUT_OFF_FROM_GATEWAYS;
+        }
+        if (column.isUnresponsive()
+                || (column.heartbeats() == Heartbeats.OVERDUE && column.countGateways(PeerStatus.UNRESPONSIVE) > 0)) {
+            return Verdict.UNRESPONSIVE;
+        }
+        return column.isSlow() ? Verdict.SLOW : Verdict.HEALTHY;
+    }
+
+    /** Returns whether the gateways reach no partition although several run. */
+    boolean isUnreachabilityShared() {
+        return !hasReachablePartition()
+                && columns.stream()
+                                .filter(column -> column.isRunning() && column.isUnreachable())
+                                .count()
+                        > 1;
+    }
+
+    private boolean hasReachablePartition() {
+        return columns.stream().anyMatch(other -> other.isRunning() && other.ready() && !other.isUnreachable());
+    }
+}

@@ -1,0 +1,125 @@
+package io.beacon.coordinator.election;
+
+import io.beacon.coordinator.ControlState;
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.detection.PartitionVerdicts;
+import io.beacon.coordinator.migration.Placements;
+import io.beacon.coordinator.takeover.OwnershipReconciler;
+import io.beacon.coordinator.view.NodeView;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.LeaderContact;
+import io.beacon.protocol.codec.LeaderStatusEncoder;
+import io.beacon.runtime.CoordinatorStore;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Orders takeovers while the store elects no leader, which lasts several seconds if ZooKeeper's own leader fails too. A
+ * coordinator acts once a majority of the coordinators has heard no leader for the session timeout, when a working store
+ * would have replaced it, or sooner while the gateways get no response from a partition. So does one that is elected but
+ * cannot read the catalog. It reads and writes no record. See journal/failure-detection.md.
+ */
+public final class ActingLeader {
+    private static final Logger LOG = LoggerFactory.getLogger(ActingLeader.class);
+    private static final long RELAY_TIMEOUT_NANOS = 3 * CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS;
+
+    private static final long OUTAGE_TIMEOUT_NANOS = 7 * CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS / 4;
+
+    private final CoordinatorContext context;
+    private final PartitionVerdicts verdicts;
+    private final CoordinatorStore store;
+
+    private final MessageBuffer message = new MessageBuffer();
+    private @Nullable OwnershipReconciler ownership;
+
+    private LeaderContact reportedContact = LeaderContact.HEARD;
+
+    public ActingLeader(CoordinatorContext context, PartitionVerdicts verdicts, CoordinatorStore store) {
+        this.verdicts = verdicts;
+        this.context = context;
+        this.store = store;
+    }
+
+    public void broadcastStatus(CoordinatorClient coordinators, boolean leading) {
+        reportedContact = leading ? LeaderContact.LEADING : getOwnContact();
+        message.beginMessage(new LeaderStatusEncoder())
+                .contact(reportedContact)
+                .heardGatewayCount(context.failures.countRunningNodes(Role.GATEWAY))
+                .heardPartitionCount(context.failures.countRunningNodes(Role.PARTITION));
+        coordinators.broadcast(message.getBuffer(), message.getLength());
+    }
+
+    /** Call in each round. */
+    public void reconcileOwners(CoordinatorClient coordinators, boolean leading) {
+        if (!leading && verdicts.hasUnresponsivePartition() && getOwnContact() != reportedContact) {
+            broadcastStatus(coordinators, false);
+        }
+        if (leading || !isLeaderMissing() || !(context.openingCatalogLog || isChosen())) {
+            ownership = null;
+
+            return;
+        }
+        if (ownership == null) {
+            LOG.warn(
+                    "no leader is heard, so this coordinator orders takeovers: coordinator={}",
+                    context.member.getName());
+            ownership = new OwnershipReconciler(
+                    context,
+                    new ControlState(store, Map.of()),
+                    new Placements(context, store, Map.of(), store, Map.of()));
+        }
+        // The first placement of a pair needs the stored records.
+        ownership.reconcileOwners(pair -> pair.lastOwner != null);
+    }
+
+    private boolean isLeaderMissing() {
+        if (verdicts.hasUnresponsivePartition()) {
+            return Math.min(
+                            context.leaderHeartbeats.getSilenceNanos(),
+                            context.relayedLeaderHeartbeats.getSilenceNanos())
+                    >= OUTAGE_TIMEOUT_NANOS;
+        }
+        return context.leaderHeartbeats.getSilenceNanos()
+                        >= MILLISECONDS.toNanos(context.settings.zookeeperSessionTimeoutMillis())
+                && context.relayedLeaderHeartbeats.getSilenceNanos() >= RELAY_TIMEOUT_NANOS;
+    }
+
+    private LeaderContact getOwnContact() {
+        if (!isLeaderMissing()) {
+            return LeaderContact.HEARD;
+        }
+        return context.failures.isViewReliable() ? LeaderContact.MISSING : LeaderContact.ISOLATED;
+    }
+
+    /** Returns whether a majority of coordinators hears no leader, and this is the first of them that is not isolated. */
+    private boolean isChosen() {
+        List<Member> coordinators = context.fileCatalog.getMembers(Role.COORDINATOR);
+        int voteCount = 0;
+        Member chosen = null;
+        for (Member coordinator : coordinators) {
+            LeaderContact contact = getReportedContact(coordinator);
+            if (contact == LeaderContact.MISSING || contact == LeaderContact.ISOLATED) {
+                voteCount++;
+            }
+            if (contact == LeaderContact.MISSING && chosen == null) {
+                chosen = coordinator;
+            }
+        }
+        return voteCount > coordinators.size() / 2 && chosen != null && chosen.index() == context.member.index();
+    }
+
+    /** Returns null if the coordinator is not running. */
+    private @Nullable LeaderContact getReportedContact(Member coordinator) {
+        NodeView node = context.view.findNode(Role.COORDINATOR.getCode(), coordinator.index());
+        return node != null && context.failures.isRunning(node) ? node.leaderContact : null;
+    }
+}

@@ -1,0 +1,215 @@
+package io.beacon.coordinator.migration;
+
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.takeover.OwnershipReconciler;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
+import io.beacon.coordinator.view.PartitionView;
+
+import io.beacon.coordinator.policy.PlacementPlan;
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.RunClock;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one standby for each pair that needs one and fits, slowest recovery first, and releases all others. A standby
+ * moves by loading a second copy, and then releasing the first.
+ */
+public final class StandbyPlanner {
+    private static final Logger LOG = LoggerFactory.getLogger(StandbyPlanner.class);
+    /** The estimate drops at each checkpoint, so a standby stays until it has been low for this long. */
+    private static final long RETENTION_MILLIS = 60_000;
+    /** A former owner or target becomes a standby. It stays this long, in case its peer has just failed. */
+    private static final long MIN_AGE_MILLIS = 1_000;
+
+    private static final long ORDER_TIMEOUT_MILLIS = 1_000;
+    /** How long a partition that had to drop a standby receives no other. */
+    private static final long YIELD_MILLIS = 10_000;
+
+    /** Keeps the loads of small pairs from competing with a partition's orders and takeovers. */
+    private static final int MAX_LOADING_COUNT = 2;
+
+    private final CoordinatorContext context;
+
+    private final OwnershipReconciler ownership;
+    private final RunClock clock;
+    private final Map<Integer, Long> neededNanosByPairId = new HashMap<>();
+    private final Map<Integer, Long> orderedNanosByPairId = new HashMap<>();
+    private final Map<Integer, Long> yieldedNanosByPartitionId = new HashMap<>();
+
+    /** The standbys that are loading or were ordered in this round. */
+    private final Map<Integer, Long> loadingCountsByPartitionId = new HashMap<>();
+
+    public StandbyPlanner(CoordinatorContext context, OwnershipReconciler ownership) {
+        this.context = context;
+
+        this.ownership = ownership;
+        clock = context.clock;
+    }
+
+    static long estimateLoadMillis(PairCopy owner, CoordinatorContext context) {
+        return owner.sizeBytes * 1_000 / context.settings.checkpointLoadBytesPerSecond();
+    }
+
+    /** Returns the time to load the owner's checkpoint and replay the journal after it. */
+    public static long estimateRecoveryMillis(PairCopy owner, CoordinatorContext context) {
+        return estimateLoadMillis(owner, context)
+                + owner.replayWorkCount * 1_000 / context.settings.replayEntriesPerSecond();
+    }
+
+    public void reconcileStandbys() {
+        if (!context.failures.isViewReliable()) {
+            return;
+        }
+        PlacementPlan plan = ownership.placementInputs.createPlan();
+        for (PartitionView partition : context.view.partitions) {
+            loadingCountsByPartitionId.put(
+                    partition.getId(),
+                    partition.copies.stream()
+                            .filter(copy -> copy.role == PairRole.LOADING)
+                            .count());
+        }
+        context.view.pairs.stream()
+                .filter(pair ->
+                        !ownership.isRecovering(pair) && context.migrations.findActiveRecord(pair.getId()) == null)
+                .map(context.failures::findOwner)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingLong(owner -> -estimateRecoveryMillis(owner, context)))
+                .forEachOrdered(owner -> reconcilePair(owner, plan));
+    }
+
+    /**
+     * Makes the source of a starting migration the pair's standby, if it needs one and has no other. A new standby would
+     * take seconds to load the checkpoint and replay the journal. An overloaded or draining source keeps a large pair
+     * until that standby has loaded.
+     */
+    void retainSourceIfNeeded(PairCopy owner, int targetPartitionId) {
+        PartitionView source = owner.partition;
+        boolean hasStandby = owner.pair.copies.stream()
+                .anyMatch(copy -> copy.role == PairRole.STANDBY
+                        && copy.partition.getId() != targetPartitionId
+                        && context.failures.isRunning(copy.partition));
+        long recoveryMillis = estimateRecoveryMillis(owner, context);
+        if (!hasStandby
+                && recoveryMillis >= context.settings.recoveryTargetMillis()
+                && context.settings.maxStandbyCountPerPartition() > 0) {
+            LOG.info(
+                    "retaining a migration's source as a standby: pairId={}, partitionId={}, estimatedRecoveryMillis={}",
+                    owner.pair.getId(),
+                    source.getId(),
+                    recoveryMillis);
+            context.instructions.sendFollow(source, owner.pair);
+        }
+    }
+
+    private void reconcilePair(PairCopy owner, PlacementPlan plan) {
+        PairView pair = owner.pair;
+        long recoveryMillis = estimateRecoveryMillis(owner, context);
+        if (recoveryMillis >= context.settings.recoveryTargetMillis() / 2
+                && context.settings.maxStandbyCountPerPartition() > 0) {
+            neededNanosByPairId.put(pair.getId(), clock.getNanos());
+        }
+        PairCopy best = keepBestStandbys(owner, plan);
+        if ((best != null && best.role != PairRole.STANDBY)
+                || !hasElapsed(orderedNanosByPairId, pair.getId(), ORDER_TIMEOUT_MILLIS)
+                || pair.copies.stream().anyMatch(copy -> isFormerOwner(copy, owner))) {
+            return;
+        }
+        boolean ordered =
+                recoveryMillis >= context.settings.recoveryTargetMillis() && tryOrderStandby(owner, best, plan);
+        if (best != null && checkYield(best, plan) && !(ordered && plan.isLarge(pair.getId()))) {
+            releaseStandby(best, "the partition is draining, or its owners need the time or the memory");
+        }
+    }
+
+    /** An owner that was replaced during a stall becomes a standby by itself. */
+    private boolean isFormerOwner(PairCopy copy, PairCopy owner) {
+        return copy != owner && copy.role == PairRole.OWNER && context.failures.isRunning(copy.partition);
+    }
+
+    private boolean checkYield(PairCopy standby, PlacementPlan plan) {
+        boolean yields = Double.isInfinite(plan.computeStandbyCost(standby.pair.getId(), standby.partition.getId()));
+        if (yields) {
+            yieldedNanosByPartitionId.put(standby.partition.getId(), clock.getNanos());
+        }
+        return yields;
+    }
+
+    /**
+     * Keeps the standby with the lowest cost and returns it. While that one loads, the best loaded one stays too. The loaded
+     * standby stores the checkpoints.
+     */
+    private @Nullable PairCopy keepBestStandbys(PairCopy owner, PlacementPlan plan) {
+        int pairId = owner.pair.getId();
+        boolean needed = !hasElapsed(neededNanosByPairId, pairId, RETENTION_MILLIS);
+        List<PairCopy> standbys = owner.pair.copies.stream()
+                .filter(copy -> copy.isStandby() && context.failures.isRunning(copy.partition))
+                .sorted(Comparator.comparingDouble(
+                                (PairCopy copy) -> plan.computeStandbyCost(pairId, copy.partition.getId()))
+                        .thenComparing(copy -> copy.role != PairRole.STANDBY))
+                .toList();
+        PairCopy best = null;
+        boolean loadedKept = false;
+        for (PairCopy standby : standbys) {
+            if (!needed) {
+                releaseStandby(standby, "recovery is fast without it, or standbys are disabled");
+            } else if (loadedKept || (best != null && standby.role != PairRole.STANDBY)) {
+                releaseStandby(standby, "duplicate");
+            } else if (plan.tryEvictStandby(
+                    pairId, standby.partition.getId(), context.settings.maxStandbyCountPerPartition())) {
+                releaseStandby(standby, "the partition has too many standbys");
+            } else {
+                best = best == null ? standby : best;
+                loadedKept = standby.role == PairRole.STANDBY;
+                if (loadedKept) {
+                    context.instructions.sendCheckpointDelegation(owner, standby);
+                }
+            }
+        }
+        return best;
+    }
+
+    private void releaseStandby(PairCopy standby, String cause) {
+        if (clock.hasElapsed(standby.roleNanos, MIN_AGE_MILLIS) && context.instructions.sendRelease(standby, clock)) {
+            LOG.info(
+                    "releasing a standby: pairId={}, partitionId={}, cause={}",
+                    standby.pair.getId(),
+                    standby.partition.getId(),
+                    cause);
+        }
+    }
+
+    private boolean tryOrderStandby(PairCopy owner, @Nullable PairCopy current, PlacementPlan plan) {
+        PairView pair = owner.pair;
+        PartitionView host = context.view.findPartition(plan.assignStandby(
+                pair.getId(),
+                current == null ? -1 : current.partition.getId(),
+                context.settings.maxStandbyCountPerPartition(),
+                partitionId -> hasElapsed(yieldedNanosByPartitionId, partitionId, YIELD_MILLIS)
+                        && !pair.quarantine.hasThrownOn(partitionId)));
+        if (host != null
+                && (plan.isLarge(pair.getId())
+                        || loadingCountsByPartitionId.merge(host.getId(), 1L, Long::sum) <= MAX_LOADING_COUNT)) {
+            LOG.info(
+                    "ordering a standby: pairId={}, partitionId={}, estimatedRecoveryMillis={}",
+                    pair.getId(),
+                    host.getId(),
+                    estimateRecoveryMillis(owner, context));
+            orderedNanosByPairId.put(pair.getId(), clock.getNanos());
+
+            context.instructions.sendFollow(host, pair);
+        }
+        return host != null;
+    }
+
+    private boolean hasElapsed(Map<Integer, Long> startNanosByKey, int key, long durationMillis) {
+        return clock.hasElapsed(startNanosByKey.getOrDefault(key, RunClock.NEVER), durationMillis);
+    }
+}

@@ -1,0 +1,296 @@
+package io.beacon.coordinator.status;
+
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.Leader;
+import io.beacon.coordinator.detection.FailureDetector;
+import io.beacon.coordinator.view.NodeView;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
+import io.beacon.coordinator.view.PartitionView;
+
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.coordinator.admin.ClusterStatus.NodeStatus;
+import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
+import io.beacon.coordinator.admin.ClusterStatus.PartitionStatus;
+import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.admin.Overview;
+import io.beacon.coordinator.catalog.CatalogMerge;
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.TradingStatus;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a coordinator's view to a {@link ClusterStatus}. */
+public final class StatusBuilder {
+    private static final int MAX_LISTED_PAIR_COUNT = 10;
+    private static final int OVERVIEW_MIGRATION_COUNT = 50;
+
+    private final CoordinatorContext context;
+    private final FailureDetector failures;
+    private final @Nullable Leader leader;
+    private final boolean gatewaysLost;
+
+    public StatusBuilder(CoordinatorContext context, @Nullable Leader leader) {
+        this.context = context;
+        this.leader = leader;
+        failures = context.failures;
+        gatewaysLost = listGateways().noneMatch(failures::isRunning)
+                && listGateways().anyMatch(gateway -> gateway.connectionNumber > 0);
+    }
+
+    public ClusterStatus buildStatus() {
+        List<NodeStatus> nodes =
+                context.view.nodes.stream().map(this::buildNode).toList();
+        List<PairStatus> pairs = listPairs().stream().map(this::buildPair).toList();
+        List<String> problems = listProblems(nodes, pairs);
+        return new ClusterStatus(
+                problems.isEmpty(),
+                context.member.getName(),
+                leader != null,
+                leader != null && leader.control.policyEnabled,
+                context.view.getCatalog().version(),
+                problems,
+                nodes,
+                context.view.partitions.stream().map(this::buildPartition).toList(),
+                pairs,
+                context.migrations.getActiveRecords());
+    }
+
+    public Overview buildOverview() {
+        List<MigrationRecord> migrations = context.migrations.getNewestRecords(OVERVIEW_MIGRATION_COUNT);
+        long[] commitStallMicros = new long[context.view.getCatalog().getJournalGroupCount()];
+        for (PairView pair : context.view.pairs) {
+            PairCopy owner = failures.findOwner(pair);
+            int group = pair.definition.journalGroup();
+            if (owner != null && group < commitStallMicros.length) {
+                commitStallMicros[group] = Math.max(commitStallMicros[group], owner.commitStallNanos / 1000);
+            }
+        }
+        return new Overview(
+                context.clock.getEpochNanos() / 1_000_000,
+                buildStatus(),
+                context.traffic.venue.getLatest(),
+                listPairs().stream().map(pair -> pair.traffic.getLatest()).toList(),
+                migrations,
+                migrations.stream()
+                        .map(migration -> context.traffic.findImpact(migration.migrationId()))
+                        .filter(Objects::nonNull)
+                        .toList(),
+                context.traffic.incidents.listTakeovers(),
+                context.traffic.incidents.outages.listOutages(),
+                context.traffic.incidents.halts.listOutages(),
+                context.traffic.startEpochMillis,
+                (int) listGateways().filter(failures::isRunning).count(),
+                Arrays.stream(commitStallMicros).boxed().toList());
+    }
+
+    /** Returns the reason for each pair that cannot trade, by symbol. Pairs and gateways that are starting do not count. */
+    Map<String, String> findStoppedPairs() {
+        Map<String, String> reasonsBySymbol = new LinkedHashMap<>();
+        for (PairView pair : context.view.pairs) {
+            if (pair.lastOwner != null
+                    && pair.definition.isTradingPair()
+                    && !hasTradingStatus(pair, TradingStatus.DELISTED)) {
+                String reason =
+                        gatewaysLost ? "no gateway is running" : getUnavailableReason(pair, failures.findOwner(pair));
+                if (reason != null) {
+                    reasonsBySymbol.put(pair.definition.symbol(), reason);
+                }
+            }
+        }
+        return reasonsBySymbol;
+    }
+
+    /** Returns the restriction of each pair that an operator has closed to orders, by symbol. */
+    Map<String, String> findHaltedPairs() {
+        Map<String, String> reasonsBySymbol = new LinkedHashMap<>();
+        for (PairView pair : listPairs()) {
+            if (hasTradingStatus(pair, TradingStatus.HALTED)) {
+                reasonsBySymbol.put(pair.definition.symbol(), "trading is halted");
+            } else if (hasTradingStatus(pair, TradingStatus.CANCEL_ONLY)) {
+                reasonsBySymbol.put(pair.definition.symbol(), "trading is restricted to cancels");
+            }
+        }
+        return reasonsBySymbol;
+    }
+
+    /** Returns commands per second, or 0 if the pair cannot trade, because the moving average outlasts the traffic. */
+    double getCommandRate(PairView pair) {
+        return gatewaysLost || getUnavailableReason(pair, failures.findOwner(pair)) != null ? 0 : pair.surge.getRate();
+    }
+
+    private static boolean hasTradingStatus(PairView pair, TradingStatus status) {
+        return pair.lastOwner != null && pair.lastOwner.tradingStatus == status.value();
+    }
+
+    /** The cluster file numbers pairs by position, so an uncommitted catalog may give a symbol another pair's identifier. */
+    private List<PairView> listPairs() {
+        return context.view.getCatalog().isCommitted() ? context.view.pairs : List.of();
+    }
+
+    private Stream<NodeView> listGateways() {
+        return context.view.nodes.stream().filter(node -> node.member.role() == Role.GATEWAY);
+    }
+
+    private List<String> listProblems(List<NodeStatus> nodes, List<PairStatus> pairs) {
+        List<String> problems = new ArrayList<>();
+        if (context.openingCatalogLog) {
+            problems.add(
+                    context.member.getName()
+                            + " is elected and is reading the catalog, which needs 2 replicas of journal group 0; until then no pair is moved");
+        } else if (leader == null) {
+            problems.add(context.member.getName() + " is not the leader: an election is in progress, ZooKeeper has no"
+                    + " quorum, or the leader is unreachable; without a leader no pair is moved");
+        } else {
+            problems.addAll(leader.catalogs.getProblems());
+            if (!leader.catalogs.isSynchronized()) {
+                problems.add("the leader has not stored the catalog yet");
+            }
+        }
+        if (leader == null) {
+            problems.addAll(CatalogMerge.listMemberConflicts(context.view.getCatalog(), context.fileCatalog));
+        }
+        for (Role role : List.of(Role.GATEWAY, Role.FEED)) {
+            if (context.view.getCatalog().getMembers(role).isEmpty()
+                    && !context.fileCatalog.getMembers(role).isEmpty()) {
+                problems.add("the cluster has no " + role.getLabel()
+                        + ", because the cluster file lists only removed ones; run `beacon member add`");
+            }
+        }
+        problems.addAll(context.storeProblemSource.get());
+        for (NodeStatus node : nodes) {
+            if (!node.ready()) {
+                problems.add(node.name() + ": " + node.unavailableReason());
+            }
+        }
+        for (PairView pair : context.view.pairs) {
+            PairCopy owner = failures.findOwner(pair);
+            if (owner != null && owner.outOfMemory) {
+                problems.add(pair.definition.symbol() + ClusterStatus.FULL_BOOK_SUFFIX);
+            }
+        }
+        Map<String, List<String>> symbolsByReason = new LinkedHashMap<>();
+        for (PairStatus pair : pairs) {
+            if (pair.unavailableReason() != null) {
+                symbolsByReason
+                        .computeIfAbsent(pair.unavailableReason(), reason -> new ArrayList<>())
+                        .add(pair.symbol());
+            }
+        }
+        symbolsByReason.forEach((reason, symbols) -> {
+            int listedCount = Math.min(symbols.size(), MAX_LISTED_PAIR_COUNT);
+            String omitted = symbols.size() > listedCount ? " and " + (symbols.size() - listedCount) + " more" : "";
+            problems.add(String.join(", ", symbols.subList(0, listedCount)) + omitted + ": " + reason);
+        });
+        return problems;
+    }
+
+    private NodeStatus buildNode(NodeView node) {
+        String unavailableReason = failures.getUnavailableReason(node);
+        boolean degraded = unavailableReason == null && node.degradedReason != null;
+        String reason = degraded ? node.degradedReason : unavailableReason;
+        return new NodeStatus(
+                node.member.getName(),
+                node.member.role().getLabel(),
+                node.member.index(),
+                node.member.getInternalAddress().toString(),
+                node.connection != null,
+                reason == null,
+                degraded,
+                reason);
+    }
+
+    private PartitionStatus buildPartition(PartitionView partition) {
+        boolean running = failures.isRunning(partition);
+        List<PairView> owned = partition.copies.stream()
+                .filter(copy -> failures.findOwner(copy.pair) == copy)
+                .map(copy -> copy.pair)
+                .toList();
+        return new PartitionStatus(
+                partition.getId(),
+                partition.member.spare(),
+                failures.isReady(partition),
+                leader != null && leader.control.drainingPartitionIds.contains(partition.getId()),
+                running ? partition.overload.getUtilization() : 0,
+                running ? partition.overload.getBusyFraction() : 0,
+                Math.round(owned.stream().mapToDouble(this::getCommandRate).sum()),
+                running ? partition.queueDelayNanos : 0,
+                owned.stream().map(PairView::getId).sorted().toList(),
+                partition.copies.stream()
+                        .filter(copy -> running && copy.isStandby())
+                        .map(copy -> copy.pair.getId())
+                        .sorted()
+                        .toList());
+    }
+
+    private PairStatus buildPair(PairView pair) {
+        PairCopy owner = failures.findOwner(pair);
+        PairCopy figures = pair.lastOwner;
+        PairCopy standby = failures.findRunningCopy(pair, PairRole.STANDBY);
+        MigrationRecord migration = context.migrations.findActiveRecord(pair.getId());
+        String reason = getUnavailableReason(pair, owner);
+        return new PairStatus(
+                pair.getId(),
+                pair.definition.symbol(),
+                pair.definition.journalGroup(),
+                leader == null ? pair.definition.homePartitionId() : leader.placements.getHomePartitionId(pair),
+                owner == null ? -1 : owner.partition.getId(),
+                pair.highestEpoch,
+                reason == null,
+                reason,
+                figures == null
+                        ? "UNKNOWN"
+                        : TradingStatus.get(figures.tradingStatus).name(),
+                pair.surge.getState().isHot(),
+                Math.round(getCommandRate(pair)),
+                owner == null ? 0 : owner.queueDelayNanos,
+                figures == null ? 0 : figures.appliedSequence,
+                figures == null ? 0 : figures.restingOrderCount,
+                figures == null ? 0 : figures.sizeBytes,
+                standby == null ? -1 : standby.partition.getId(),
+                migration == null ? 0 : migration.migrationId());
+    }
+
+    private @Nullable String getUnavailableReason(PairView pair, @Nullable PairCopy owner) {
+        int group = pair.definition.journalGroup();
+        String stopReason = context.losses.findStopReason(pair);
+        if (stopReason != null) {
+            return stopReason;
+        }
+        if (!failures.hasJournalQuorum(group)) {
+            return "journal group " + group + " has fewer than 2 ready replicas";
+        }
+        if (owner != null) {
+            return owner.commitStallNanos / 1_000_000 < context.settings.commitStallTimeoutMillis()
+                    ? null
+                    : owner.partition.member.getName() + " cannot commit to journal group " + group;
+        }
+        PairCopy successor = failures.findRunningCopy(pair, PairRole.TAKING_OVER);
+
+        if (successor != null) {
+            return successor.partition.member.getName() + " is taking over";
+        }
+        if (failures.findRunningCopy(pair, PairRole.SEALED) != null) {
+            return "in cutover";
+        }
+        String cause = pair.describeMissingSuccessor(
+                context.view.partitions.stream().filter(failures::isReady).toList());
+        if (cause != null) {
+            return cause;
+        }
+        if (pair.lastOwner != null && !failures.isRunning(pair.lastOwner.partition)) {
+            return "the owner, " + pair.lastOwner.partition.member.getName() + ", has failed";
+        }
+        PartitionView home = context.view.findPartition(pair.definition.homePartitionId());
+        return home == null || failures.isReady(home)
+                ? "no owner yet"
+                : "no owner, and the home partition, " + home.member.getName() + ", is not ready";
+    }
+}

@@ -1,0 +1,385 @@
+package io.beacon.coordinator.takeover;
+
+import io.beacon.coordinator.ControlState;
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.DutyCycle;
+import io.beacon.coordinator.Instructions;
+import io.beacon.coordinator.detection.CommitStalls;
+import io.beacon.coordinator.detection.FailureDetector;
+import io.beacon.coordinator.detection.OwnerFaults;
+import io.beacon.coordinator.detection.Verdict;
+import io.beacon.coordinator.migration.PlacementInputs;
+import io.beacon.coordinator.migration.Placements;
+import io.beacon.coordinator.migration.StandbyPlanner;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
+import io.beacon.coordinator.view.PartitionView;
+
+import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.policy.PlacementPlan;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.RunClock;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives every pair one working owner: it orders takeovers, reassigns those that make no progress, and releases stale
+ * owners. Safety never depends on it; a wrong decision costs one takeover.
+ */
+public final class OwnershipReconciler {
+    private static final Logger LOG = LoggerFactory.getLogger(OwnershipReconciler.class);
+    /** Reports of different partitions arrive in any order, so a new owner's may follow the old one's. */
+    private static final long REPORT_SKEW_MILLIS = 100;
+
+    /** How long a partition takes over no further suspect while it loads one. */
+    private static final long SUSPECT_INTERVAL_MILLIS = 5_000;
+
+    private static final int MAX_TIMEOUT_DOUBLING_COUNT = 5;
+
+    /** The recovery of one pair, from the loss of a working owner until there is one again. */
+    private static final class Recovery {
+        final long startNanos;
+
+        @Nullable
+        PartitionView target;
+
+        long observedEpoch;
+        long orderedNanos;
+        long sentNanos;
+        int reassignmentCount;
+        boolean suspect;
+
+        Recovery(long startNanos) {
+            this.startNanos = startNanos;
+        }
+
+        int getDoublingCount() {
+            return Math.min(reassignmentCount, MAX_TIMEOUT_DOUBLING_COUNT);
+        }
+    }
+
+    public final PlacementInputs placementInputs;
+
+    private final CoordinatorContext context;
+    private final FailureDetector failures;
+    private final RunClock clock;
+
+    private final CommitStalls stalls;
+    private final OwnerFaults faults;
+    private final ClusterStart clusterStart;
+    private final DutyCycle dutyCycle;
+    private final Map<Integer, Recovery> recoveries = new HashMap<>();
+    /** Created for the first takeover of a round. */
+    private @Nullable PlacementPlan plan;
+
+    private @Nullable PlacementPlan lastResortPlan;
+    private @Nullable MemoryReservations roundReservations;
+
+    public OwnershipReconciler(CoordinatorContext context, ControlState control, Placements placements) {
+        this.context = context;
+
+        failures = context.failures;
+        clock = context.clock;
+        dutyCycle = new DutyCycle(context.elapsedClock);
+        stalls = new CommitStalls(context);
+        clusterStart = new ClusterStart(context, placements);
+        faults = new OwnerFaults(context, control, stalls);
+        placementInputs = new PlacementInputs(context, control, placements, this::isRecovering, this::findSuccessor);
+    }
+
+    public boolean isRecovering(PairView pair) {
+        return recoveries.containsKey(pair.getId());
+    }
+
+    public void reconcileOwners(Predicate<PairView> filter) {
+        stalls.updateQuorums();
+        clusterStart.updateProgress();
+        plan = null;
+        lastResortPlan = null;
+        roundReservations = null;
+        if (failures.isViewReliable()) {
+            dutyCycle.runIfDue(() -> context.view.pairs.stream().filter(filter).forEach(this::reconcilePair));
+        }
+    }
+
+    private void reconcilePair(PairView pair) {
+        if (context.losses.findStopReason(pair) != null) {
+            pair.storedSize = PairSizes.PairSize.UNKNOWN; // It may describe a book with the lost orders.
+            recoveries.remove(pair.getId());
+            pair.copies.forEach(copy -> context.instructions.sendRelease(copy, pair.highestEpoch + 1, clock));
+            return;
+        }
+        PairCopy owner = failures.findOwner(pair);
+        Recovery recovery = recoveries.get(pair.getId());
+        boolean working = owner != null && faults.findFault(owner) == null;
+        // An ordered takeover may already have fenced an owner that has reappeared, so it runs to its end.
+        if (owner != null && working && (recovery == null || !isOrderOpen(pair, recovery, owner))) {
+            if (recovery != null) {
+                finishRecovery(owner, recovery);
+            }
+            releaseRivals(owner);
+            return;
+        }
+        if (recovery == null) {
+            recovery = new Recovery(clock.getNanos());
+            recoveries.put(pair.getId(), recovery);
+        }
+        if (isTakeoverProgressing(pair, recovery) || (owner == null && isOwnerExpected(pair, recovery))) {
+            return;
+        }
+        if (working) {
+            recovery.target = null;
+            return;
+        }
+        // An owner that has only stalled becomes the standby, which must remain the first choice.
+        if (owner != null && owner.partition.verdict != Verdict.UNRESPONSIVE) {
+            suspectPartition(owner.partition);
+        }
+        orderTakeover(pair, recovery, owner);
+    }
+
+    private boolean isOrderOpen(PairView pair, Recovery recovery, PairCopy owner) {
+        return recovery.target != null
+                && recovery.target != owner.partition
+                && pair.highestEpoch == recovery.observedEpoch;
+    }
+
+    /** Also repeats an order that the target has not confirmed, and cancels a takeover that is stuck. */
+    private boolean isTakeoverProgressing(PairView pair, Recovery recovery) {
+        PairCopy stuck = null;
+        for (PairCopy copy : pair.copies) {
+            // An ordered takeover is not abandoned for a stall, because two successors would fence each other.
+            if (copy.role == PairRole.TAKING_OVER
+                    && failures.isRunning(copy.partition)
+                    && (copy.partition == recovery.target || !faults.isReplaceable(copy.partition, pair))) {
+                boolean timedOut = hasTimedOut(pair, recovery, copy.progressNanos)
+                        && hasTimedOut(pair, recovery, findTakeoverProgressNanos(copy.partition));
+                if (!timedOut && !stalls.isSuccessorCutOff(copy.partition, pair, recovery.getDoublingCount())) {
+                    if (copy.partition == recovery.target
+                            && !copy.partition.reachesJournal(pair.definition.journalGroup())) {
+                        repeatOrder(pair, recovery, copy.partition); // It would otherwise expire.
+                    }
+                    return true;
+                }
+                stuck = stuck == null || copy.partition == recovery.target ? copy : stuck;
+            }
+        }
+        PartitionView target = recovery.target;
+        if (target != null
+                && failures.isRunning(target)
+                && !pair.quarantine.hasFailedOn(target.getId(), recovery.orderedNanos)) {
+            if (!hasTimedOut(pair, recovery, recovery.orderedNanos)
+                    && !stalls.isSuccessorCutOff(target, pair, recovery.getDoublingCount())) {
+                repeatOrder(pair, recovery, target);
+                return true;
+            }
+            LOG.warn("takeover made no progress: pairId={}, partitionId={}", pair.getId(), target.getId());
+            suspectPartition(target);
+            recovery.reassignmentCount++;
+            if (stuck == null || stuck.partition != target) {
+                // The target may have started without reporting it yet, and would fence the next successor.
+                context.instructions.sendRelease(target, pair, pair.highestEpoch);
+            }
+        }
+        recovery.target = null;
+        if (stuck != null) {
+            suspectPartition(stuck.partition);
+            context.instructions.sendRelease(stuck, clock);
+        }
+        return false;
+    }
+
+    /** A takeover may wait for the partition's other ones. */
+    private static long findTakeoverProgressNanos(PartitionView partition) {
+        return partition.copies.stream()
+                .filter(copy -> copy.role == PairRole.TAKING_OVER)
+                .mapToLong(copy -> copy.progressNanos)
+                .max()
+                .orElse(RunClock.NEVER);
+    }
+
+    /** No takeover can finish without a journal quorum, and a large checkpoint loads without visible progress. */
+    private boolean hasTimedOut(PairView pair, Recovery recovery, long progressNanos) {
+        if (clusterStart.isFirstPlacement(pair)) {
+            return false;
+        }
+        long timeoutMillis = context.settings.takeoverTimeoutMillis() << recovery.getDoublingCount();
+        long loadMillis = pair.lastOwner == null ? 0 : StandbyPlanner.estimateRecoveryMillis(pair.lastOwner, context);
+        return clock.hasElapsed(
+                Math.max(progressNanos, stalls.getQuorumMissingNanos(pair)), timeoutMillis + loadMillis);
+    }
+
+    /** Returns whether an owner should appear without an order: after a handoff, or once the home partition starts. */
+    private boolean isOwnerExpected(PairView pair, Recovery recovery) {
+        PairCopy lastOwner = pair.lastOwner;
+        if (lastOwner != null && !failures.isRunning(lastOwner.partition)) {
+            return faults.isServingUnheard(lastOwner.partition);
+        }
+        MigrationRecord migration = context.migrations.findActiveRecord(pair.getId());
+        if (migration != null) {
+            PartitionView target = context.view.findPartition(migration.targetPartitionId());
+            if (target == null || !failures.isRunning(target) || faults.isReplaceable(target, pair)) {
+                return false;
+            }
+        }
+        if (migration != null
+                || failures.findRunningCopy(pair, PairRole.SEALED) != null
+                || failures.findRunningCopy(pair, PairRole.TARGET) != null) {
+            return !clock.hasElapsed(recovery.startNanos, context.settings.handoffTimeoutMillis());
+        }
+        return !clock.hasElapsed(recovery.startNanos, REPORT_SKEW_MILLIS)
+                || (lastOwner == null && clusterStart.isHomeStarting(pair))
+                || (pair.highestEpoch == Epochs.NONE && context.view.isUnknownToRegistry(pair));
+    }
+
+    private void orderTakeover(PairView pair, Recovery recovery, @Nullable PairCopy stalledOwner) {
+        MemoryReservations reservations = Objects.requireNonNullElseGet(
+                roundReservations, () -> new MemoryReservations(context, this::findSuccessor));
+        roundReservations = reservations;
+        PartitionView target = chooseSuccessor(pair, stalledOwner, reservations);
+        if (target == null) {
+            return;
+        }
+        reservations.recordTakeover(pair, target);
+        LOG.info(
+                "ordering a takeover: pairId={}, epoch={}, partitionId={}, cause={}",
+                pair.getId(),
+                Epochs.formatEpoch(pair.highestEpoch),
+                target.getId(),
+                describeCause(pair, stalledOwner));
+        recovery.target = target;
+        recovery.suspect = pair.quarantine.isSuspect();
+        recovery.observedEpoch = pair.highestEpoch;
+        recovery.orderedNanos = clock.getNanos();
+        sendOrder(pair, recovery, target);
+    }
+
+    private PlacementPlan selectPlan(boolean lastResort) {
+        if (lastResort) {
+            lastResortPlan = Objects.requireNonNullElseGet(lastResortPlan, placementInputs::createLastResortPlan);
+            return lastResortPlan;
+        }
+        plan = Objects.requireNonNullElseGet(plan, placementInputs::createTakeoverPlan);
+        return plan;
+    }
+
+    private @Nullable PartitionView chooseSuccessor(
+            PairView pair, @Nullable PairCopy stalledOwner, MemoryReservations reservations) {
+        PartitionView reserved = reservations.findReservedPartition(pair);
+        boolean reservedIsReady = reserved != null && failures.isReady(reserved);
+        boolean lastResort = !reservedIsReady && !faults.hasReadyHost(pair) && failures.hasLastResortOwner(pair);
+        PlacementPlan selectedPlan = selectPlan(lastResort);
+        boolean suspect = pair.quarantine.isSuspect();
+        IntPredicate filter = partitionId -> {
+            PartitionView successor = Objects.requireNonNull(context.view.findPartition(partitionId));
+            return faults.canTakeOver(successor, pair)
+                    && reservations.allowsTakeover(pair, successor)
+                    && clusterStart.allowsOwner(successor, pair)
+                    && (stalledOwner == null || faults.canSucceed(successor, stalledOwner.partition, pair))
+                    && !(suspect && isLoadingSuspect(partitionId));
+        };
+        int successorId = selectedPlan.assignSuccessor(
+                pair.getId(), suspect, filter.and(partitionId -> !pair.quarantine.hasThrownOn(partitionId)));
+        if (successorId < 0) {
+            successorId = selectedPlan.assignSuccessor(pair.getId(), suspect, filter);
+        }
+        return successorId < 0 && reserved != null && (reservedIsReady || lastResort) && filter.test(reserved.getId())
+                ? reserved
+                : context.view.findPartition(successorId);
+    }
+
+    /** A partition loads one suspect at a time, so that its loss can be attributed. */
+    private boolean isLoadingSuspect(int partitionId) {
+        return recoveries.values().stream()
+                .anyMatch(recovery -> recovery.suspect
+                        && recovery.target != null
+                        && recovery.target.getId() == partitionId
+                        && !clock.hasElapsed(recovery.orderedNanos, SUSPECT_INTERVAL_MILLIS));
+    }
+
+    /** Makes a partition that runs but cannot commit or load the last choice for a while. */
+    private void suspectPartition(PartitionView partition) {
+        partition.recordSuspicion(clock.getNanos());
+        plan = null;
+        lastResortPlan = null;
+    }
+
+    private void repeatOrder(PairView pair, Recovery recovery, PartitionView target) {
+        if (clock.hasElapsed(recovery.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS)) {
+            sendOrder(pair, recovery, target);
+        }
+    }
+
+    private void sendOrder(PairView pair, Recovery recovery, PartitionView target) {
+        recovery.sentNanos = clock.getNanos();
+        PairCopy copy = pair.findCopy(target);
+        if (copy != null && copy.role == PairRole.OWNER) {
+            context.instructions.sendRelease(copy, clock);
+        }
+        // The validity counts from the target's last report, which may be one timeout old.
+        long maxDelayNanos = context.failures.getTimeoutNanos() + target.pingResponses.getMeanResponseTimeNanos();
+        context.instructions.sendTakeOver(target, pair, context.losses.getNewestGroupEntry(pair), 2 * maxDelayNanos);
+    }
+
+    private String describeCause(PairView pair, @Nullable PairCopy stalledOwner) {
+        if (stalledOwner != null) {
+            return stalledOwner.partition.member.getName() + ": " + faults.findFault(stalledOwner);
+        }
+        PairCopy lastOwner = pair.lastOwner;
+        if (lastOwner == null) {
+            return "no partition owns the pair";
+        }
+        String reason = failures.getUnavailableReason(lastOwner.partition);
+        return lastOwner.partition.member.getName() + ": " + (reason == null ? "no longer owns the pair" : reason);
+    }
+
+    private @Nullable PartitionView findSuccessor(PairView pair) {
+        Recovery recovery = recoveries.get(pair.getId());
+        return recovery == null ? null : recovery.target;
+    }
+
+    private void finishRecovery(PairCopy owner, Recovery recovery) {
+        recoveries.remove(owner.pair.getId());
+        if (recovery.target != null) {
+            LOG.info(
+                    "pair has an owner: pairId={}, epoch={}, partitionId={}, recoveryMillis={}",
+                    owner.pair.getId(),
+                    Epochs.formatEpoch(owner.epoch),
+                    owner.partition.getId(),
+                    (clock.getNanos() - recovery.startNanos) / 1_000_000);
+        }
+    }
+
+    /** Releases stale owners, and takeovers that the owner has overtaken or that are stuck. */
+    private void releaseRivals(PairCopy owner) {
+        for (int index = 0; index < owner.pair.copies.size(); index++) {
+            PairCopy copy = owner.pair.copies.get(index);
+            // After a stall, a former owner finds that it is fenced, and keeps its book as a standby.
+            if (copy == owner
+                    || !failures.isRunning(copy.partition)
+                    || copy.partition.verdict == Verdict.UNRESPONSIVE) {
+                continue;
+            }
+            // The delay spares a migration's source whose SEALED report is still on its way.
+            boolean stale = copy.role == PairRole.OWNER && clock.hasElapsed(owner.roleNanos, REPORT_SKEW_MILLIS);
+            boolean superseded = copy.role == PairRole.TAKING_OVER
+                    && (copy.roleNanos < owner.roleNanos
+                            || clock.hasElapsed(copy.progressNanos, context.settings.takeoverTimeoutMillis()));
+            if ((stale || superseded) && context.instructions.sendRelease(copy, clock)) {
+                LOG.info(
+                        "releasing a stale copy: pairId={}, epoch={}, role={}, partitionId={}",
+                        copy.pair.getId(),
+                        Epochs.formatEpoch(copy.epoch),
+                        copy.role,
+                        copy.partition.getId());
+            }
+        }
+    }
+}

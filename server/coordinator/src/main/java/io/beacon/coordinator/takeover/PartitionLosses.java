@@ -1,0 +1,57 @@
+package io.beacon.coordinator.takeover;
+
+import io.beacon.coordinator.detection.FailureDetector;
+import io.beacon.coordinator.detection.Verdict;
+import io.beacon.coordinator.view.ClusterView;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PartitionView;
+
+import io.beacon.protocol.codec.PairRole;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Records the loss of each partition process in the {@link PairQuarantine} of the pairs that it held. */
+public final class PartitionLosses {
+    private PartitionLosses() {}
+
+    /** Call before each round of decisions. */
+    public static void updateLosses(ClusterView view, FailureDetector failures) {
+        for (PartitionView partition : view.partitions) {
+            if (failures.isRunning(partition)) {
+                partition.lossRecorded = false;
+            } else if (partition.hasProcessFailed()) {
+                recordLoss(partition, partition.verdict == Verdict.CRASHED ? Verdict.CRASHED : Verdict.SILENT);
+            }
+        }
+        view.pairs.forEach(pair -> pair.quarantine.updateFailures(pair, view.partitions, failures));
+    }
+
+    /** Call when a partition has restarted. No pair has caused a restart after a network cut or a power loss. */
+    public static void recordLoss(PartitionView partition) {
+        if (partition.verdict != Verdict.CUT_OFF) {
+            recordLoss(partition, Verdict.CRASHED);
+        }
+    }
+
+    /** The loss is attributed to the only suspect in a takeover, or else the only one that was not serving, or the only one. */
+    private static void recordLoss(PartitionView partition, Verdict verdict) {
+        if (partition.lossRecorded) {
+            return;
+        }
+        partition.lossRecorded = true;
+        List<PairCopy> suspects = partition.copies.stream()
+                .filter(copy -> copy.pair.quarantine.isSuspect())
+                .toList();
+        List<PairCopy> loadingSuspects =
+                suspects.stream().filter(copy -> copy.role != PairRole.OWNER).toList();
+        List<PairCopy> recoveringSuspects = suspects.stream()
+                .filter(copy -> copy.role == PairRole.TAKING_OVER)
+                .toList();
+        List<PairCopy> candidates = Stream.of(recoveringSuspects, loadingSuspects)
+                .filter(copies -> !copies.isEmpty())
+                .findFirst()
+                .orElse(suspects);
+        partition.copies.forEach(
+                copy -> copy.pair.quarantine.recordLoss(copy, verdict, candidates.equals(List.of(copy))));
+    }
+}

@@ -1,0 +1,272 @@
+package io.beacon.coordinator.view;
+
+import io.beacon.coordinator.loss.JournalLosses;
+import io.beacon.coordinator.takeover.PartitionLosses;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.coordinator.policy.OverloadDetector;
+import io.beacon.coordinator.policy.SurgeDetector;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.DisconnectedGatewaysDecoder;
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.PartitionLoadDecoder;
+import io.beacon.runtime.RunClock;
+import org.agrona.DirectBuffer;
+
+/** Applies PartitionLoad messages to the view, and derives load samples from their cumulative counters. */
+public final class LoadReports {
+    /** A report that a role change triggers may follow the previous one too closely to give a rate. */
+    private static final long MIN_SAMPLE_NANOS = MILLISECONDS.toNanos(3);
+
+    private static final long MARKET_BASELINE_INTERVAL_MILLIS = 250;
+    /** Bounds the work for each report, whose total would otherwise grow with the square of the partitions. */
+    private static final int MAX_BACKGROUND_PARTITION_COUNT = 15;
+
+    private final ClusterView view;
+    private final RunClock clock;
+    private final JournalLosses losses;
+    private double marketBaselineRate = -1;
+    private long marketBaselineNanos = RunClock.NEVER;
+    private boolean joinedRunningCluster;
+
+    public LoadReports(ClusterView view, RunClock clock, JournalLosses losses) {
+        this.losses = losses;
+        this.view = view;
+        this.clock = clock;
+    }
+
+    /** Returns whether some partition already held pairs when it first reported to this coordinator. */
+    public boolean hasJoinedRunningCluster() {
+        return joinedRunningCluster;
+    }
+
+    /** Returns whether a role or an epoch has changed, a pair has become hot, or a saturation has begun. */
+    boolean applyReport(PartitionView partition, PartitionLoadDecoder report) {
+        long nowNanos = clock.getNanos();
+        boolean first = partition.reportCount++ == 0;
+        boolean restarted = first || partition.incarnation != report.incarnation();
+        if (restarted) {
+            PartitionLosses.recordLoss(partition);
+        }
+        partition.incarnation = report.incarnation();
+        partition.availableBytes = Math.max(0, report.availableBytes());
+        long ownerAvailableBytes = report.ownerAvailableBytes();
+        partition.ownerAvailableBytes = Math.max(0, ownerAvailableBytes);
+        partition.reportConnectionNumber = partition.connectionNumber;
+        long monotonicNanos = report.monotonicNanos();
+        long busyNanos = report.busyNanos();
+
+        boolean changed = false;
+        for (PartitionLoadDecoder.PairsDecoder row : report.pairs()) {
+            joinedRunningCluster |= first;
+            PairView pair = view.findPair(row.pairId());
+            if (pair != null) {
+                PairCopy copy = getCopy(pair, partition);
+                changed |= applyRow(copy, row, nowNanos);
+                pair.detectTakeover(clock);
+                losses.recordReportedEntry(copy, row.entrySequence(), row.entryTimestampNanos());
+            }
+        }
+        for (int index = partition.copies.size() - 1; index >= 0; index--) {
+            PairCopy copy = partition.copies.get(index);
+            if (copy.reportCount != partition.reportCount) {
+                partition.copies.remove(index);
+                copy.pair.copies.remove(copy);
+                changed = true;
+            }
+        }
+        updateBudget(partition, ownerAvailableBytes);
+
+        long intervalNanos = monotonicNanos - partition.sampledMonotonicNanos;
+        if (restarted || intervalNanos >= MIN_SAMPLE_NANOS) {
+            if (!restarted) {
+                if (intervalNanos >= 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS) {
+                    partition.skippedReportNanos = nowNanos;
+                }
+                changed |= addSamples(partition, intervalNanos, busyNanos - partition.sampledBusyNanos);
+            }
+            startSample(partition, monotonicNanos, busyNanos);
+        }
+        return changed;
+    }
+
+    void applyDisconnectedGateways(PartitionView partition, DirectBuffer buffer, int offset, int length) {
+        PairView pair = view.findPair(Messages.wrapMessage(new DisconnectedGatewaysDecoder(), buffer, offset)
+                .pairId());
+        PairCopy copy = pair == null ? null : pair.findCopy(partition);
+        if (copy != null) {
+            int payloadOffset = Messages.getPayloadOffset(buffer, offset);
+            copy.disconnectedGateways = new byte[offset + length - payloadOffset];
+            buffer.getBytes(payloadOffset, copy.disconnectedGateways);
+        }
+    }
+
+    /**
+     * ownerAvailableBytes is the budget less the copies other than standbys, and less the headroom of the largest. The sizeBytes
+     * of an incoming copy omits what it is loading, so a report with one is skipped.
+     */
+    private static void updateBudget(PartitionView partition, long ownerAvailableBytes) {
+        long ownedBytes = 0;
+        long headroomBytes = 0;
+        for (PairCopy copy : partition.copies) {
+            if (copy.role == PairRole.OWNER) {
+                ownedBytes += copy.sizeBytes;
+                headroomBytes = Math.max(headroomBytes, copy.requiredBytes - copy.sizeBytes);
+            } else if (!copy.isStandby()) {
+                return;
+            }
+        }
+        partition.budgetBytes = ownerAvailableBytes + ownedBytes + headroomBytes;
+    }
+
+    private static PairCopy getCopy(PairView pair, PartitionView partition) {
+        PairCopy copy = pair.findCopy(partition);
+        if (copy == null) {
+            copy = new PairCopy(pair, partition);
+            pair.copies.add(copy);
+            partition.copies.add(copy);
+        }
+        return copy;
+    }
+
+    private static boolean applyRow(PairCopy copy, PartitionLoadDecoder.PairsDecoder row, long nowNanos) {
+        boolean changed = copy.role != row.role() || copy.epoch != row.epoch();
+        if (copy.role != row.role()) {
+            copy.roleNanos = nowNanos;
+        }
+        if (changed
+                || copy.appliedSequence != row.appliedSequence()
+                || copy.workUnitCount != row.workUnitCount()
+                || copy.requiredBytes != row.requiredBytes()) {
+            copy.progressNanos = nowNanos;
+        }
+        copy.sampled &= !changed;
+        copy.reportCount = copy.partition.reportCount;
+        copy.role = row.role();
+        copy.disconnectedGateways = null;
+        copy.tradingStatus = row.tradingStatus();
+        copy.rulesRevision = row.rulesRevision();
+        copy.statusRevision = row.statusRevision();
+        copy.accessRevision = row.accessRevision();
+        copy.epoch = row.epoch();
+        copy.appliedSequence = row.appliedSequence();
+        copy.checkpointSequence = row.checkpointSequence();
+        copy.commandCount = row.commandCount();
+        copy.offeredCommandCount = row.offeredCommandCount();
+        copy.workUnitCount = row.workUnitCount();
+        copy.replayWorkCount = row.replayWorkCount();
+        copy.requiredBytes = row.requiredBytes();
+        copy.outOfMemory = row.outOfMemory() == 1;
+        copy.busyNanos = row.busyNanos();
+        copy.pendingQueueDelayNanos = Math.max(copy.pendingQueueDelayNanos, row.queueDelayNanos());
+        copy.commitStallNanos = row.commitStallNanos();
+        copy.restingOrderCount = row.restingOrderCount();
+        copy.sizeBytes = row.sizeBytes();
+
+        PairView pair = copy.pair;
+        pair.highestEpoch = Math.max(pair.highestEpoch, copy.epoch);
+
+        if (copy.role == PairRole.OWNER && copy.epoch == pair.highestEpoch) {
+            pair.lastOwner = copy;
+        }
+        return changed;
+    }
+
+    /** Returns whether a pair has become hot or a saturation has begun. */
+    private boolean addSamples(PartitionView partition, long intervalNanos, long busyNanos) {
+        long matchingNanos = 0;
+        long offeredWorkCount = 0;
+        long servedWorkCount = 0;
+        long replayedWorkCount = 0;
+        double excessWorkCount = 0;
+        partition.queueDelayNanos = 0;
+        for (PairCopy copy : partition.copies) {
+            copy.queueDelayNanos = copy.pendingQueueDelayNanos;
+            partition.queueDelayNanos = Math.max(partition.queueDelayNanos, copy.queueDelayNanos);
+            if (copy.sampled) {
+                matchingNanos += Math.max(0, copy.busyNanos - copy.sampledBusyNanos);
+                offeredWorkCount += copy.getOfferedWorkCount();
+                servedWorkCount += copy.getServedWorkCount();
+                replayedWorkCount += copy.isStandby() ? copy.getServedWorkCount() : 0;
+                excessWorkCount += computeExcessWorkCount(copy, intervalNanos);
+            }
+        }
+        partition.ownedWorkFraction = 1 - (double) replayedWorkCount / Math.max(1, servedWorkCount);
+        boolean changed = partition.overload.addSample(new OverloadDetector.Sample(
+                intervalNanos,
+                busyNanos,
+                matchingNanos,
+                offeredWorkCount,
+                servedWorkCount,
+                partition.queueDelayNanos,
+                computeBackgroundDelayNanos(partition)));
+        updateMarketBaseline();
+        long epochNanos = clock.getEpochNanos();
+        for (PairCopy copy : partition.copies) {
+            if (!copy.sampled || copy.role != PairRole.OWNER || copy != copy.pair.lastOwner) {
+                continue;
+            }
+            changed |= copy.pair.surge.addSample(new SurgeDetector.Sample(
+                    epochNanos,
+                    intervalNanos,
+                    copy.commandCount - copy.sampledCommandCount,
+                    copy.getOfferedWorkCount(),
+                    2 * copy.getOfferedWorkCount() >= offeredWorkCount,
+                    2 * computeExcessWorkCount(copy, intervalNanos) >= excessWorkCount
+                            ? partition.overload.getPressure()
+                            : OverloadDetector.Pressure.NONE,
+                    partition.overload.isSaturated(),
+                    marketBaselineRate));
+            if (partition.member.spare() && copy.pair.surge.getState().isHot() && isOnlyHotPair(copy)) {
+                copy.pair.aloneOnSpareEpochNanos = epochNanos;
+            }
+        }
+        return changed;
+    }
+
+    /** Returns the part of an owner's offered work that is above its baseline. */
+    private static double computeExcessWorkCount(PairCopy copy, long intervalNanos) {
+        double baselineCount = Math.max(0, copy.pair.surge.getBaselineRate()) * intervalNanos / 1e9;
+        return copy.role == PairRole.OWNER ? Math.max(0, copy.getOfferedWorkCount() - baselineCount) : 0;
+    }
+
+    /** Returns the median recent delay of other connected partitions. */
+    private long computeBackgroundDelayNanos(PartitionView partition) {
+        long[] delaysNanos = view.partitions.stream()
+                .filter(other -> other != partition && other.connection != null)
+                .limit(MAX_BACKGROUND_PARTITION_COUNT)
+                .mapToLong(other -> other.overload.getRecentDelayNanos())
+                .sorted()
+                .toArray();
+        return delaysNanos.length == 0 ? 0 : delaysNanos[(delaysNanos.length - 1) / 2];
+    }
+
+    private void updateMarketBaseline() {
+        if (clock.hasElapsed(marketBaselineNanos, MARKET_BASELINE_INTERVAL_MILLIS)) {
+            marketBaselineNanos = clock.getNanos();
+            double[] rates = view.pairs.stream()
+                    .filter(pair -> pair.definition.isTradingPair() && pair.surge.hasMeasuredBaseline())
+                    .mapToDouble(pair -> pair.surge.getBaselineRate())
+                    .sorted()
+                    .toArray();
+            marketBaselineRate = rates.length == 0 ? -1 : rates[rates.length / 2];
+        }
+    }
+
+    private static boolean isOnlyHotPair(PairCopy owner) {
+        for (PairCopy copy : owner.partition.copies) {
+            if (copy.role == PairRole.OWNER && copy.pair.surge.getState().isHot() != (copy == owner)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static void startSample(PartitionView partition, long monotonicNanos, long busyNanos) {
+        partition.sampledMonotonicNanos = monotonicNanos;
+        partition.sampledBusyNanos = busyNanos;
+        partition.copies.forEach(PairCopy::startSample);
+    }
+}

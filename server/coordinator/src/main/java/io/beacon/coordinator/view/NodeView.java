@@ -1,0 +1,52 @@
+package io.beacon.coordinator.view;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PeerStatuses;
+import io.beacon.protocol.codec.LeaderContact;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
+import org.jspecify.annotations.Nullable;
+
+/** What a coordinator has heard from one member. Times are those of {@link RunClock}. */
+public class NodeView {
+    public Member member;
+
+    public final PeerLiveness heartbeats;
+    /** The node's row of the reachability matrix. */
+    public final PeerStatuses peers = new PeerStatuses();
+
+    public boolean hasReportedPeers;
+    /** Whether its last connection was already silent when it closed. */
+    public boolean closedAfterTimeout;
+
+    public @Nullable
+    Connection connection;
+    /** Orders the connections that this coordinator has accepted; 0 until the member has connected. */
+    public long connectionNumber;
+
+    public long connectedNanos = RunClock.NEVER;
+
+    public long catalogVersion;
+
+    /** The last time at which no running partition received a gateway's pings. */
+    public long unobservedNanos;
+    /** What a coordinator last reported, like the next two. */
+    public LeaderContact leaderContact = LeaderContact.HEARD;
+
+    public int heardGatewayCount;
+    public int heardPartitionCount;
+
+    public @Nullable
+    String notReadyReason;
+
+    /** Only reported: a degraded node does its job. */
+    public @Nullable
+    String degradedReason;
+
+    NodeView(Member member, RunClock clock) {
+        heartbeats = new PeerLiveness(clock);
+        unobservedNanos = clock.getNanos();
+        this.member = member;
+    }
+}

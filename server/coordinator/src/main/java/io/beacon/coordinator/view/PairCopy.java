@@ -1,0 +1,87 @@
+package io.beacon.coordinator.view;
+
+import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.RunClock;
+import org.jspecify.annotations.Nullable;
+
+/** One pair on one partition, as last reported. The fields mirror a row of PartitionLoad. */
+public final class PairCopy {
+    public final PairView pair;
+    public final PartitionView partition;
+    public PairRole role = PairRole.NULL_VAL;
+    public short tradingStatus;
+    public int rulesRevision;
+    public long statusRevision;
+    public long accessRevision;
+    public long epoch;
+    public long appliedSequence;
+    public long checkpointSequence;
+    long commandCount;
+    long offeredCommandCount;
+    long workUnitCount;
+    public long replayWorkCount;
+    public long requiredBytes;
+    public boolean outOfMemory;
+    long busyNanos;
+    public long commitStallNanos;
+    public long restingOrderCount;
+    public long sizeBytes;
+
+    /** The payload of the DisconnectedGateways that followed the last report, if any. */
+    public byte @Nullable [] disconnectedGateways;
+
+    /** The partition's report that last listed this copy. */
+    long reportCount;
+    /** When the copy took its role. */
+    public long roleNanos;
+    /** When its role or epoch last changed, or it last loaded or replayed something. */
+    public long progressNanos;
+
+    public long releaseSentNanos = RunClock.NEVER;
+
+    /** Whether the sampled fields come from the same ownership as the reported ones. */
+    boolean sampled;
+
+    long sampledCommandCount;
+    long sampledBusyNanos;
+    long sampledOfferedCommandCount;
+    long sampledWorkUnitCount;
+    long sampledAppliedSequence;
+    /** The largest queue delay of the last complete sample. */
+    public long queueDelayNanos;
+
+    long pendingQueueDelayNanos;
+
+    PairCopy(PairView pair, PartitionView partition) {
+        this.pair = pair;
+        this.partition = partition;
+    }
+
+    void startSample() {
+        sampled = true;
+        sampledCommandCount = commandCount;
+        sampledBusyNanos = busyNanos;
+        sampledOfferedCommandCount = offeredCommandCount;
+        sampledWorkUnitCount = workUnitCount;
+        sampledAppliedSequence = appliedSequence;
+        pendingQueueDelayNanos = 0;
+    }
+
+    /** Returns the work matched in the current sample. */
+    long getServedWorkCount() {
+        return Math.max(0, workUnitCount - sampledWorkUnitCount);
+    }
+
+    /** Returns the served work, corrected by one unit for each command by which an owner's backlog has changed. */
+    long getOfferedWorkCount() {
+        if (role != PairRole.OWNER) {
+            return getServedWorkCount();
+        }
+        long additionalWorkCount = Math.max(0, getServedWorkCount() - (appliedSequence - sampledAppliedSequence));
+        return offeredCommandCount - sampledOfferedCommandCount + additionalWorkCount;
+    }
+
+    public boolean isStandby() {
+        return role == PairRole.STANDBY || role == PairRole.LOADING;
+    }
+}

@@ -1,0 +1,121 @@
+package io.beacon.coordinator.view;
+
+import io.beacon.coordinator.detection.Verdict;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PeerStatuses;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.policy.OverloadDetector;
+import io.beacon.coordinator.policy.PolicySettings;
+import io.beacon.protocol.codec.PeerStatus;
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A partition's latest report. */
+public final class PartitionView extends NodeView {
+    private static final long MIN_SUSPICION_NANOS = SECONDS.toNanos(10);
+    private static final long MAX_SUSPICION_NANOS = SECONDS.toNanos(640);
+
+    public final List<PairCopy> copies = new ArrayList<>();
+    public final OverloadDetector overload;
+    public final PeerLiveness pingResponses;
+    /** When it last reached each journal group. Set by {@link CommitStalls}. */
+    public final Map<Integer, Long> journalContactNanosByGroup = new HashMap<>();
+
+    public long incarnation;
+    long reportCount;
+    /** The connection that delivered the latest report. */
+    public long reportConnectionNumber;
+
+    public long readyNanos;
+    public long queueDelayNanos;
+    public long availableBytes;
+    public long ownerAvailableBytes;
+    /** Its memory for books, or 0 until a report has shown it. */
+    public long budgetBytes;
+    /** The part of the last sample's work that was not a replay. */
+    public double ownedWorkFraction;
+    /** When it last ran but could not serve or load a pair, and for how long it then receives none. */
+    private long suspectedNanos = RunClock.NEVER;
+
+    private long suspicionDurationNanos = MIN_SUSPICION_NANOS;
+    /** Set by {@link PartitionLosses}. */
+    public boolean lossRecorded;
+
+    /** Whether its port was probed during the current silence. Set by {@link PartitionVerdicts}, like the next one. */
+    public boolean probeSent;
+
+    public boolean probeAccepted;
+
+    /** Set by {@link PartitionVerdicts}, like the next three. */
+    public Verdict verdict = Verdict.CRASHED;
+
+    public long verdictNanos;
+    /** The latest decision, which may not be confirmed yet. */
+    public Verdict candidateVerdict = Verdict.CRASHED;
+
+    public long candidateNanos;
+    /** The partition's own clock at the end of the last load sample. */
+    public long sampledMonotonicNanos;
+
+    long sampledBusyNanos;
+    /** When its own clock last showed that it had skipped a periodic report. */
+    public long skippedReportNanos = RunClock.NEVER;
+
+    PartitionView(Member member, PolicySettings settings, RunClock clock) {
+        super(member, clock);
+        overload = new OverloadDetector(settings);
+        pingResponses = new PeerLiveness(clock);
+    }
+
+    /** Only a pair shows whether a partition is still slow, so the time until the next trial doubles. */
+    public void recordSuspicion(long nowNanos) {
+        if (getRemainingSuspicionNanos(nowNanos) == 0) {
+            boolean repeated = verdict == Verdict.SLOW && nowNanos - suspectedNanos < 2 * MAX_SUSPICION_NANOS;
+            suspicionDurationNanos =
+                    repeated ? Math.min(2 * suspicionDurationNanos, MAX_SUSPICION_NANOS) : MIN_SUSPICION_NANOS;
+        }
+        suspectedNanos = nowNanos;
+    }
+
+    public long getRemainingSuspicionNanos(long nowNanos) {
+        return Math.max(0, suspectedNanos + suspicionDurationNanos - nowNanos);
+    }
+
+    /** The gateways may report the hang of a partition without commands only after its heartbeat timeout. */
+    public boolean hasProcessFailed() {
+        return switch (verdict) {
+            case CRASHED, SILENT -> true;
+            case CUT_OFF, CUT_OFF_FROM_COORDINATOR -> probeAccepted;
+            default -> false;
+        };
+    }
+
+    public boolean hearsGateway() {
+        return peers.getStatus(Role.GATEWAY, PeerStatuses.ANY_GATEWAY_INDEX) == PeerStatus.RESPONSIVE;
+    }
+
+    public boolean reachesJournal(int group) {
+        return peers.getStatus(Role.JOURNAL, group) != PeerStatus.UNREACHABLE;
+    }
+
+    /** Returns whether its round trips to a quorum of the pair's group leave the time to confirm a handoff. */
+    public boolean canConfirmHandoff(PairView pair) {
+        return peers.getStatus(Role.JOURNAL, pair.definition.journalGroup()) == PeerStatus.RESPONSIVE;
+    }
+
+    /** Any partition that reaches the journal may become the first owner, because that fences nobody. */
+    public boolean canServePair(PairView pair) {
+        return reachesJournal(pair.definition.journalGroup()) && (hearsGateway() || pair.lastOwner == null);
+    }
+
+    public int getId() {
+        return member.index();
+    }
+}

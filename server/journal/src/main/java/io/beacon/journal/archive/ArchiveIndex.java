@@ -1,0 +1,176 @@
+package io.beacon.journal.archive;
+
+import io.beacon.journal.storage.JournalFiles;
+import io.beacon.journal.storage.JournalFiles.DamageException;
+import io.beacon.runtime.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The index of one archive file. It holds the directory of the index pages and the page that was used last, and reads
+ * other pages on demand. One worker uses it.
+ */
+public final class ArchiveIndex {
+    record PageLocation(int firstPairId, Extent extent) {}
+
+    /** "BJAR" in file order. */
+    private static final int MAGIC = 0x52414A42;
+
+    private static final int FORMAT_VERSION = 3;
+    private static final int FOOTER_LENGTH = 40;
+    private static final int FOOTER_MEMBER_INDEX_OFFSET = 8;
+    private static final int FOOTER_CHECKSUM_OFFSET = 36;
+    private static final int HEAP_BYTES_PER_PAGE = 128;
+    private static final int HEAP_BYTES_PER_ROW = 320;
+
+    private final long segmentId;
+    private final int version;
+    private final int blockEntryCount;
+    private final Extent state;
+    private final List<Extent> pageExtents = new ArrayList<>();
+    private final int[] firstPairIds;
+
+    /** The whole index of a version 1 file, which has no pages on disk. */
+    private final List<IndexPage> convertedPages;
+
+    private int decodedPageIndex = -1;
+    private List<IndexRow> decodedRows = List.of();
+
+    private ArchiveIndex(long segmentId, int version, ByteBuffer directory) {
+        this.segmentId = segmentId;
+        this.version = version;
+        blockEntryCount = directory.getInt();
+        state = Extent.decodeExtent(directory);
+        if (version == 1) {
+            convertedPages = convertVersion1Rows(directory);
+            firstPairIds =
+                    convertedPages.stream().mapToInt(IndexPage::firstPairId).toArray();
+        } else {
+            convertedPages = List.of();
+            firstPairIds = new int[directory.remaining() / (Integer.BYTES + Extent.ENCODED_LENGTH)];
+            for (int index = 0; index < firstPairIds.length; index++) {
+                firstPairIds[index] = directory.getInt();
+                pageExtents.add(Extent.decodeExtent(directory));
+            }
+        }
+    }
+
+    static ArchiveIndex readIndex(JournalFiles files, DiskFile file, long segmentId) throws IOException {
+        ByteBuffer footer = JournalFiles.readBytes(file, Math.max(0, file.getSize() - FOOTER_LENGTH), FOOTER_LENGTH);
+        verifyFooter(footer, segmentId);
+        int version = footer.getInt();
+        files.requireCompatibleFile(JournalFiles.getArchivePath(segmentId), version, FORMAT_VERSION, footer.getInt());
+        if (footer.getLong() != segmentId) {
+            throw new DamageException(segmentId, "the footer names another segment");
+        }
+        return new ArchiveIndex(segmentId, version, Extent.decodeExtent(footer).readContent(file, segmentId));
+    }
+
+    /** Returns the directory and the footer, to be written at position. */
+    static ByteBuffer encodeDirectory(
+            int memberIndex,
+            long segmentId,
+            int blockEntryCount,
+            Extent state,
+            List<PageLocation> pages,
+            long position) {
+        int length = (pages.size() + 1) * (Integer.BYTES + Extent.ENCODED_LENGTH);
+        ByteBuffer target = JournalFiles.allocateBuffer(length + FOOTER_LENGTH).putInt(blockEntryCount);
+        state.encodeExtent(target);
+        pages.forEach(page -> page.extent().encodeExtent(target.putInt(page.firstPairId())));
+        int footerOffset = target.position();
+        target.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(memberIndex).putLong(segmentId);
+        Extent.describeContent(position, target.slice(0, length)).encodeExtent(target);
+        return target.putInt(JournalFiles.computeChecksum(target, footerOffset, FOOTER_CHECKSUM_OFFSET))
+                .flip();
+    }
+
+    /** Changes the footer of a whole file, so that it belongs to another member. */
+    public static ByteBuffer replaceMemberIndex(byte[] file, long segmentId, int memberIndex) throws DamageException {
+        int length = Math.min(file.length, FOOTER_LENGTH);
+        ByteBuffer footer =
+                ByteBuffer.wrap(file).slice(file.length - length, length).order(ByteOrder.LITTLE_ENDIAN);
+        verifyFooter(footer, segmentId);
+        footer.putInt(FOOTER_MEMBER_INDEX_OFFSET, memberIndex);
+        footer.putInt(FOOTER_CHECKSUM_OFFSET, JournalFiles.computeChecksum(footer, 0, FOOTER_CHECKSUM_OFFSET));
+        return ByteBuffer.wrap(file);
+    }
+
+    /** Advances the position of footer past the magic number. */
+    private static void verifyFooter(ByteBuffer footer, long segmentId) throws DamageException {
+        if (footer.limit() < FOOTER_LENGTH
+                || footer.getInt() != MAGIC
+                || footer.getInt(FOOTER_CHECKSUM_OFFSET)
+                        != JournalFiles.computeChecksum(footer, 0, FOOTER_CHECKSUM_OFFSET)) {
+            throw new DamageException(segmentId, "missing or invalid footer");
+        }
+    }
+
+    /** Returns the entries in each block of a log except its last. */
+    int getBlockEntryCount() {
+        return blockEntryCount;
+    }
+
+    /** Returns the location of the state records, which are empty in a file that was copied from the peers. */
+    Extent getState() {
+        return state;
+    }
+
+    /** Version 1 has entries of fixed length in its blocks, and the promises and epochs in its state records. */
+    boolean isVersion1() {
+        return version == 1;
+    }
+
+    int getPageCount() {
+        return firstPairIds.length;
+    }
+
+    long estimateHeapBytes() {
+        return (long) HEAP_BYTES_PER_PAGE * firstPairIds.length
+                + (long) HEAP_BYTES_PER_ROW * IndexPage.MAX_ROW_COUNT
+                + convertedPages.stream()
+                        .mapToLong(page -> page.content().capacity())
+                        .sum();
+    }
+
+    IndexPage readPage(JournalFiles files, int pageIndex) throws DamageException {
+        if (version == 1) {
+            return convertedPages.get(pageIndex);
+        }
+        ByteBuffer content =
+                files.readArchive(segmentId, file -> pageExtents.get(pageIndex).readContent(file, segmentId));
+        return new IndexPage(firstPairIds[pageIndex], content, true);
+    }
+
+    /** A log that did not exist yet has the empty range from 1 to 0. */
+    IndexRow readRow(JournalFiles files, int pairId) throws DamageException {
+        IndexRow absent = IndexRow.createWithoutState(pairId, 1, 0, List.of());
+        int position = Arrays.binarySearch(firstPairIds, pairId);
+        int pageIndex = position >= 0 ? position : -position - 2;
+        if (pageIndex < 0) {
+            return absent;
+        }
+        if (pageIndex != decodedPageIndex) {
+            decodedRows = readPage(files, pageIndex).decodeRows();
+            decodedPageIndex = pageIndex;
+        }
+        int rowIndex = Collections.binarySearch(decodedRows, absent, Comparator.comparingInt(IndexRow::pairId));
+        return rowIndex >= 0 ? decodedRows.get(rowIndex) : absent;
+    }
+
+    private static List<IndexPage> convertVersion1Rows(ByteBuffer source) {
+        List<IndexRow> rows = new ArrayList<>();
+        while (source.hasRemaining()) {
+            rows.add(IndexRow.createWithoutState(
+                    source.getInt(), source.getLong(), source.getLong(), Extent.decodeExtents(source)));
+        }
+        rows.sort(Comparator.comparingInt(IndexRow::pairId));
+        return new IndexBuilder().buildPages(rows.iterator());
+    }
+}

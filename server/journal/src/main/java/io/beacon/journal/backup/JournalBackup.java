@@ -1,0 +1,284 @@
+package io.beacon.journal.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterMarkers;
+import io.beacon.cluster.Json;
+import io.beacon.cluster.Member;
+import io.beacon.journal.archive.ArchiveDirectories;
+import io.beacon.journal.archive.ArchiveRange;
+import io.beacon.journal.archive.ArchiveReader;
+import io.beacon.journal.storage.JournalFiles;
+import io.beacon.journal.storage.Marker;
+import io.beacon.protocol.Records;
+import io.beacon.replay.LogReader;
+import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.disk.FileDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import org.agrona.collections.MutableLong;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A backup directory: for each journal group, the archive files of one replica, in a subdirectory with that replica's name.
+ * A later backup adds only the new files, and an interrupted one leaves the previous one usable. Blocking.
+ */
+public final class JournalBackup {
+    /** The files up to lastFileId hold every entry that was committed before startTime. */
+    public record Manifest(int formatVersion, String member, long lastFileId, String startTime) {}
+
+    /** Decodes the catalog from the backup of group 0 that manifest describes. */
+    public interface CatalogReader {
+        Catalog readCatalog(Manifest manifest) throws IOException;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(JournalBackup.class);
+    private static final int FORMAT_VERSION = 1;
+    private static final int READ_ENTRY_COUNT = 4096;
+    private static final String MANIFEST_NAME = "backup.json";
+    private static final String PENDING_MANIFEST_NAME = "backup.json.pending";
+
+    private final Path directory;
+
+    public JournalBackup(Path directory) {
+        this.directory = directory;
+    }
+
+    /** Returns one replica of each group that the directory has a complete backup of. */
+    public List<String> listMemberNames() throws IOException {
+        return ArchiveDirectories.listEntries(directory).stream()
+                .filter(entry -> Files.exists(entry.resolve(MANIFEST_NAME)))
+                .map(entry -> entry.getFileName().toString())
+                .toList();
+    }
+
+    /**
+     * Returns each group's new manifest, but omits an unavailable group that has no logs. Fails without a change if
+     * another backup to the directory is running.
+     */
+    @SuppressWarnings("try") // The FileDisk only holds the lock.
+    public List<Manifest> updateBackup(NettyEnvironment environment, Catalog catalog, CatalogReader catalogReader)
+            throws IOException {
+        try (FileDisk unused = FileDisk.open(directory)) {
+            return copyAllGroups(environment, catalog, catalogReader);
+        } catch (FileDisk.DirectoryLockedException e) {
+            throw new IOException(
+                    "another journal backup is writing to the directory; repeat the command after it has ended: directory="
+                            + directory,
+                    e);
+        }
+    }
+
+    /**
+     * The catalog and the session registry of group 0 must cover the entries of the other groups, so its files are
+     * copied last, and its manifest is replaced first.
+     */
+    private List<Manifest> copyAllGroups(NettyEnvironment environment, Catalog catalog, CatalogReader catalogReader)
+            throws IOException {
+        var unused = verifyClusterId(catalog.clusterId());
+        // JournalRestore compares the groups' values, and the wall clock can step backward between two groups.
+        String startTime = Instant.now().toString();
+        List<Manifest> manifests = new ArrayList<>();
+        Map<Integer, IOException> failuresByOmittedGroup = new TreeMap<>();
+        for (int group = catalog.getJournalGroupCount() - 1; group >= 0; group--) {
+            try {
+                manifests.add(
+                        0, copyGroup(environment, catalog.getJournalGroup(group), catalog.clusterId(), startTime));
+            } catch (BackupSource.SourceException e) {
+                IOException failure = new IOException("cannot back up the journal: " + e.getMessage(), e);
+                if (group == 0 || catalog.hasLogs(group)) {
+                    throw failure;
+                }
+                failuresByOmittedGroup.put(group, failure);
+            }
+        }
+        // A group or a pair may have been added since catalog was read.
+        Catalog copied = catalogReader.readCatalog(manifests.get(0));
+        for (int group = catalog.getJournalGroupCount(); group < copied.getJournalGroupCount(); group++) {
+            if (copied.hasLogs(group)) {
+                throw new IOException(
+                        "a journal group was added during the backup; repeat the command: group=" + group);
+            }
+        }
+        for (Map.Entry<Integer, IOException> omitted : failuresByOmittedGroup.entrySet()) {
+            if (copied.hasLogs(omitted.getKey())) {
+                throw omitted.getValue();
+            }
+            LOG.warn("the backup omits an unavailable journal group that has no pair: group={}", omitted.getKey());
+        }
+        for (Manifest manifest : manifests) {
+            Path groupDirectory = directory.resolve(manifest.member());
+            Files.move(
+                    groupDirectory.resolve(PENDING_MANIFEST_NAME),
+                    groupDirectory.resolve(MANIFEST_NAME),
+                    StandardCopyOption.ATOMIC_MOVE);
+            FileDisk.forceDirectory(groupDirectory);
+        }
+        deleteManifestsOfRemovedGroups(copied);
+        return manifests;
+    }
+
+    /** Only a group without logs can be removed. A restore would otherwise require its replicas. */
+    private void deleteManifestsOfRemovedGroups(Catalog copied) throws IOException {
+        for (Member member : copied.memberChanges().removed()) {
+            if (member.index() / Catalog.JOURNAL_GROUP_SIZE >= copied.getJournalGroupCount()
+                    && hasFile(member, MANIFEST_NAME)) {
+                Files.delete(directory.resolve(member.getName()).resolve(MANIFEST_NAME));
+                FileDisk.forceDirectory(directory.resolve(member.getName()));
+            }
+        }
+    }
+
+    /** Passes every entry of a log of group in the files of manifest to listener, in order. */
+    public void readLog(List<Member> group, Manifest manifest, int logId, LogReader.Listener listener)
+            throws IOException {
+        Member origin = group.stream()
+                .filter(member -> member.getName().equals(manifest.member()))
+                .findAny()
+                .orElseThrow();
+        ArchiveReader reader = new ArchiveReader(
+                new JournalFiles(new ReadOnlyDisk(directory.resolve(origin.getName())), origin.index()));
+        ArchiveRange range = new ArchiveRange(manifest.lastFileId(), List.of());
+        long lastSequence = reader.readRow(manifest.lastFileId(), logId).lastSequence();
+        UnsafeBuffer entries = new UnsafeBuffer(new byte[READ_ENTRY_COUNT * Records.ENTRY_LENGTH]);
+        for (long sequence = 1; sequence <= lastSequence; ) {
+            int entryCount = reader.readEntries(
+                    logId, sequence, Math.min(lastSequence, sequence + READ_ENTRY_COUNT - 1), range, entries);
+            listener.onEntries(sequence, entries, 0, entryCount);
+            sequence += entryCount;
+        }
+    }
+
+    /** Applies {@link ClusterMarkers#verifyMarker} to the backups of all groups. */
+    String verifyClusterId(String expectedId) throws IOException {
+        String clusterId = expectedId;
+        for (String name : listMemberNames()) {
+            clusterId = ClusterMarkers.verifyMarker(directory.resolve(name), clusterId);
+        }
+        return clusterId;
+    }
+
+    public boolean hasManifest(List<Member> group) {
+        return group.stream().anyMatch(member -> hasFile(member, MANIFEST_NAME));
+    }
+
+    /** Throws IllegalArgumentException if the directory has no complete backup of group. */
+    public Manifest readManifest(List<Member> group) throws IOException {
+        Member origin = group.stream()
+                .filter(member -> hasFile(member, MANIFEST_NAME))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the directory has no complete backup of the group of "
+                        + group.get(0).getName() + "; add that group's subdirectory, or use another backup: directory="
+                        + directory));
+        Path path = directory.resolve(origin.getName()).resolve(MANIFEST_NAME);
+        Manifest manifest = Json.parseJson(Files.readString(path), Manifest.class);
+        if (manifest.formatVersion() != FORMAT_VERSION
+                || manifest.lastFileId() < 1
+                || !origin.getName().equals(manifest.member())) {
+            throw new IOException(path + " has formatVersion=" + manifest.formatVersion() + ", member="
+                    + manifest.member() + ", lastFileId=" + manifest.lastFileId() + "; expected formatVersion="
+                    + FORMAT_VERSION + ", member=" + origin.getName() + " and at least one file");
+        }
+        return manifest;
+    }
+
+    byte[] readArchiveFile(Manifest manifest, long fileId) throws IOException {
+        Path path = directory.resolve(manifest.member()).resolve(JournalFiles.getArchivePath(fileId));
+        if (!Files.exists(path)) {
+            throw new JournalFiles.DamageException(fileId, "missing from the backup");
+        }
+        return Files.readAllBytes(path);
+    }
+
+    /** Copies from the replica of the previous backup, or without one from the first replica that is complete. */
+    private Manifest copyGroup(NettyEnvironment environment, List<Member> group, String clusterId, String startTime)
+            throws IOException {
+        List<Member> previousSources =
+                group.stream().filter(member -> hasFile(member, MANIFEST_NAME)).toList();
+        List<Member> sources = new ArrayList<>(previousSources.isEmpty() ? group : previousSources);
+        // An interrupted first backup continues from the same replica if it can.
+        sources.sort(Comparator.comparing(member -> !hasFile(member, JournalFiles.ARCHIVE_DIRECTORY)));
+        StringJoiner refusals = new StringJoiner("; ");
+        for (Member member : sources) {
+            BackupSource source = new BackupSource(environment, member);
+            try {
+                Manifest manifest = new Manifest(FORMAT_VERSION, member.getName(), source.startBackup(), startTime);
+                try (FileDisk disk = FileDisk.open(directory.resolve(member.getName()))) {
+                    copyNewFiles(source, new JournalFiles(disk, member.index()), manifest);
+                    ClusterMarkers.writeMarker(disk, ".", clusterId);
+                }
+                return manifest;
+            } catch (BackupSource.SourceException e) {
+                refusals.add(member.getName() + ": " + e.getMessage());
+            } catch (JournalFiles.DamageException e) {
+                throw new IOException("cannot back up " + member.getName() + ": " + e.getMessage(), e);
+            }
+        }
+        throw new BackupSource.SourceException(
+                refusals + (previousSources.isEmpty() ? "" : "; only a new directory can use another replica"));
+    }
+
+    private boolean hasFile(Member member, String name) {
+        return Files.exists(directory.resolve(member.getName()).resolve(name));
+    }
+
+    private static void copyNewFiles(BackupSource source, JournalFiles files, Manifest manifest) throws IOException {
+        long newestId = Marker.COPIED_ID.readValue(files);
+        requireAllFiles(files, newestId);
+        if (newestId > manifest.lastFileId() || (newestId > 0 && !isSameFile(source, files, newestId))) {
+            throw new IOException("the backup does not match the files of " + manifest.member()
+                    + ", which may have been replaced or restored; use a new directory: fileId=" + newestId);
+        }
+        for (long fileId = newestId + 1; fileId <= manifest.lastFileId(); fileId++) {
+            files.writeVerifiedArchive(fileId, source.readFile(fileId));
+            Marker.COPIED_ID.writeValue(files, fileId);
+        }
+        files.syncDirectory(JournalFiles.ARCHIVE_DIRECTORY);
+        if (!new ArchiveReader(files).hasState(manifest.lastFileId())) {
+            throw new JournalFiles.DamageException(
+                    manifest.lastFileId(), "it was repaired, and so has no state records; repeat the command");
+        }
+        files.writeFile(PENDING_MANIFEST_NAME, UTF_8.encode(Json.formatJson(manifest)));
+    }
+
+    private static void requireAllFiles(JournalFiles files, long lastFileId) throws IOException {
+        Set<Long> ids = Set.of();
+        for (long fileId = 1; fileId <= lastFileId; fileId++) {
+            ids = ids.contains(fileId) ? ids : Set.copyOf(files.listArchiveIds(fileId));
+            if (!ids.contains(fileId)) {
+                throw new JournalFiles.DamageException(fileId, "missing from the backup; use a new directory");
+            }
+        }
+    }
+
+    /**
+     * A file that the source has repaired since has the same blocks, which come first, but no state records. If it has
+     * no blocks either, the preceding file decides.
+     */
+    private static boolean isSameFile(BackupSource source, JournalFiles files, long newestId) throws IOException {
+        ArchiveReader reader = new ArchiveReader(files);
+        for (long fileId = newestId; fileId > 0; fileId--) {
+            reader.verifyFile(fileId);
+            MutableLong blockBytes = new MutableLong();
+            reader.visitRows(fileId, row -> row.blocks().forEach(block -> blockBytes.addAndGet(block.length())));
+            int mismatchOffset = source.readFile(fileId).mismatch(files.readWholeArchive(fileId));
+            if (mismatchOffset < 0 || blockBytes.get() > 0) {
+                return mismatchOffset < 0 || mismatchOffset >= blockBytes.get();
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,435 @@
+package io.beacon.journal.client;
+
+import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
+import static io.beacon.protocol.Records.ENTRY_LENGTH;
+
+import io.beacon.journal.LogPosition;
+import io.beacon.journal.ReplicaLinks;
+import io.beacon.journal.recovery.IncarnationVectors;
+import io.beacon.journal.storage.EpochHistory;
+import io.beacon.journal.storage.Promise;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.EpochEntryEncoder;
+import io.beacon.protocol.codec.JournalAppendEncoder;
+import io.beacon.protocol.codec.JournalCommitNoticeEncoder;
+import io.beacon.runtime.Connection;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replicates a pair's log in one epoch. To each replica it either streams entries without waiting, or, after a refusal,
+ * sends probes until the replica has copied from its peers what this writer no longer retains.
+ */
+final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
+    private static final class Follower {
+        private boolean streaming;
+        /** Changes whenever streaming starts or stops, which identifies replies to earlier appends. */
+        private int streamId;
+
+        private long sentSequence;
+        private long notifiedSequence;
+        private long matchSequence;
+        private long incarnationVector;
+        private boolean conflicting;
+    }
+
+    /** One conflicting replica leaves a quorum but no redundancy. The delay lets outstanding acknowledgements arrive. */
+    private static final int CONFLICT_TIMEOUT_TICKS = 4;
+
+    private final WriterChannel channel;
+    private final ReplicaLinks links;
+    private final MessageBuffer message;
+    private final int pairId;
+    private final Promise promise;
+    private final Listener listener;
+    private final RecordQueue entries;
+    private final EpochHistory epochHistory = new EpochHistory();
+    private final Follower[] followers = new Follower[JOURNAL_GROUP_SIZE];
+    private final JournalAppendEncoder appendEncoder = new JournalAppendEncoder();
+    private final JournalCommitNoticeEncoder noticeEncoder = new JournalCommitNoticeEncoder();
+    /** The last entry that this writer never held. */
+    private final long baseSequence;
+
+    /** Null until the first use, because most writers are those of FIX sessions. */
+    private @Nullable EpochConfirmation confirmation;
+
+    private long epochStartSequence;
+    private long committedSequence;
+    private long committedSequenceAtTimer = -1;
+    private long conflictEpoch;
+    private int conflictPartitionId;
+    private int conflictCount;
+    private int conflictTicks;
+    private boolean blocked;
+    private boolean followedClosely = true;
+    private boolean notifying;
+    private boolean appendedSinceNoticeTimer;
+    private boolean closed;
+
+    /** The writer continues the log that ends at base, which is known to be committed up to committedSequence. */
+    EpochWriter(
+            WriterChannel channel,
+            int pairId,
+            Promise promise,
+            LogPosition base,
+            long committedSequence,
+            Listener listener) {
+        this.channel = channel;
+        this.pairId = pairId;
+        this.promise = promise;
+        this.listener = listener;
+        this.committedSequence = committedSequence;
+        links = channel.getLinks();
+        message = channel.getMessage();
+        baseSequence = base.sequence();
+        entries = new RecordQueue(channel.getPool(), baseSequence + 1);
+        epochHistory.addEpoch(baseSequence, base.epoch());
+        for (int index = 0; index < followers.length; index++) {
+            followers[index] = new Follower();
+        }
+    }
+
+    /** Copies the predecessor's entries after the base. Valid before {@link #startEpoch}. */
+    void adoptTail(RecordQueue tail) {
+        while (entries.getNextSequence() < tail.getNextSequence()) {
+            long sequence = entries.getNextSequence();
+            int count = tail.getContiguousCount(sequence, tail.getNextSequence() - 1);
+            epochHistory.scanEntries(sequence, tail.getBuffer(sequence), tail.getOffset(sequence), count);
+            entries.appendRecords(tail.getBuffer(sequence), tail.getOffset(sequence), count);
+        }
+    }
+
+    /** Appends EPOCH_START, starts to replicate and calls onStart. */
+    void startEpoch(long incarnation) {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
+        new EpochEntryEncoder()
+                .wrap(entry, 0)
+                .entryType(EntryType.EPOCH_START)
+                .epoch(promise.epoch())
+                .incarnation(incarnation)
+                .partitionId(promise.partitionId())
+                .timestampNanos(channel.getEnvironment().getEpochNanos());
+        epochStartSequence = entries.getNextSequence();
+        epochHistory.addEpoch(epochStartSequence, promise.epoch());
+        entries.appendRecords(entry, 0, 1);
+        channel.addEndpoint(promise.ownerId(), this);
+        for (int index = 0; index < followers.length; index++) {
+            onLinkChange(index);
+        }
+        listener.onStart(promise.epoch(), epochStartSequence, entry, 0);
+    }
+
+    @Override
+    public void appendEntries(DirectBuffer source, int offset, int entryCount) {
+        if (closed) {
+            throw new IllegalStateException("append to a closed or fenced writer: pairId=" + pairId);
+        }
+        for (int index = 0; index < entryCount; index++) {
+            if (EpochHistory.isEpochStart(source, offset + index * ENTRY_LENGTH)) {
+                throw new IllegalArgumentException("only the writer appends EPOCH_START: pairId=" + pairId);
+            }
+        }
+        appendedSinceNoticeTimer = true;
+        long lastSequence = getLastSequence() + entryCount;
+        // One frame at a time goes to all replicas, so that it is encoded once.
+        while (getLastSequence() < lastSequence) {
+            int count = entries.getContiguousCount(entries.getNextSequence(), lastSequence);
+            entries.appendRecords(source, offset, count);
+            offset += count * ENTRY_LENGTH;
+            for (int index = 0; index < followers.length; index++) {
+                streamEntries(index);
+            }
+        }
+    }
+
+    @Override
+    public long getNextSequence() {
+        return entries.getNextSequence();
+    }
+
+    @Override
+    public long getCommittedSequence() {
+        return committedSequence;
+    }
+
+    @Override
+    public long getEpoch() {
+        return promise.epoch();
+    }
+
+    @Override
+    public void setFollowedClosely(boolean followedClosely) {
+        this.followedClosely = followedClosely;
+        if (followedClosely) {
+            sendCommitNotices();
+        }
+    }
+
+    @Override
+    public void confirmEpoch(Runnable task) {
+        if (closed) {
+            return;
+        }
+        if (confirmation == null) {
+            confirmation = new EpochConfirmation(this::sendProbe);
+        }
+        confirmation.addTask(task);
+    }
+
+    @Override
+    public void close() {
+        if (!closed) {
+            sendCommitNotices();
+            closed = true;
+            channel.removeEndpoint(promise.ownerId());
+            entries.reset(entries.getNextSequence());
+        }
+    }
+
+    @Override
+    public void onLinkChange(int replicaIndex) {
+        if (!closed) {
+            startStream(replicaIndex, getQuorumSequence());
+        }
+    }
+
+    @Override
+    public void onAck(int replicaIndex, int streamId, long matchSequence, long incarnationVector) {
+        Follower follower = followers[replicaIndex];
+        follower.matchSequence = follower.incarnationVector == incarnationVector
+                ? Math.max(follower.matchSequence, matchSequence)
+                : matchSequence;
+        follower.incarnationVector = incarnationVector;
+        if (!follower.streaming && streamId == follower.streamId && matchSequence + 1 >= entries.getFirstSequence()) {
+            startStream(replicaIndex, matchSequence);
+        }
+        long sequence = findQuorumMatch(replicaIndex);
+        // An entry of an earlier epoch can be replaced even on a quorum, until an entry of this epoch follows it.
+        if (sequence > committedSequence && sequence >= epochStartSequence) {
+            commitEntries(sequence);
+        }
+        if (confirmation != null && !closed) {
+            confirmation.onAck(replicaIndex, streamId, incarnationVector);
+        }
+    }
+
+    @Override
+    public void onRefusal(int replicaIndex, int streamId) {
+        Follower follower = followers[replicaIndex];
+        if (follower.streaming && streamId == follower.streamId) {
+            stopStream(follower);
+            sendAppend(replicaIndex, getQuorumSequence(), 0);
+        }
+    }
+
+    @Override
+    public void onConflict(int replicaIndex, long promisedEpoch, int promisedPartitionId) {
+        if (promisedEpoch > conflictEpoch) {
+            conflictEpoch = promisedEpoch;
+            conflictPartitionId = promisedPartitionId;
+        }
+        if (!followers[replicaIndex].conflicting) {
+            followers[replicaIndex].conflicting = true;
+            if (++conflictCount > 1) {
+                stopFenced();
+            }
+        }
+    }
+
+    @Override
+    public void onTimer() {
+        if (closed) {
+            return;
+        }
+        if (conflictCount > 0 && ++conflictTicks >= CONFLICT_TIMEOUT_TICKS) {
+            stopFenced();
+            return;
+        }
+        // Acknowledgements with different vectors form no quorum; a probe obtains new ones.
+        boolean stalled = committedSequence == committedSequenceAtTimer && committedSequence < getLastSequence();
+        committedSequenceAtTimer = committedSequence;
+        for (int index = 0; index < followers.length; index++) {
+            Follower follower = followers[index];
+            if (stalled || !follower.streaming) {
+                sendProbe(index, follower.streamId);
+            }
+        }
+        if (confirmation != null) {
+            confirmation.sendProbes();
+        }
+        sendCommitNotices();
+        releaseEntries();
+    }
+
+    /** Returns whether nothing is left to send. */
+    boolean resumeSending() {
+        boolean complete = true;
+        for (int index = 0; index < followers.length && !closed; index++) {
+            complete &= streamEntries(index);
+        }
+        blocked = !complete;
+        return complete;
+    }
+
+    /** Returns false while appends are frequent enough to carry the committed sequence. */
+    boolean sendCommitNoticesIfIdle() {
+        if (appendedSinceNoticeTimer && !closed) {
+            appendedSinceNoticeTimer = false;
+            return false;
+        }
+        sendCommitNotices();
+        notifying = false;
+        return true;
+    }
+
+    private long getLastSequence() {
+        return entries.getNextSequence() - 1;
+    }
+
+    /** Returns the last entry that a lagging replica can expect to find on a peer. */
+    private long getQuorumSequence() {
+        return Math.max(baseSequence, committedSequence);
+    }
+
+    /** Returns the last entry that is durable on replicaIndex and on one other replica. */
+    private long findQuorumMatch(int replicaIndex) {
+        Follower follower = followers[replicaIndex];
+        long sequence = 0;
+        for (int index = 0; index < followers.length; index++) {
+            Follower other = followers[index];
+            if (other != follower
+                    && channel.isQuorumVerified(replicaIndex, index)
+                    && IncarnationVectors.canFormQuorum(follower.incarnationVector, other.incarnationVector)) {
+                sequence = Math.max(sequence, Math.min(follower.matchSequence, other.matchSequence));
+            }
+        }
+        return sequence;
+    }
+
+    private void commitEntries(long sequence) {
+        boolean first = committedSequence < epochStartSequence;
+        committedSequence = sequence;
+        if (first) {
+            sendCommitNotices(); // A new owner waits to read the adopted entries.
+        } else if (followedClosely && !notifying) {
+            notifying = true;
+            channel.addNotifyingWriter(this);
+        }
+        releaseEntries();
+        listener.onCommit(sequence);
+    }
+
+    private void releaseEntries() {
+        long releasableSequence = committedSequence;
+        for (int index = 0; index < followers.length; index++) {
+            if (links.isConnected(index)) {
+                Follower follower = followers[index];
+                releasableSequence = Math.min(releasableSequence, follower.streaming ? follower.sentSequence : 0);
+            }
+        }
+        entries.removeBefore(Math.max(releasableSequence, committedSequence - channel.getRetainedEntryCount()) + 1);
+        for (Follower follower : followers) {
+            if (follower.streaming && follower.sentSequence + 1 < entries.getFirstSequence()) {
+                stopStream(follower);
+            }
+        }
+    }
+
+    private void startStream(int replicaIndex, long previousSequence) {
+        Follower follower = followers[replicaIndex];
+        follower.streamId++;
+        follower.streaming = links.isConnected(replicaIndex);
+        follower.sentSequence = previousSequence;
+        if (follower.streaming && previousSequence == getLastSequence()) {
+            sendAppend(replicaIndex, previousSequence, 0);
+        }
+        streamEntries(replicaIndex);
+    }
+
+    private static void stopStream(Follower follower) {
+        follower.streamId++;
+        follower.streaming = false;
+    }
+
+    /** Returns false if the connection's queue is full. */
+    private boolean streamEntries(int replicaIndex) {
+        Follower follower = followers[replicaIndex];
+        while (follower.streaming && follower.sentSequence < getLastSequence()) {
+            if (!canSend(replicaIndex)) {
+                if (!blocked) {
+                    blocked = true;
+                    channel.addBlockedWriter(this);
+                }
+                return false;
+            }
+            int count = entries.getContiguousCount(follower.sentSequence + 1, getLastSequence());
+            sendAppend(replicaIndex, follower.sentSequence, count);
+            follower.sentSequence += count;
+        }
+        return true;
+    }
+
+    private boolean canSend(int replicaIndex) {
+        Connection connection = links.getConnection(replicaIndex);
+        return connection != null
+                && connection.getQueuedBytes() < channel.getSettings().maxQueuedBytes();
+    }
+
+    private void sendProbe(int replicaIndex, int streamId) {
+        Follower follower = followers[replicaIndex];
+        if (canSend(replicaIndex)) {
+            sendAppend(replicaIndex, follower.streaming ? follower.sentSequence : getQuorumSequence(), 0, streamId);
+        }
+    }
+
+    private void sendAppend(int replicaIndex, long previousSequence, int entryCount) {
+        sendAppend(replicaIndex, previousSequence, entryCount, followers[replicaIndex].streamId);
+    }
+
+    private void sendAppend(int replicaIndex, long previousSequence, int entryCount, int streamId) {
+        Connection connection = links.getConnection(replicaIndex);
+        if (connection == null) {
+            return;
+        }
+        message.beginMessage(appendEncoder)
+                .pairId(pairId)
+                .partitionId(promise.partitionId())
+                .epoch(promise.epoch())
+                .ownerId(promise.ownerId())
+                .previousSequence(previousSequence)
+                .previousEpoch(epochHistory.getEpoch(previousSequence))
+                .committedSequence(committedSequence)
+                .streamId(streamId);
+        followers[replicaIndex].notifiedSequence = committedSequence;
+        if (entryCount == 0) {
+            connection.send(message.getBuffer(), message.getLength());
+        } else {
+            channel.sendEntries(connection, entries, previousSequence + 1, entryCount);
+        }
+    }
+
+    /** A replica that is not streaming, or not sent up to the commit, learns it from a later append. */
+    private void sendCommitNotices() {
+        for (int index = 0; index < followers.length && !closed; index++) {
+            Follower follower = followers[index];
+            if (follower.streaming
+                    && follower.notifiedSequence < committedSequence
+                    && follower.sentSequence >= committedSequence) {
+                follower.notifiedSequence = committedSequence;
+                message.beginMessage(noticeEncoder)
+                        .pairId(pairId)
+                        .sequence(committedSequence)
+                        .epoch(epochHistory.getEpoch(committedSequence));
+                links.sendMessage(index, message);
+            }
+        }
+    }
+
+    private void stopFenced() {
+        close();
+        listener.onFenced(conflictEpoch, conflictPartitionId);
+    }
+}

@@ -1,0 +1,200 @@
+package io.beacon.journal.client;
+
+import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
+
+import io.beacon.cluster.Member;
+import io.beacon.journal.ReplicaLinks;
+import io.beacon.journal.recovery.DiskHistory;
+import io.beacon.protocol.EntryCodec;
+import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.JournalReadEncoder;
+import io.beacon.protocol.codec.JournalReadResultDecoder;
+import io.beacon.replay.LogReader;
+import io.beacon.runtime.Connection;
+import io.beacon.runtime.Environment;
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * What all readers of one client share. They have their own links, so that acknowledgements never queue behind history.
+ * A requestId is a readerId in its high half and that reader's request number in its low half.
+ */
+public final class ReaderChannel implements ReplicaLinks.Listener {
+    private static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long MIN_SLOW_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    private final Environment environment;
+    private final ReplicaLinks links;
+    private final int readEntryCount;
+    private final MessageBuffer message = new MessageBuffer();
+    private final EntryCodec codec = new EntryCodec();
+    private final JournalReadEncoder readEncoder = new JournalReadEncoder();
+    private final JournalReadResultDecoder resultDecoder = new JournalReadResultDecoder();
+    private final Int2ObjectHashMap<CommittedLogReader> readersById = new Int2ObjectHashMap<>();
+    private final List<Runnable> reconnectListeners = new ArrayList<>();
+    /** For each replica, the responses to polls. */
+    private final List<PeerLiveness> polls;
+
+    /** For each replica, the disk generations that it last reported on its current connection. */
+    private final long[][] reportedGenerations = new long[JOURNAL_GROUP_SIZE][JOURNAL_GROUP_SIZE];
+
+    /** For each replica, the isolated flag of its last response on its current connection. */
+    private final BitSet isolatedReplicas = new BitSet(JOURNAL_GROUP_SIZE);
+
+    private final int firstReplicaIndex;
+    private int nextReaderId;
+
+    public ReaderChannel(Environment environment, Supplier<List<Member>> replicas, int readEntryCount) {
+        this.environment = environment;
+        this.readEntryCount = readEntryCount;
+        firstReplicaIndex = environment.getRandom().nextInt(replicas.get().size());
+        RunClock clock = new RunClock(environment, 2 * TIMER_NANOS);
+        polls = replicas.get().stream().map(replica -> new PeerLiveness(clock)).toList();
+        links = new ReplicaLinks(environment, replicas, this);
+        environment.scheduleRepeating(TIMER_NANOS, () -> {
+            // The clock advances only when it is read, and poll responses must also expire while no reader is open.
+            clock.getNanos();
+            copyReaders().forEach(CommittedLogReader::onTimer);
+        });
+    }
+
+    public LogReader openReader(int pairId, long firstSequence, LogReader.Listener listener) {
+        return openReader(pairId, firstSequence, EntryMark.NONE, readEntryCount, listener);
+    }
+
+    LogReader openReader(
+            int pairId, long firstSequence, EntryMark predecessor, int maxEntryCount, LogReader.Listener listener) {
+        int replicaIndex = Math.floorMod(firstReplicaIndex + nextReaderId, links.getLinkCount());
+        CommittedLogReader reader = new CommittedLogReader(
+                this,
+                nextReaderId,
+                pairId,
+                firstSequence,
+                replicaIndex,
+                Math.min(maxEntryCount, readEntryCount),
+                listener);
+        readersById.put(nextReaderId++, reader);
+        reader.start(predecessor);
+        return reader;
+    }
+
+    void addReconnectListener(Runnable listener) {
+        reconnectListeners.add(listener);
+    }
+
+    void removeReader(int readerId) {
+        readersById.remove(readerId);
+    }
+
+    long getNanos() {
+        return environment.getMonotonicNanos();
+    }
+
+    boolean isConnected(int replicaIndex) {
+        return links.isConnected(replicaIndex);
+    }
+
+    /** While this is true, every reader must poll: only a poll response of another replica validates an isolated one. */
+    boolean hasIsolatedReplica() {
+        return !isolatedReplicas.isEmpty();
+    }
+
+    /** With maxEntryCount 0, the replica answers at once and without entries. */
+    void sendRead(
+            int replicaIndex, int readerId, int requestNumber, int pairId, long firstSequence, int maxEntryCount) {
+        Connection connection = links.getConnection(replicaIndex);
+        if (connection != null) {
+            message.beginMessage(readEncoder)
+                    .requestId((long) readerId << Integer.SIZE | Integer.toUnsignedLong(requestNumber))
+                    .pairId(pairId)
+                    .maxEntryCount(maxEntryCount)
+                    .firstSequence(firstSequence)
+                    .targetSequence(0)
+                    .targetEpoch(0);
+            connection.send(message.getBuffer(), message.getLength());
+            if (maxEntryCount == 0) {
+                polls.get(replicaIndex).recordRequest();
+            }
+        }
+    }
+
+    void flushRequests(int replicaIndex) {
+        Connection connection = links.getConnection(replicaIndex);
+        if (connection != null) {
+            connection.flush();
+        }
+    }
+
+    boolean isSlowerThan(int replicaIndex, int otherIndex) {
+        return isConnected(otherIndex)
+                && polls.get(replicaIndex).isSlowerThan(polls.get(otherIndex), MIN_SLOW_RESPONSE_NANOS);
+    }
+
+    @Override
+    public void onLinkChange(int replicaIndex) {
+        Arrays.fill(reportedGenerations[replicaIndex], 0);
+        isolatedReplicas.clear(replicaIndex);
+        copyReaders().forEach(reader -> reader.onLinkChange(replicaIndex));
+        if (links.isConnected(replicaIndex)) {
+            reconnectListeners.forEach(Runnable::run);
+        }
+    }
+
+    @Override
+    public void onFrame(int replicaIndex, DirectBuffer buffer, int offset, int length) {
+        JournalReadResultDecoder result = Messages.wrapMessage(resultDecoder, buffer, offset);
+        if ((int) result.requestId() < 0) {
+            polls.get(replicaIndex).recordResponse();
+        }
+        CommittedLogReader reader = readersById.get((int) (result.requestId() >>> Integer.SIZE));
+        boolean current = recordGenerations(replicaIndex, result);
+        if (reader != null && !current) {
+            reader.onFailure((int) result.requestId());
+        } else if (reader != null) {
+            reader.onStatus(replicaIndex, (int) result.requestId(), result.committedSequence(), result.lastSequence());
+            if (result.lastSequence() >= 0) {
+                reader.onVoterLogEnd(replicaIndex, result.firstSequence(), result.lastSequence());
+            }
+            if (result.failed() == BooleanType.FALSE) {
+                int entryCount = codec.decodeFramePayload(buffer, offset, length);
+                reader.onEntries((int) result.requestId(), result.firstSequence(), codec.getEntries(), 0, entryCount);
+            } else {
+                reader.onFailure((int) result.requestId());
+            }
+        }
+    }
+
+    /**
+     * Returns false if another replica knows that this one's disk is discarded, which it may not have learned itself, or if
+     * neither it nor this reader hears another replica.
+     */
+    private boolean recordGenerations(int replicaIndex, JournalReadResultDecoder result) {
+        boolean current = true;
+        boolean confirmed = result.isolated() != BooleanType.TRUE;
+        isolatedReplicas.set(replicaIndex, !confirmed);
+        for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
+            reportedGenerations[replicaIndex][index] = result.diskGenerations(index);
+            current &= reportedGenerations[index][replicaIndex] <= result.diskGenerations(replicaIndex);
+            confirmed = confirmed
+                    || (index != replicaIndex
+                            && polls.get(index).getSilenceNanos() <= DiskHistory.REPORT_VALIDITY_NANOS);
+        }
+        return current && confirmed;
+    }
+
+    private List<CommittedLogReader> copyReaders() {
+        return new ArrayList<>(readersById.values());
+    }
+}

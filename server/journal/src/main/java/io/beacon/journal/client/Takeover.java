@@ -1,0 +1,249 @@
+package io.beacon.journal.client;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.journal.LogPosition;
+import io.beacon.journal.recovery.IncarnationVectors;
+import io.beacon.journal.storage.Promise;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.codec.JournalFenceEncoder;
+import io.beacon.runtime.Environment;
+import java.util.Arrays;
+import java.util.Objects;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obtains a pair's log in a new term, then acts as its writer. The listener gets onStart once EPOCH_START has
+ * committed. Until then any setback, such as the loss of the only replica with the adopted log, starts a higher term.
+ */
+public final class Takeover implements LogWriter, WriterChannel.Endpoint {
+    private record Grant(LogPosition end, long incarnationVector, long requiredLogSequence) {}
+
+    private static final int MIN_COMMIT_TIMEOUT_TICKS = 10;
+    private static final int MAX_COMMIT_TIMEOUT_TICKS = 320;
+    private static final int MAX_BACKOFF_SHIFT = 5;
+
+    private final WriterChannel channel;
+    private final int pairId;
+    private final int partitionId;
+    private final long incarnation;
+    private final Listener listener;
+    private final @Nullable Grant[] grants = new Grant[Catalog.JOURNAL_GROUP_SIZE];
+    private Promise promise = Promise.NONE;
+    private RequiredEntry requiredEntry = RequiredEntry.NONE;
+    private long highestEpoch;
+    private @Nullable EpochWriter writer;
+    private int conflictCount;
+    private int commitTimeoutTicks = MIN_COMMIT_TIMEOUT_TICKS;
+    private boolean preVoted;
+    private boolean started;
+    private boolean closed;
+    private Environment.@Nullable Cancellable retryTimer;
+
+    public Takeover(
+            WriterChannel channel,
+            int pairId,
+            long minimumEpoch,
+            int partitionId,
+            long incarnation,
+            Listener listener) {
+        this.channel = channel;
+        this.pairId = pairId;
+        this.partitionId = partitionId;
+        this.incarnation = incarnation;
+        this.listener = listener;
+        highestEpoch = minimumEpoch;
+    }
+
+    public void startTerm() {
+        stopTerm();
+        highestEpoch = Epochs.getNextTermEpoch(highestEpoch);
+        promise = channel.createPromise(highestEpoch, partitionId, incarnation);
+        Arrays.fill(grants, null);
+        requiredEntry = channel.requiredEntry;
+        channel.addEndpoint(promise.ownerId(), this);
+        preVoted = false;
+        channel.requestPreVote();
+    }
+
+    /** One promise stops the current owner, so none is requested before a quorum has responded. */
+    @Override
+    public void onPreVote() {
+        if (!preVoted && !closed) {
+            preVoted = true;
+            sendFences();
+        }
+    }
+
+    @Override
+    public void appendEntries(DirectBuffer entries, int offset, int entryCount) {
+        if (!started || writer == null) {
+            throw new IllegalStateException("append before onStart: pairId=" + pairId);
+        }
+        writer.appendEntries(entries, offset, entryCount);
+    }
+
+    @Override
+    public long getNextSequence() {
+        return writer == null ? 1 : writer.getNextSequence();
+    }
+
+    @Override
+    public long getCommittedSequence() {
+        return writer == null ? 0 : writer.getCommittedSequence();
+    }
+
+    @Override
+    public long getEpoch() {
+        return promise.epoch();
+    }
+
+    @Override
+    public void setFollowedClosely(boolean followedClosely) {
+        if (writer != null) {
+            writer.setFollowedClosely(followedClosely);
+        }
+    }
+
+    @Override
+    public void confirmEpoch(Runnable task) {
+        if (!started || writer == null) {
+            throw new IllegalStateException("confirmEpoch before onStart: pairId=" + pairId);
+        }
+        writer.confirmEpoch(task);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        stopTerm();
+    }
+
+    @Override
+    public void onLinkChange(int replicaIndex) {
+        onTimer();
+    }
+
+    /** A repeated fence reaches a former learner, and renews a grant whose vector is outdated. */
+    @Override
+    public void onTimer() {
+        if (preVoted && !closed) {
+            sendFences();
+        }
+    }
+
+    @Override
+    public void onConflict(int replicaIndex, long promisedEpoch, int promisedPartitionId) {
+        retryAbove(promisedEpoch);
+    }
+
+    @Override
+    public void onFenceGranted(
+            int replicaIndex,
+            LogPosition end,
+            long incarnationVector,
+            long maxDiskGeneration,
+            long requiredLogSequence) {
+        listener.onDiskGeneration(maxDiskGeneration);
+        grants[replicaIndex] = new Grant(end, incarnationVector, requiredLogSequence);
+        for (int index = 0; index < grants.length; index++) {
+            Grant other = grants[index];
+            if (index != replicaIndex
+                    && other != null
+                    && IncarnationVectors.canFormQuorum(incarnationVector, other.incarnationVector())) {
+                adoptLog(
+                        other.end().isAfter(end) ? other.end() : end,
+                        Math.max(requiredLogSequence, other.requiredLogSequence()));
+                return;
+            }
+        }
+    }
+
+    private void sendFences() {
+        channel.getMessage()
+                .beginMessage(new JournalFenceEncoder())
+                .pairId(pairId)
+                .partitionId(partitionId)
+                .epoch(promise.epoch())
+                .ownerId(promise.ownerId())
+                .requiredLogId(requiredEntry.logId());
+        channel.getLinks().broadcastMessage(channel.getMessage());
+    }
+
+    /** The writer replaces this object as the endpoint of the ownerId. */
+    private void adoptLog(LogPosition end, long requiredLogSequence) {
+        boolean ownEntriesLost = end.sequence() < listener.getRequiredSequence();
+        if (ownEntriesLost || requiredLogSequence < requiredEntry.sequence()) {
+            stopTerm();
+            scheduleNextTerm(MAX_COMMIT_TIMEOUT_TICKS);
+            if (ownEntriesLost) {
+                listener.onEntriesLost(end.sequence());
+            } else {
+                requiredEntry.onLost().run();
+            }
+            return;
+        }
+        scheduleNextTerm(commitTimeoutTicks);
+        commitTimeoutTicks = Math.min(2 * commitTimeoutTicks, MAX_COMMIT_TIMEOUT_TICKS);
+        writer = new EpochWriter(channel, pairId, promise, end, 0, new WriterListener());
+        writer.startEpoch(incarnation);
+    }
+
+    /** The first conflict only shows that minimumEpoch was old. Later ones suggest a competitor, hence the backoff. */
+    private void retryAbove(long promisedEpoch) {
+        highestEpoch = Math.max(highestEpoch, promisedEpoch);
+        stopTerm();
+        int maxTicks = 1 << Math.min(conflictCount++, MAX_BACKOFF_SHIFT);
+        scheduleNextTerm(channel.getEnvironment().getRandom().nextInt(maxTicks));
+    }
+
+    private void scheduleNextTerm(int tickCount) {
+        retryTimer = channel.getEnvironment().schedule(tickCount * WriterChannel.TIMER_NANOS, this::startTerm);
+    }
+
+    private void cancelNextTerm() {
+        if (retryTimer != null) {
+            retryTimer.cancel();
+            retryTimer = null;
+        }
+    }
+
+    private void stopTerm() {
+        cancelNextTerm();
+        channel.removeEndpoint(promise.ownerId());
+        if (writer != null) {
+            writer.close();
+        }
+    }
+
+    private final class WriterListener implements Listener {
+        private @Nullable Runnable announceStart;
+
+        @Override
+        public void onStart(long epoch, long epochStartSequence, DirectBuffer entry, int offset) {
+            // EpochWriter does not reuse this buffer.
+            announceStart = () -> listener.onStart(epoch, epochStartSequence, entry, offset);
+        }
+
+        @Override
+        public void onCommit(long committedSequence) {
+            if (!started) {
+                started = true;
+                cancelNextTerm();
+                Objects.requireNonNull(announceStart).run();
+            }
+            if (!closed) {
+                listener.onCommit(committedSequence);
+            }
+        }
+
+        @Override
+        public void onFenced(long higherEpoch, int ownerPartitionId) {
+            if (started) {
+                listener.onFenced(higherEpoch, ownerPartitionId);
+            } else {
+                retryAbove(higherEpoch);
+            }
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.beacon.journal.recovery;
+
+import io.beacon.cluster.Catalog;
+
+/** The highest known incarnation number of each replica of a group, 21 bits each, in one number. */
+public final class IncarnationVectors {
+    private static final int BITS = 21;
+    private static final long MAX_INCARNATION = (1L << BITS) - 1;
+
+    private IncarnationVectors() {}
+
+    public static long getIncarnation(long vector, int replicaIndex) {
+        return (vector >>> (BITS * replicaIndex)) & MAX_INCARNATION;
+    }
+
+    static long incrementIncarnation(long vector, int replicaIndex) {
+        if (getIncarnation(vector, replicaIndex) == MAX_INCARNATION) {
+            throw new IllegalStateException("incarnation numbers are exhausted: replicaIndex=" + replicaIndex);
+        }
+        return vector + (1L << (BITS * replicaIndex));
+    }
+
+    public static long mergeVectors(long first, long second) {
+        long merged = 0;
+        for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
+            merged |= Math.max(getIncarnation(first, index), getIncarnation(second, index)) << (BITS * index);
+        }
+        return merged;
+    }
+
+    /** Replies with different vectors may include one that its sender has since forgotten. */
+    public static boolean canFormQuorum(long first, long second) {
+        return first == second;
+    }
+}

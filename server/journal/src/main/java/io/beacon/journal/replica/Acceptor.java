@@ -1,0 +1,165 @@
+package io.beacon.journal.replica;
+
+import io.beacon.journal.LogPosition;
+import io.beacon.journal.ReceivedEntries;
+import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.recovery.CatchUp;
+import io.beacon.journal.replica.DurableReplies.Outbox;
+import io.beacon.journal.storage.JournalStorage;
+import io.beacon.journal.storage.PairLog;
+import io.beacon.journal.storage.Promise;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.JournalAppendDecoder;
+import io.beacon.protocol.codec.JournalAppendProbeDecoder;
+import io.beacon.protocol.codec.JournalAppendProbeResultEncoder;
+import io.beacon.protocol.codec.JournalAppendRefusedEncoder;
+import io.beacon.protocol.codec.JournalFenceDecoder;
+import io.beacon.protocol.codec.JournalFenceGrantedEncoder;
+import io.beacon.protocol.codec.JournalPromiseConflictEncoder;
+import io.beacon.runtime.Connection;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The voting part of a replica: it grants promises and accepts appends. */
+public final class Acceptor {
+    /** Fits the default heap of a replica of group 0. */
+    public static final int MAX_LOG_COUNT = 700_000;
+
+    /** Also fits half of a smaller heap. */
+    private final long maxLogCount;
+
+    private final JournalStorage storage;
+    private final DurableReplies replies;
+    private final CatchUp catchUp;
+    private final BooleanSupplier isRecovered;
+    private final MessageBuffer message = new MessageBuffer();
+    private final JournalAppendRefusedEncoder refusedEncoder = new JournalAppendRefusedEncoder();
+
+    Acceptor(
+            JournalStorage storage,
+            DurableReplies replies,
+            CatchUp catchUp,
+            BooleanSupplier isRecovered,
+            long heapLimitBytes) {
+        maxLogCount = Math.min(MAX_LOG_COUNT, heapLimitBytes / 512);
+        this.storage = storage;
+        this.replies = replies;
+        this.catchUp = catchUp;
+        this.isRecovered = isRecovered;
+    }
+
+    @Nullable
+    String getLimitReason() {
+        return storage.getState().getLogCount() < maxLogCount
+                ? null
+                : "it admits no new FIX session: maxLogCount=" + maxLogCount;
+    }
+
+    void onFence(Connection connection, JournalFenceDecoder fence) {
+        if (fence.pairId() >= JournalClient.FIRST_SESSION_LOG_ID
+                && !storage.getState().hasLog(fence.pairId())
+                && getLimitReason() != null) {
+            return;
+        }
+        PairLog log = storage.getState().getLog(fence.pairId());
+        long ownerId = fence.ownerId();
+        if (!log.getPromise().admitsWriter(fence.epoch(), ownerId)) {
+            sendConflict(connection, ownerId, log.getPromise());
+        } else if (canVote()) {
+            promiseEpoch(log, fence.epoch(), ownerId, fence.partitionId(), connection);
+            LogPosition end = log.getEnd();
+            long requiredLogSequence = storage.getState().hasLog(fence.requiredLogId())
+                    ? storage.getState().getLog(fence.requiredLogId()).getLastSequence()
+                    : 0;
+            long generation = storage.getState().getDiskGenerations().getMaxGeneration();
+            long vector = storage.getState().getIncarnationVector();
+            replies.runWhenDurable(() -> {
+                message.beginMessage(new JournalFenceGrantedEncoder())
+                        .ownerId(ownerId)
+                        .lastSequence(end.sequence())
+                        .lastEpoch(end.epoch())
+                        .incarnationVector(vector)
+                        .maxDiskGeneration(generation)
+                        .requiredLogSequence(requiredLogSequence);
+                connection.send(message.getBuffer(), message.getLength());
+            });
+        }
+    }
+
+    void onAppend(Outbox outbox, JournalAppendDecoder append, ReceivedEntries entries) {
+        int entryCount = entries.getEntryCount();
+        PairLog log = storage.getState().getLog(append.pairId());
+        long ownerId = append.ownerId();
+        int streamId = append.streamId();
+        if (!log.getPromise().admitsWriter(append.epoch(), ownerId)) {
+            sendConflict(outbox.getConnection(), ownerId, log.getPromise());
+            return;
+        }
+        // A probe's acknowledgement follows the full batch, and restarts the stream when there is room again.
+        if (!canVote() || !(entryCount == 0 ? storage.hasUnarchivedCapacity() : storage.hasCapacity())) {
+            sendRefusal(outbox.getConnection(), ownerId, streamId);
+            return;
+        }
+        promiseEpoch(log, append.epoch(), ownerId, append.partitionId(), outbox.getConnection());
+        long previousSequence = append.previousSequence();
+        if (!log.holdsEntry(previousSequence, append.previousEpoch())) {
+            sendRefusal(outbox.getConnection(), ownerId, streamId);
+            if (entryCount == 0) {
+                LogPosition target =
+                        catchUp.selectTarget(log, new LogPosition(previousSequence, append.previousEpoch()));
+                catchUp.copyLog(log, target, () -> replies.queueAck(outbox, ownerId, streamId, target.sequence()));
+            }
+            return;
+        }
+        storage.storeEntries(log, previousSequence, entries, append.committedSequence());
+        // Every entry of the writer's epoch came from the writer, so a log that ends in that epoch matches entirely.
+        long matchSequence =
+                log.getLastEpoch() == append.epoch() ? log.getLastSequence() : previousSequence + entryCount;
+        replies.queueAck(outbox, ownerId, streamId, matchSequence);
+    }
+
+    void onAppendProbe(Connection connection, JournalAppendProbeDecoder probe) {
+        PairLog log = storage.getState().getLog(probe.pairId());
+        boolean accepting = canVote() && storage.hasCapacity() && log.getLastSequence() >= probe.sequence();
+        message.beginMessage(new JournalAppendProbeResultEncoder())
+                .pairId(probe.pairId())
+                .accepting(accepting ? BooleanType.TRUE : BooleanType.FALSE);
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    private boolean canVote() {
+        return isRecovered.getAsBoolean() && replies.hasCapacity();
+    }
+
+    private void promiseEpoch(PairLog log, long epoch, long ownerId, int partitionId, Connection connection) {
+        Connection previousConnection = log.replaceWriterConnection(connection);
+        Promise previous = log.getPromise();
+        if (epoch > previous.epoch()) {
+            Promise promise = new Promise(epoch, ownerId, partitionId);
+            storage.storePromise(log, promise);
+            // Copying the previous writer's log could truncate entries of the new one.
+            catchUp.cancelCopy(log.getPairId());
+            // The test is inside the lambda so that a pair's first epoch links it. That takes 2 ms, too long for a
+            // cutover.
+            replies.runWhenDurable(() -> {
+                if (previousConnection != null) {
+                    sendConflict(previousConnection, previous.ownerId(), promise);
+                }
+            });
+        }
+    }
+
+    private void sendConflict(Connection connection, long ownerId, Promise promise) {
+        message.beginMessage(new JournalPromiseConflictEncoder())
+                .ownerId(ownerId)
+                .promisedEpoch(promise.epoch())
+                .promisedPartitionId(promise.partitionId());
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
+    private void sendRefusal(Connection connection, long ownerId, int streamId) {
+        message.beginMessage(refusedEncoder).ownerId(ownerId).streamId(streamId);
+        connection.send(message.getBuffer(), message.getLength());
+    }
+}
