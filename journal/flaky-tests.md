@@ -4,7 +4,7 @@
 |---|---|---|
 | `WebSocketFailoverIT` | It failed in 1 of 6 runs on a busy machine (seed 400110993). The killed gateway had no session, so there was no second login. | It kills both gateways in turn. |
 | `ConnectionBurstTest`, `ClientWriteBacklogTest` | A stall of the thread lengthened the next time slice, and the clients raced with the event loop. | The slices use a simulated clock, and the loop is blocked during a burst. The limits are unchanged. |
-| `GatewayWarmUpTest` | A retry hid [a bug](bug-gateway-warm-up-without-ack.md). | No retry |
+| `GatewayWarmUpTest` | A retry hid [a bug](bugs/gateway-warm-up-without-ack.md). | No retry |
 | `WebSocketClientsIT` | It retried a connection, because the status could still describe the killed feed. It read a process's output without a timeout. | It waits until the kill is reported, and for the process's exit. |
 | All system tests | A timeout only interrupted the test. Detached nodes outlived the test JVM. `PairRulesIT` timed out before the cluster's start did. | Timeouts use a separate thread, and a shutdown hook stops the nodes. |
 | `CatalogSizeIT` | It slept for 5 s after a revocation. | The response now confirms the revocation. |
@@ -18,7 +18,7 @@
 
 - `TranscriptTest` and `BitstampIT` are skipped without their data, which the repository cannot contain.
 - Real-process tests use the default failure detector, so a stall of the machine can abort a migration that a test expects to complete.
-- Property tests and `bench` draw a seed, and print it. A failing seed is a defect, as [one was](bug-bench-preload-exceeds-account-limit.md).
+- Property tests and `bench` draw a seed, and print it. A failing seed is a defect, as [one was](bugs/bench-preload-exceeds-account-limit.md).
 - `SimulationTest` is deterministic, so it can lose a required event only with a change of the code.
 - `WarmUpCluster`, `StoredSession` and `FixConnection` log the exceptions that they catch, and `MemberLookup` logs an unreachable coordinator.
 - `AdminServer` and `DirectSocket` do not log a peer's reset by default, because anyone who can connect could fill the log. `ArchiveReader` leaves the

@@ -577,7 +577,7 @@ Findings 22 to 26 are fixed, and all but 25 were retested.
 24. 4,000 FIX connections without a logon kept valid clients out.
 25. A new secret no longer invalidates keys, which no page said, and no command revoked them in bulk.
 26. After a restore of the journals under running coordinators, every change of the catalog timed out, `accept-loss` included.
-27. [Since fixed](bug-silent-subscription.md): **subscribers get only heartbeats for up to 8.2 s on a trading pair**, after both feeds lost their disks or their power. Resumes took
+27. [Since fixed](bugs/silent-subscription.md): **subscribers get only heartbeats for up to 8.2 s on a trading pair**, after both feeds lost their disks or their power. Resumes took
     up to 25.1 s. This is finding 16. One run of 8d37aaa without TLS had 3.3 s, which is too little data to show a regression.
 28. **Open:** in `memory-limit` on 8 cores, retries of the memory refusal reached 1.2M per second and saturated the generator, so the run does
     not show that other pairs are unaffected.
@@ -667,7 +667,7 @@ The miss came 2 s after the start of the load. The Python recorder, whose figure
 32. After a replica's replacement, `journal backup` refuses its earlier directory, with a clear message. The runbook did not say so.
 33. **Open: an owner without an injected fault was replaced in 2 of the 3 cluster runs**, as `UNRESPONSIVE` in run 95 and as `SLOW` in run 103.
     The verdicts ended within 60 ms, and the pairs had new owners after 13 to 19 ms. Steal time is a possible cause.
-34. [Since fixed](bug-restarted-replica-needs-both-peers.md): **a replica that restarts while it is cut off from its peers does not vote until the cut ends**, although the owners reach all
+34. [Since fixed](bugs/restarted-replica-needs-both-peers.md): **a replica that restarts while it is cut off from its peers does not vote until the cut ends**, although the owners reach all
     three. When a second replica then lost power in run 99, trading stopped for 23 s, the last 7 with all three running.
 35. `docs/guarantees.md` gave 12 s for a resume after the loss of both feeds' disks. Run 95 had 18.3 s, restart included.
 

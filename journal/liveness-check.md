@@ -4,11 +4,11 @@
 
 | Before | Now | Bug |
 |---|---|---|
-| It healed a journal group's links and resumed its replicas while one was a learner | It repairs nothing. It ends early, and counts that, only if a learner has no path to a peer and the quorum needs it | bug-restarted-replica-needs-both-peers.md |
-| A feed's or replica's delay was at most a quarter of the outcome retention | No limit | bug-slow-feeds-stop-gateway.md |
-| A slow node counted as failed | It counts as working | bug-slow-quorum-starves-gateway.md |
-| All gateways were on one side and never paused; feeds and added partitions had no cut or pause | Any node has any fault | bug-no-owner-for-a-minority-of-gateways.md |
-| A successor had to reach a majority of the coordinators | One suffices, with ZooKeeper | bug-isolated-coordinator-holds-the-election.md |
+| It healed a journal group's links and resumed its replicas while one was a learner | It repairs nothing. It ends early, and counts that, only if a learner has no path to a peer and the quorum needs it | bugs/restarted-replica-needs-both-peers.md |
+| A feed's or replica's delay was at most a quarter of the outcome retention | No limit | bugs/slow-feeds-stop-gateway.md |
+| A slow node counted as failed | It counts as working | bugs/slow-quorum-starves-gateway.md |
+| All gateways were on one side and never paused; feeds and added partitions had no cut or pause | Any node has any fault | bugs/no-owner-for-a-minority-of-gateways.md |
+| A successor had to reach a majority of the coordinators | One suffices, with ZooKeeper | bugs/isolated-coordinator-holds-the-election.md |
 | One session on any gateway sent a cancel | One session per gateway and pair sends a cancel and a new order | |
 
 `RecoveryCheck` took any ack of a query as proof of trading, so a pair that rejected everything passed. It now counts only executed
@@ -21,7 +21,7 @@ seeds, which gave 24 such completions in 3,000.
 ## Capacity
 
 An intermediate version limited the delays in advance by an estimate of the load, and waited for the end of surges. That hid
-[an unbounded outage](bug-no-takeover-with-one-slow-partition.md) and [repeated returns](bug-repeated-return-with-a-slow-quorum.md).
+[an unbounded outage](bugs/no-takeover-with-one-slow-partition.md) and [repeated returns](bugs/repeated-return-with-a-slow-quorum.md).
 
 Now every delay is drawn from 1 to 60 ms. Only after a timeout does `CapacityMonitor` compare the commands that were sent, and the entries to
 replay, with the plan's limits per delayed round:
@@ -34,14 +34,14 @@ replay, with the plan's limits per delayed round:
 
 A member whose load exceeds a limit loses its delay, and all other faults stay. Every probe without an ack must depend on such a member.
 A second wait of 9 s above a utilization of 0.5, and an exemption for repeated returns, were removed. The former hid
-[a needless takeover](bug-slow-owner-replaced-by-slow-partition.md). In 3,957 checks, 22 delays ended early; `SimulationTest` allows 5%.
+[a needless takeover](bugs/slow-owner-replaced-by-slow-partition.md). In 3,957 checks, 22 delays ended early; `SimulationTest` allows 5%.
 
 To find these cases, the check ran in every seed from 52200000, with 35% of the members slow instead of 10%. With only the partition's first
 and third limit, 14 of 1,500 seeds failed: 2 for the outage, and 12 that pass with the replica's limit and the second wait. Seed 52202132 then showed the publisher's limit.
 
 ## An overload that is not proven
 
-Seed 53116609 still fails without its [duplicates](bug-full-queue-fills-with-duplicates.md). The only possible owner takes 52 ms per round,
+Seed 53116609 still fails without its [duplicates](bugs/full-queue-fills-with-duplicates.md). The only possible owner takes 52 ms per round,
 with 8 work units per round and 4 unapplied entries per pair. Each of three pairs receives about 30 commands/s and serves 21, so a command
 waits for over 5 s. The minimum credits of `PartitionAdmission` admit that backlog. `CapacityMonitor` checks each limit alone, and counts one unit
 for a command that is not applied, so it proves a utilization of only 0.81. The check was not loosened for this case.

@@ -50,7 +50,7 @@ between them, and the check draws such cuts, one-way cuts and slow nodes. The th
 | 1 | The elected coordinator reached no journal quorum, so it could not read the catalog and ordered nothing | It acts as the acting leader meanwhile |
 | 2 | The only quorum included a slow replica, and the load probably exceeded what the plan's limits then allowed | The check counts a slow node as failed |
 | 1 | A slow partition matched one unit of work per round, which is 20 commands/s | The check bounds the delay by the plan |
-| 2 | The owner retained outcomes for less time than a slow feed or replica needed, so gateways never caught up | The same. With the default retention this needs a delay above 250 ms, which was [fixed later](bug-slow-feeds-stop-gateway.md). |
+| 2 | The owner retained outcomes for less time than a slow feed or replica needed, so gateways never caught up | The same. With the default retention this needs a delay above 250 ms, which was [fixed later](bugs/slow-feeds-stop-gateway.md). |
 
 The check still keeps all gateways on one side, and ends a cut between replicas while one of them is a learner.
 
@@ -60,7 +60,7 @@ recovery was 805, 891 and 652 ms, always where the gateways reach neither the ow
 ## Solved later
 
 Two later sweeps, of 100,000 and 50,000 seeds, failed the liveness check once each. Neither gave a wrong result.
-See the fixes of [the first](bug-slow-quorum-starves-gateway.md) and [the second](bug-repeated-return-with-a-slow-quorum.md).
+See the fixes of [the first](bugs/slow-quorum-starves-gateway.md) and [the second](bugs/repeated-return-with-a-slow-quorum.md).
 
 | Seed | Observation |
 |---|---|

@@ -24,10 +24,10 @@ A model's review of the history listed each loosened test. The earlier cases wer
 | `AutomaticMigrationTest`, five surges | Detection after 177, 177, 355 and 4,965 ms; one pair never moves | The minimum stay on a spare limits the migrations ([placement-cost](placement-cost.md)). All five are on separate partitions after 1 s. This also covers the immediate displacement that `MigrationPolicyTest` expected. |
 | `SurgeDetectorTest`, 50 ms at 400,000/s | Hot after 50 ms | Until it ends, such a burst equals the start of a surge that delays other pairs. The same holds for 100 saturating bursts, which cause one move. |
 | `GatewaySelectorTest`, 1.8 and 2.1 s | No move yet | The faster rule caused 10,250 needless moves ([gateway-failover](gateway-failover.md)). |
-| `PairStateTest`, 112 and 160 KiB | 128 and 400 KiB | It is the cost of the layout for large books; [smaller pages](bug-small-books-take-whole-pages.md) were tried later. A new assertion shows the same size after 50,000 and 200,000 levels. |
+| `PairStateTest`, 112 and 160 KiB | 128 and 400 KiB | It is the cost of the layout for large books; [smaller pages](bugs/small-books-take-whole-pages.md) were tried later. A new assertion shows the same size after 50,000 and 200,000 levels. |
 | `CommandCostTest`, a large account's fill-or-kill order in 1,100 work units | Over the budget | Rules 3 give the correct result, but still visit the account's orders. |
-| `CatchUpRateTest`, the lowest limits of `CatchUpThrottleTest` | 120,000/s against 140,000, and 90,000 against 99,000 | [The limit rises later](bug-throttle-starts-too-low.md). |
-| `ScanFloodTest`, one expensive command of a session at a time | No early refusal, and refusals of a light session | [It needs a cost per session](bug-scan-flood-shares-refusals.md). |
+| `CatchUpRateTest`, the lowest limits of `CatchUpThrottleTest` | 120,000/s against 140,000, and 90,000 against 99,000 | [The limit rises later](bugs/throttle-starts-too-low.md). |
+| `ScanFloodTest`, one expensive command of a session at a time | No early refusal, and refusals of a light session | [It needs a cost per session](bugs/scan-flood-shares-refusals.md). |
 
 No fix was attempted for these.
 
@@ -48,7 +48,7 @@ No fix was attempted for these.
 ## Default standbys
 
 With the default settings, 27 of the 563 scripted cases of the coordinator and the simulation failed. Two showed
-[a bug](bug-quarantine-with-default-standbys.md). The others assert a placement, a checkpoint load or a checkpoint's writer that a standby changes.
+[a bug](bugs/quarantine-with-default-standbys.md). The others assert a placement, a checkpoint load or a checkpoint's writer that a standby changes.
 In the suites that now run twice, those are tagged `without-standby` or ignore standbys. One case of `HandoffFaultTest` discarded 10 duplicates
 instead of 5, because a migration of the recovery check resent a batch. It now requires exactly 5 before that check.
 

@@ -74,7 +74,7 @@ An exception on the market data thread ended the process, and with it the resume
 | Journal `GATEWAY_LOST` when a new shard subscribes | Not built. It is lost if the owner fails first, and a late copy cancels live sessions. |
 | Reject a first subscription while the pair has flagged sessions or unapplied entries with that identifier | Chosen. The existing loss detection then runs. A repeat costs that shard 1 s. |
 
-A replaced owner may lack the predecessor's last login, so it [must not admit that subscription](bug-repeated-gateway-identifier.md).
+A replaced owner may lack the predecessor's last login, so it [must not admit that subscription](bugs/repeated-gateway-identifier.md).
 
 ### The takeover of 3.6 s
 

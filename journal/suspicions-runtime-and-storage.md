@@ -6,9 +6,9 @@ Settled by a model's reading of the code, unless a row names a test.
 |---|---|
 | `NettyConnection.handleException` swallows an exception after a partial change | It logs the exception and closes that client, whose `onClose` ends the session; an `Error`, or any exception on a link between nodes, ends the node. The owner fences and deduplicates commands, so a gateway's state decides no outcome. The simulator fails every run with such an exception, and no input is known that causes one. Ending the node instead would let one client end all gateways. |
 | A market data subscription had only heartbeats for 4.9 s | `PublishedBook.checkStale` ends it 2 s after the book last matched a journal quorum. Longer silence means that the pair committed nothing, as during a takeover, or that the book was still loading, for which the docs allow `timeout_seconds`. The original run was not repeated. |
-| A restarted partition dropped a full book while loading it | A loading standby is charged its whole size from its first chunk, and is dropped if 1.25 times that does not fit beside the other copies. Alone on an equal partition, that needs a book far above its limit, which was [a bug](bug-price-levels-exceed-memory-limit.md). `MemoryLimitTest.shouldTakeAFullPairOverOnAPartitionWithTheSameLimit` loads one at its limit. |
+| A restarted partition dropped a full book while loading it | A loading standby is charged its whole size from its first chunk, and is dropped if 1.25 times that does not fit beside the other copies. Alone on an equal partition, that needs a book far above its limit, which was [a bug](bugs/price-levels-exceed-memory-limit.md). `MemoryLimitTest.shouldTakeAFullPairOverOnAPartitionWithTheSameLimit` loads one at its limit. |
 | `hasMemoryForCopy` uses the current size, but loads an older checkpoint | A `PageTable` returns pages only when its state closes, and a snapshot keeps all of them, so an older state is not larger. The check only avoids futile work: `PageAccounting` ends a replay in the round in which the used pages exceed the budget. |
-| `Snapshot.copyPagesAhead` enlarges the page pool | It takes only free pages. The growth came from [the reserve](bug-page-reserve-exceeds-budget.md). |
+| `Snapshot.copyPagesAhead` enlarges the page pool | It takes only free pages. The growth came from [the reserve](bugs/page-reserve-exceeds-budget.md). |
 | `PairReplica.canQueueEntries` has no budget with many copies | An empty queue returns its chunk, and a budget of 0 still admits one batch whenever all entries are applied. |
 | `StorageLoader.loadNewestArchive` retries without a limit | A read error counts as damage after 20 attempts. A file that cannot be opened is retried and reported, because a wrong permission on all replicas must not discard their files. |
 | A slow relay never catches up | The read timeout doubles until a response arrives. `ReplicaRejoinTest.shouldCatchUpThroughARelayThatIsSlowerThanTheFirstReadTimeout` recovers 100,000 entries with a round trip of 150 ms. A read has 4,096 entries, so a busier pair stays behind until a link to a peer returns; `status` reports that replica. |
@@ -39,13 +39,13 @@ ten times a gateway's 3,000 sessions was not reached. The heap is the live total
 | One subscriber to 400 books, with 128 MiB of direct memory | 256 | 105 MB |
 | Market data clients that leave lists of 4,000 pairs unread | 1,024 | The feed ran for 6 minutes at its output budget, until the run timed out |
 
-Other runs found three bugs: [replay buffers](bug-replay-buffers-exceed-memory.md), [unsent output](bug-unsent-output-exceeds-memory.md) and
-[queues](bug-session-queues-keep-capacity.md).
+Other runs found three bugs: [replay buffers](bugs/replay-buffers-exceed-memory.md), [unsent output](bugs/unsent-output-exceeds-memory.md) and
+[queues](bugs/session-queues-keep-capacity.md).
 
 ## `memory-limit`, `crash` and a full migration history
 
 A model ran these on 32 cores with a load average of 30 to 120, so they say nothing about latency. Each run had no violation and no
-unresolved command. The first run of each scenario used 54e1128; the others had [the fix](bug-full-book-migrates-repeatedly.md) that it led to.
+unresolved command. The first run of each scenario used 54e1128; the others had [the fix](bugs/full-book-migrates-repeatedly.md) that it led to.
 
 | Scenario | Seed | Commands | Notes |
 |---|---|---|---|

@@ -1,11 +1,0 @@
-# A drain stays suspended with a slow journal
-
-- **Status:** Open. No fix was attempted. It is a cost of [another fix](bug-drain-repeats-handoffs-to-slow-target.md), which is kept because
-  that bug stalled the pair repeatedly. `pair migrate` moves the pairs.
-- **Found by:** independent model-run check, control9-1.
-- **Symptom:** The round trip to the journal was 500 ms for the first 8 s of a drain, and then 220 ms. After one `HANDOFF_UNCONFIRMED` per
-  target, no attempt followed in 45 s, and `status` reported no problem.
-- **Cause:** `MigrationPolicy` excludes such a target while it reports `SLOW`, which it always does from half of the handoff timeout.
-  Only a completed migration clears the entry, and the policy starts none.
-- **Test:** `OwnershipStabilityTest.shouldResumeADrainWithASlowJournalAfterAnUnconfirmedHandoff` is expected to fail.
-  `shouldCompleteADrainWithASlowJournal` omits the longer delay, and passes.

@@ -1,17 +1,0 @@
-# A restart of two full partitions left a pair without an owner
-
-- **Status:** Fixed for books that do not grow during the restart. Open otherwise.
-- **Found by:** independent model-run check, memory7-2.
-- **Symptom:** Books nearly filled two partitions. After both had restarted, the largest pair stayed at `no ready partition has enough memory`,
-  or was quarantined.
-- **Cause:** The partition that was ready first took the other's pairs before its own, and the rest then fitted nowhere. The
-  [earlier fix](bug-full-partition-loses-pair-at-restart.md) also added the headroom to a report that was clamped at 0, and so ordered takeovers
-  that did not fit. Restarted coordinators knew no sizes at all.
-- **Fix:** The report is not clamped, so the coordinator derives each partition's budget. `MemoryReservations` reserves each pair without an
-  owner on its last owner before any other pair is placed there. `PairSizes` stores the sizes and owners for the next leader.
-- **Test:** `FullRestartTest`. Real processes with 128 MiB showed the symptom, and do not with the fix.
-- **Cost:** Up to one more ZooKeeper write per second, once all books together exceed half of the smallest partition's share.
-- **Still open:** With four clients that kept sending resting orders, the loaded books grew while one of 44 MiB loaded, and the partition
-  dropped that one. A partition charges a takeover only for what it has loaded, so the other books' limits are too high meanwhile. The
-  takeover order would have to carry the pair's size; that was not attempted.
-  `FullRestartTest.shouldDropNoPairIfOrdersArriveDuringTheRestart` is expected to fail.

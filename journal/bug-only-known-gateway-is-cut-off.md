@@ -1,12 +1,0 @@
-# A client that knows only a cut-off gateway loses all of its pairs
-
-- **Status:** Open, and a known issue in the README.
-- **Found by:** a recorded limit of [the fix for idle sessions](bug-cut-locks-out-idle-session.md), reproduced on the scripted cluster.
-- **Symptom:** A gateway is cut off from one owner, which another gateway reaches. It disconnects a session with an order on that pair. Each resume on the same
-  gateway ends with `UNAVAILABLE`, so the session cannot cancel on its other pairs until the cut ends.
-- **Cause:** The gateway does not know which gateways a client can use, and a resume needs a fence on each of the session's pairs.
-- **Considered, not attempted:**
-  - Keeping the session restores [a worse bug](bug-idle-session-misses-fills-during-cut.md): a maker that could use another gateway misses its fills.
-  - Accepting the resume before that fence has the same effect on a client that returns to this gateway first, and cannot resolve a command on that pair.
-  - Relaying the pair's commands and outcomes through another gateway would remove the cause. It needs a new protocol between nodes.
-- **Test:** `CutOffGatewayTest.shouldServeTheOtherPairsOfAMakerThatKnowsOnlyTheCutOffGateway` is expected to fail.

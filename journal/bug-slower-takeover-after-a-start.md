@@ -1,14 +1,0 @@
-# A takeover starts later soon after a gateway's start, or after a stall
-
-- **Status:** open.
-- **Found by:** a model's review of the tests that were loosened before 0.2.0 (restored-tests.md).
-- **Symptom:** 3 s after a start, a failed owner's next ack takes 91 ms instead of 50, and an abandoned cutover 180 ms instead of 150.
-- **Cause:** the timeout of `PartitionMonitor` starts at 100 ms, rises after each stall that ends by itself, and decays to 20 ms.
-- **Attempt:** with a timeout that starts at 20 ms, both tests pass. It was not kept. The simulator has no compilation or page faults,
-  which stall a new partition for about 40 ms. The higher start was one of three changes that ended dozens of takeovers in the venue's
-  first 2 s (failure-detection.md). Real starts were not measured again with the attempt.
-- **Why no rule suffices:** until a stall ends, every node has the same input as for an owner that never continues. A timeout that meets
-  the tests therefore replaces each owner with such a stall, while its successor is equally cold. The same holds after an earlier stall
-  (bug-takeover-of-healthy-owner.md).
-- **Tests:** `OwnerFailureTest.shouldContinueOnTheStandbySoonAfterTheClusterStarts` and
-  `CutoverRecoveryTest.shouldAbandonACutoverSoonAfterTheClusterStarts` are expected to fail.

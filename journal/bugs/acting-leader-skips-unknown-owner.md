@@ -1,0 +1,17 @@
+# An acting leader does not replace an owner that it has never heard
+
+- **Status:** Open. The condition is also in 0.1.0 and 0.2.0. It costs availability, and no data.
+- **Found by:** the simulation's liveness check, in one of 30,000 seeds: 54011370 at commit 27e646e5. It was not run on real processes.
+- **Symptom:** A coordinator started 40 ms before the leader and an owner were paused, and was then cut off from two replicas of journal
+  group 0. It was elected, could not read the catalog's log, and became the acting leader. It heard a ready partition, but ordered no
+  takeover. That meets "Replace an owner" in the [table of requirements](../../docs/guarantees.md), so the liveness check is right.
+- **Cause:** `ActingLeader` reconciles only pairs with a `lastOwner`, which the owner's first report sets. Without that report it cannot
+  distinguish a failed owner from a cluster start. At a start, `NewestEntries` must compare the journal with the stored records before
+  any takeover appends to it, and an acting leader reads no record. It is irrelevant that the seed's pair was added at run time.
+- **Recovery:** A leader replaces the owner once ZooKeeper and journal group 0 are reachable.
+- **Failed attempt:** Without the condition, the seed and both tests pass. But a cluster that starts on old journal disks without ZooKeeper
+  then appends to logs that have lost committed entries. `LostEntriesTest.shouldAppendToNoLogIfTheClusterStartsWithoutZooKeeper` shows that.
+- **Not tried:** An elected coordinator has the store's `newest-entries` record, and could send that entry with each takeover order. It
+  lacks the log's `known-entries`, which detects a group that a restore left out. Without ZooKeeper it has neither.
+- **Test:** `UnknownOwnerTest.shouldReplaceAnUnknownOwnerWithoutTheCatalogLog` and `shouldReplaceAnUnknownOwnerWithoutZooKeeper` are
+  expected to fail. The class's other two tests pause the owner 2 s later, and pass.
