@@ -20,6 +20,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class StorageLoader {
     /**
+     * What the files of a replica hold.
+     *
      * @param incomplete whether the disk was found empty or damaged, and has not caught up since
      * @param restored whether the files come from a backup, and the replica has not voted since
      * @param reusableSegmentIds archived segments whose files still exist
