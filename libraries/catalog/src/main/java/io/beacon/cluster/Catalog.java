@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param statusRevisionsByPairId the revision of the entry that last set each pair's trading status, also to open
  * @param commandVersionsByTarget the version of the last command for an account, a pair or a member; see {@link CommandVersions}
  * @param legacyOrigin is recorded when a catalog of release 0.2.0 is upgraded or relocated
+ * @param featureLevel enables each {@link Feature} up to that level, and never decreases
  */
 public record Catalog(
         long version,
@@ -40,7 +42,8 @@ public record Catalog(
         SkippedVersions skippedVersions,
         Map<Integer, Long> statusRevisionsByPairId,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> commandVersionsByTarget,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LegacyOrigin legacyOrigin) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LegacyOrigin legacyOrigin,
+        int featureLevel) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
     public static final int MAX_MEMBER_COUNT = 1_000;
@@ -54,7 +57,7 @@ public record Catalog(
     /** A gatewayId has 9 bits for the index. */
     private static final int MAX_GATEWAY_COUNT = 512;
 
-    /** A stored document may lack the last seven components. */
+    /** A stored document may lack the last eight components. */
     public Catalog {
         tradingStatusesByPairId = Objects.requireNonNullElse(tradingStatusesByPairId, Map.of());
         memberChanges = Objects.requireNonNullElse(memberChanges, MemberChanges.EMPTY);
@@ -62,6 +65,7 @@ public record Catalog(
         skippedVersions = Objects.requireNonNullElse(skippedVersions, SkippedVersions.EMPTY);
         statusRevisionsByPairId = Objects.requireNonNullElse(statusRevisionsByPairId, Map.of());
         commandVersionsByTarget = Objects.requireNonNullElse(commandVersionsByTarget, Map.of());
+        featureLevel = Math.max(featureLevel, Feature.OLDEST_LEVEL);
     }
 
     /** Creates the catalog of a cluster that has created no key. */
@@ -87,11 +91,21 @@ public record Catalog(
                 SkippedVersions.EMPTY,
                 Map.of(),
                 Map.of(),
-                null);
+                null,
+                Feature.OLDEST_LEVEL);
     }
 
     public static int getMaxMemberCount(Role role) {
         return role == Role.GATEWAY ? MAX_GATEWAY_COUNT : MAX_MEMBER_COUNT;
+    }
+
+    public boolean isEnabled(Feature feature) {
+        return featureLevel >= feature.getLevel();
+    }
+
+    /** Has no effect if minLevel is not above the current level. */
+    public Catalog withMinFeatureLevel(int minLevel) {
+        return copyWith(draft -> draft.featureLevel = Math.max(featureLevel, minLevel));
     }
 
     public boolean hasClusterId() {
@@ -118,60 +132,15 @@ public record Catalog(
     }
 
     public Catalog withSkippedVersions(SkippedVersions newSkippedVersions) {
-        return new Catalog(
-                version,
-                members,
-                pairs,
-                feedCopyCount,
-                feedIndexesByPairId,
-                revokedSessionIds,
-                disabledAccountIds,
-                keys,
-                memberChanges,
-                tradingStatusesByPairId,
-                clusterId,
-                newSkippedVersions,
-                statusRevisionsByPairId,
-                commandVersionsByTarget,
-                legacyOrigin);
+        return copyWith(draft -> draft.skippedVersions = newSkippedVersions);
     }
 
     public Catalog withLegacyOrigin(LegacyOrigin origin) {
-        return new Catalog(
-                version,
-                members,
-                pairs,
-                feedCopyCount,
-                feedIndexesByPairId,
-                revokedSessionIds,
-                disabledAccountIds,
-                keys,
-                memberChanges,
-                tradingStatusesByPairId,
-                clusterId,
-                skippedVersions,
-                statusRevisionsByPairId,
-                commandVersionsByTarget,
-                origin);
+        return copyWith(draft -> draft.legacyOrigin = origin);
     }
 
     public Catalog withClusterId(String newClusterId) {
-        return new Catalog(
-                version,
-                members,
-                pairs,
-                feedCopyCount,
-                feedIndexesByPairId,
-                revokedSessionIds,
-                disabledAccountIds,
-                keys,
-                memberChanges,
-                tradingStatusesByPairId,
-                newClusterId,
-                skippedVersions,
-                statusRevisionsByPairId,
-                commandVersionsByTarget,
-                legacyOrigin);
+        return copyWith(draft -> draft.clusterId = newClusterId);
     }
 
     public boolean isCommitted() {
@@ -179,22 +148,7 @@ public record Catalog(
     }
 
     public Catalog withVersion(long newVersion) {
-        return new Catalog(
-                newVersion,
-                members,
-                pairs,
-                feedCopyCount,
-                feedIndexesByPairId,
-                revokedSessionIds,
-                disabledAccountIds,
-                keys,
-                memberChanges,
-                tradingStatusesByPairId,
-                clusterId,
-                skippedVersions,
-                statusRevisionsByPairId,
-                commandVersionsByTarget,
-                legacyOrigin);
+        return copyWith(draft -> draft.version = newVersion);
     }
 
     /** Sorts newMembers by role and index. */
@@ -202,22 +156,7 @@ public record Catalog(
         List<Member> sorted = newMembers.stream()
                 .sorted(Comparator.comparing(Member::role).thenComparing(Member::index))
                 .toList();
-        return new Catalog(
-                version,
-                sorted,
-                pairs,
-                feedCopyCount,
-                feedIndexesByPairId,
-                revokedSessionIds,
-                disabledAccountIds,
-                keys,
-                memberChanges,
-                tradingStatusesByPairId,
-                clusterId,
-                skippedVersions,
-                statusRevisionsByPairId,
-                commandVersionsByTarget,
-                legacyOrigin);
+        return copyWith(draft -> draft.members = sorted);
     }
 
     /** Adds the members that file proposes. It cannot undo a command, or move a journal replica that stores a log. */
@@ -233,155 +172,41 @@ public record Catalog(
     }
 
     Catalog withMemberChanges(MemberChanges changes) {
-        return new Catalog(
-                version,
-                members,
-                pairs,
-                feedCopyCount,
-                feedIndexesByPairId,
-                revokedSessionIds,
-                disabledAccountIds,
-                keys,
-                changes,
-                tradingStatusesByPairId,
-                clusterId,
-                skippedVersions,
-                statusRevisionsByPairId,
-                commandVersionsByTarget,
-                legacyOrigin);
+        return copyWith(draft -> draft.memberChanges = changes);
     }
 
     public Catalog withPairs(List<PairDefinition> newPairs) {
-        return new Catalog(
-                version,
-                members,
-                newPairs,
-                feedCopyCount,
-                feedIndexesByPairId,
-                revokedSessionIds,
-                disabledAccountIds,
-                keys,
-                memberChanges,
-                tradingStatusesByPairId,
-                clusterId,
-                skippedVersions,
-                statusRevisionsByPairId,
-                commandVersionsByTarget,
-                legacyOrigin);
+        return copyWith(draft -> draft.pairs = newPairs);
     }
 
     public Catalog withFeeds(int copyCount, Map<Integer, List<Integer>> assignments) {
-        return new Catalog(
-                version,
-                members,
-                pairs,
-                copyCount,
-                assignments,
-                revokedSessionIds,
-                disabledAccountIds,
-                keys,
-                memberChanges,
-                tradingStatusesByPairId,
-                clusterId,
-                skippedVersions,
-                statusRevisionsByPairId,
-                commandVersionsByTarget,
-                legacyOrigin);
+        return copyWith(draft -> {
+            draft.feedCopyCount = copyCount;
+            draft.feedIndexesByPairId = assignments;
+        });
     }
 
     public Catalog withRevokedSessions(List<Integer> sessionIds) {
-        return new Catalog(
-                version,
-                members,
-                pairs,
-                feedCopyCount,
-                feedIndexesByPairId,
-                sessionIds,
-                disabledAccountIds,
-                keys,
-                memberChanges,
-                tradingStatusesByPairId,
-                clusterId,
-                skippedVersions,
-                statusRevisionsByPairId,
-                commandVersionsByTarget,
-                legacyOrigin);
+        return copyWith(draft -> draft.revokedSessionIds = sessionIds);
     }
 
     public Catalog withDisabledAccounts(List<Integer> accountIds) {
-        return new Catalog(
-                version,
-                members,
-                pairs,
-                feedCopyCount,
-                feedIndexesByPairId,
-                revokedSessionIds,
-                accountIds,
-                keys,
-                memberChanges,
-                tradingStatusesByPairId,
-                clusterId,
-                skippedVersions,
-                statusRevisionsByPairId,
-                commandVersionsByTarget,
-                legacyOrigin);
+        return copyWith(draft -> draft.disabledAccountIds = accountIds);
     }
 
     public Catalog withKeys(KeyState newKeys) {
-        return new Catalog(
-                version,
-                members,
-                pairs,
-                feedCopyCount,
-                feedIndexesByPairId,
-                revokedSessionIds,
-                disabledAccountIds,
-                newKeys,
-                memberChanges,
-                tradingStatusesByPairId,
-                clusterId,
-                skippedVersions,
-                statusRevisionsByPairId,
-                commandVersionsByTarget,
-                legacyOrigin);
+        return copyWith(draft -> draft.keys = newKeys);
     }
 
     public Catalog withTradingStatuses(Map<Integer, TradingStatus> statuses, Map<Integer, Long> revisions) {
-        return new Catalog(
-                version,
-                members,
-                pairs,
-                feedCopyCount,
-                feedIndexesByPairId,
-                revokedSessionIds,
-                disabledAccountIds,
-                keys,
-                memberChanges,
-                statuses,
-                clusterId,
-                skippedVersions,
-                revisions,
-                commandVersionsByTarget,
-                legacyOrigin);
+        return copyWith(draft -> {
+            draft.tradingStatusesByPairId = statuses;
+            draft.statusRevisionsByPairId = revisions;
+        });
     }
 
     public Catalog withCommandVersions(Map<String, Long> versionsByTarget) {
-        return new Catalog(
-                version,
-                members,
-                pairs,
-                feedCopyCount,
-                feedIndexesByPairId,
-                revokedSessionIds,
-                disabledAccountIds,
-                keys,
-                memberChanges,
-                tradingStatusesByPairId,
-                clusterId,
-                skippedVersions,
-                statusRevisionsByPairId,
-                versionsByTarget,
-                legacyOrigin);
+        return copyWith(draft -> draft.commandVersionsByTarget = versionsByTarget);
     }
 
     /** Returns whether a pairId has different symbols in this catalog and in other, which only a restore causes. */
@@ -461,5 +286,73 @@ public record Catalog(
             selected.add(feeds.get((pairId + copy) % feeds.size()));
         }
         return selected;
+    }
+
+    private Catalog copyWith(Consumer<Draft> change) {
+        Draft draft = new Draft(this);
+        change.accept(draft);
+        return draft.buildCatalog();
+    }
+
+    /** A mutable copy of the components, so that a method names only those that it changes. */
+    private static final class Draft {
+        long version;
+        List<Member> members;
+        List<PairDefinition> pairs;
+        int feedCopyCount;
+        Map<Integer, List<Integer>> feedIndexesByPairId;
+        List<Integer> revokedSessionIds;
+        List<Integer> disabledAccountIds;
+        KeyState keys;
+        MemberChanges memberChanges;
+        Map<Integer, TradingStatus> tradingStatusesByPairId;
+        String clusterId;
+        SkippedVersions skippedVersions;
+        Map<Integer, Long> statusRevisionsByPairId;
+        Map<String, Long> commandVersionsByTarget;
+
+        @Nullable
+        LegacyOrigin legacyOrigin;
+
+        int featureLevel;
+
+        Draft(Catalog source) {
+            version = source.version;
+            members = source.members;
+            pairs = source.pairs;
+            feedCopyCount = source.feedCopyCount;
+            feedIndexesByPairId = source.feedIndexesByPairId;
+            revokedSessionIds = source.revokedSessionIds;
+            disabledAccountIds = source.disabledAccountIds;
+            keys = source.keys;
+            memberChanges = source.memberChanges;
+            tradingStatusesByPairId = source.tradingStatusesByPairId;
+            clusterId = source.clusterId;
+            skippedVersions = source.skippedVersions;
+            statusRevisionsByPairId = source.statusRevisionsByPairId;
+            commandVersionsByTarget = source.commandVersionsByTarget;
+            legacyOrigin = source.legacyOrigin;
+            featureLevel = source.featureLevel;
+        }
+
+        Catalog buildCatalog() {
+            return new Catalog(
+                    version,
+                    members,
+                    pairs,
+                    feedCopyCount,
+                    feedIndexesByPairId,
+                    revokedSessionIds,
+                    disabledAccountIds,
+                    keys,
+                    memberChanges,
+                    tradingStatusesByPairId,
+                    clusterId,
+                    skippedVersions,
+                    statusRevisionsByPairId,
+                    commandVersionsByTarget,
+                    legacyOrigin,
+                    featureLevel);
+        }
     }
 }

@@ -45,7 +45,8 @@ public record CatalogChange(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
         Map<String, Long> commandVersionsByTarget,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LegacyOrigin legacyOrigin) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LegacyOrigin legacyOrigin,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer featureLevel) {
 
     public static CatalogChange computeChange(Catalog base, Catalog target) {
         Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
@@ -82,7 +83,8 @@ public record CatalogChange(
                         ? null
                         : target.statusRevisionsByPairId(),
                 commandVersions,
-                Objects.equals(base.legacyOrigin(), target.legacyOrigin()) ? null : target.legacyOrigin());
+                Objects.equals(base.legacyOrigin(), target.legacyOrigin()) ? null : target.legacyOrigin(),
+                base.featureLevel() == target.featureLevel() ? null : target.featureLevel());
     }
 
     public Catalog applyTo(Catalog base) {
@@ -112,7 +114,8 @@ public record CatalogChange(
                 requireNonNullElse(statusRevisionsByPairId, base.statusRevisionsByPairId()),
                 CommandVersions.mergeVersions(
                         base.commandVersionsByTarget(), requireNonNullElse(commandVersionsByTarget, Map.of())),
-                legacyOrigin == null ? base.legacyOrigin() : legacyOrigin);
+                legacyOrigin == null ? base.legacyOrigin() : legacyOrigin,
+                requireNonNullElse(featureLevel, base.featureLevel()));
     }
 
     private static <T> List<T> subtractList(List<T> elements, List<T> excluded) {

@@ -1,7 +1,6 @@
 package io.beacon.coordinator;
 
 import io.beacon.coordinator.store.StoredRecord;
-
 import io.beacon.runtime.RecordStore;
 import java.util.List;
 import java.util.Map;

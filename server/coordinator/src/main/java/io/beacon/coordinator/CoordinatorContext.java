@@ -1,5 +1,8 @@
 package io.beacon.coordinator;
 
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
 import io.beacon.coordinator.catalog.CatalogCopies;
 import io.beacon.coordinator.detection.FailureDetector;
 import io.beacon.coordinator.loss.JournalLosses;
@@ -7,10 +10,6 @@ import io.beacon.coordinator.migration.MigrationLog;
 import io.beacon.coordinator.status.TrafficLog;
 import io.beacon.coordinator.view.ClusterView;
 import io.beacon.coordinator.view.LoadReports;
-
-import io.beacon.cluster.ApiKeys;
-import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Member;
 import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.client.JournalClientSettings;
 import io.beacon.runtime.Environment;

@@ -1,5 +1,11 @@
 package io.beacon.coordinator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.detection.PartitionVerdicts;
 import io.beacon.coordinator.election.ActingLeader;
@@ -9,13 +15,6 @@ import io.beacon.coordinator.status.CoordinatorMetrics;
 import io.beacon.coordinator.status.TrafficLog;
 import io.beacon.coordinator.takeover.PartitionLosses;
 import io.beacon.coordinator.view.NodeConnections;
-
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import io.beacon.cluster.ApiKeys;
-import io.beacon.cluster.Catalog;
-import io.beacon.cluster.CoordinatorClient;
-import io.beacon.cluster.Member;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.Environment;

@@ -1,20 +1,19 @@
 package io.beacon.coordinator;
 
-import io.beacon.coordinator.api.AdminServer;
-
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.api.AdminServer;
 import io.beacon.coordinator.store.EmbeddedZooKeeper;
 import io.beacon.coordinator.store.ZooKeeperCredentials;
 import io.beacon.coordinator.store.ZooKeeperMonitor;
 import io.beacon.coordinator.store.ZooKeeperStore;
 import io.beacon.coordinator.store.ZooKeeperTls;
 import io.beacon.monitoring.NodeMonitor;
-import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.runtime.security.ServerTls;
 import java.security.SecureRandom;
 import java.util.ArrayList;

@@ -1,11 +1,10 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.loss.JournalLosses;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
-
-import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AbortMigrationEncoder;
@@ -35,7 +34,8 @@ public final class Instructions {
 
     private final MessageBuffer message = new MessageBuffer();
 
-    public void sendTakeOver(PartitionView partition, PairView pair, JournalLosses.LogEntry required, long validityNanos) {
+    public void sendTakeOver(
+            PartitionView partition, PairView pair, JournalLosses.LogEntry required, long validityNanos) {
         message.beginMessage(new TakeOverPairEncoder())
                 .pairId(pair.getId())
                 .requiredLogId(required.logId())

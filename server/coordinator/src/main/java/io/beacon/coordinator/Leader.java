@@ -1,10 +1,12 @@
 package io.beacon.coordinator;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.coordinator.access.AccessChanges;
 import io.beacon.coordinator.access.KeyIssuer;
 import io.beacon.coordinator.access.LostKeys;
 import io.beacon.coordinator.api.PendingRequests;
 import io.beacon.coordinator.catalog.CatalogKeeper;
+import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.PairAdditions;
 import io.beacon.coordinator.catalog.PairSettingsChanges;
 import io.beacon.coordinator.catalog.TradingStatusChanges;
@@ -16,9 +18,6 @@ import io.beacon.coordinator.migration.StandbyPlanner;
 import io.beacon.coordinator.takeover.OwnershipReconciler;
 import io.beacon.coordinator.takeover.PairSizes;
 import io.beacon.coordinator.view.PartitionView;
-
-import io.beacon.cluster.ApiKeys;
-import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.RunClock;
 import java.util.Map;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
@@ -19,6 +20,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogRecoveryTest {
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(1);
+
+    @Test
+    void shouldStartANewClusterAtTheNewestFeatureLevel() {
+        assertThat(cluster.fileCatalog.featureLevel()).isEqualTo(Feature.OLDEST_LEVEL);
+        assertThat(cluster.gatewayShards.get(0).getCatalog().featureLevel()).isEqualTo(Feature.NEWEST_LEVEL);
+    }
 
     @Test
     void shouldKeepOperatorSettingsAfterTheStoreIsLost() {

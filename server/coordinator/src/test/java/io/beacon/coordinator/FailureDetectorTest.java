@@ -1,10 +1,9 @@
 package io.beacon.coordinator;
 
-import io.beacon.coordinator.detection.FailureDetector;
-import io.beacon.coordinator.view.ClusterView;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.coordinator.detection.FailureDetector;
+import io.beacon.coordinator.view.ClusterView;
 import io.beacon.runtime.RunClock;
 import io.beacon.runtime.network.TransportTimeouts;
 import org.junit.jupiter.api.Test;

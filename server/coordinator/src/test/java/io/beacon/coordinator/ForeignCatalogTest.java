@@ -1,7 +1,5 @@
 package io.beacon.coordinator;
 
-import io.beacon.coordinator.api.AdminService;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,7 @@ import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;

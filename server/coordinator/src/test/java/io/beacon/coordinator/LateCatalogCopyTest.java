@@ -1,9 +1,5 @@
 package io.beacon.coordinator;
 
-import io.beacon.coordinator.api.AdminService;
-import io.beacon.coordinator.catalog.CatalogAdditions;
-import io.beacon.coordinator.catalog.Membership;
-
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +16,10 @@ import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.KeyRegistry;
+import io.beacon.coordinator.catalog.Membership;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.security.ClusterIdentity;

@@ -1,7 +1,5 @@
 package io.beacon.coordinator;
 
-import io.beacon.coordinator.catalog.CatalogAdditions;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
@@ -9,6 +7,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.CatalogMerge;
 import java.util.ArrayList;
 import java.util.List;

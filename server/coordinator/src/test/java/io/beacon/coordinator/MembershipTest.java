@@ -1,7 +1,5 @@
 package io.beacon.coordinator;
 
-import io.beacon.coordinator.api.AdminService;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +12,7 @@ import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
 import io.beacon.coordinator.admin.AdminMessages.KeySummary;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.runtime.Address;

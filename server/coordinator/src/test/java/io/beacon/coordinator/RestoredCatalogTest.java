@@ -1,8 +1,5 @@
 package io.beacon.coordinator;
 
-import io.beacon.coordinator.api.AdminService;
-import io.beacon.coordinator.catalog.CatalogAdditions;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,15 +11,17 @@ import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.ReleasedCatalogLog;
-import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.client.LogWriter;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
-import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;

@@ -1,7 +1,5 @@
 package io.beacon.coordinator;
 
-import io.beacon.coordinator.api.AdminService;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +13,7 @@ import io.beacon.cluster.Role;
 import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.protocol.codec.PairRole;

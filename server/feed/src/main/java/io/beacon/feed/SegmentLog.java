@@ -1,8 +1,8 @@
 package io.beacon.feed;
 
-import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
+import io.beacon.runtime.disk.Disk;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.beacon.feed;
 
-import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.disk.DiskFile;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

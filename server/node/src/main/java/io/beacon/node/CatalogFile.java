@@ -3,6 +3,7 @@ package io.beacon.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.LegacyCatalog;
 import io.beacon.runtime.disk.Disk;
@@ -23,7 +24,8 @@ final class CatalogFile {
 
     static void writeFile(Disk disk, Catalog catalog) throws IOException {
         String json = Json.formatJson(catalog);
-        DataLayout.replaceFile(disk, FILE_NAME, formatHeader(json) + json);
+        DataLayout.replaceFile(
+                disk, FILE_NAME, formatHeader(catalog.isEnabled(Feature.STORED_CATALOG_4) ? 4 : 3, json) + json);
     }
 
     static Catalog readFile(Path file) throws IOException {
@@ -43,16 +45,19 @@ final class CatalogFile {
         if (header.equals(VERSION_1_HEADER)) {
             return Json.parseJson(json, LegacyCatalog.class).convertToCatalog();
         }
-        if (!header.equals(VERSION_2_HEADER) && !header.equals(formatHeader(json))) {
+        if (!header.equals(VERSION_2_HEADER)
+                && !header.equals(formatHeader(4, json))
+                && !header.equals(formatHeader(3, json))) {
             throw new IllegalArgumentException("the file is damaged or has another format version: expectedHeader="
-                    + formatHeader(json).strip());
+                    + formatHeader(4, json).strip());
         }
         return Json.parseJson(json, Catalog.class);
     }
 
-    private static String formatHeader(String json) {
+    private static String formatHeader(int formatVersion, String json) {
         CRC32C checksum = new CRC32C();
         checksum.update(json.getBytes(UTF_8));
-        return "beacon-catalog 3 crc32c=" + HexFormat.of().toHexDigits((int) checksum.getValue()) + "\n";
+        return "beacon-catalog " + formatVersion + " crc32c=" + HexFormat.of().toHexDigits((int) checksum.getValue())
+                + "\n";
     }
 }

@@ -2,9 +2,9 @@ package io.beacon.node;
 
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
-import io.beacon.journal.archive.ArchiveDirectories;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
+import io.beacon.journal.archive.ArchiveDirectories;
 import io.beacon.runtime.metrics.Metric;
 import io.beacon.runtime.metrics.MetricSink;
 import io.beacon.runtime.metrics.MetricSource;

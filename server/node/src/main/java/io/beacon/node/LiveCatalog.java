@@ -3,14 +3,15 @@ package io.beacon.node;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.Role;
-import io.beacon.runtime.security.ClusterIdentity;
-import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
+import io.beacon.runtime.disk.Disk;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,6 +70,7 @@ public final class LiveCatalog {
         catalog = copy != null
                 ? MemberNumbering.createNodeCatalog(fileCatalog, copy, self)
                 : DataLayout.applyRecordedPairs(directory, fileCatalog);
+        applyFeatureLevel(catalog);
         role = self.role();
         relocatesLegacyCopy = copy != null && copy.legacyOrigin() == null && catalog.legacyOrigin() != null;
         identity.adoptClusterId(DataLayout.readClusterId(directory, catalog));
@@ -131,8 +133,14 @@ public final class LiveCatalog {
     synchronized void adoptCatalog(Catalog received) {
         identity.adoptClusterId(received.clusterId());
         if (received.supersedes(catalog)) {
+            applyFeatureLevel(received);
             catalog = received;
         }
+    }
+
+    /** Throws IllegalStateException if this build does not support the level of newest. */
+    private void applyFeatureLevel(Catalog newest) {
+        identity.getProtocolVersions().raiseMinVersion(Feature.getProtocolVersion(newest.featureLevel()));
     }
 
     /** Returns a listener that adopts each catalog and stores it on a worker thread. A process has at most one. */

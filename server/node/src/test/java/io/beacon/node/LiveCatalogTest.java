@@ -11,14 +11,15 @@ import static org.assertj.core.api.Assertions.catchIllegalStateException;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
-import io.beacon.runtime.security.ClusterIdentity;
-import io.beacon.runtime.disk.FileDisk;
 import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.disk.FileDisk;
+import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.IOException;
@@ -121,6 +122,30 @@ class LiveCatalogTest {
 
         assertThatThrownBy(() -> world.runFor(SECONDS.toNanos(3))).hasStackTraceContaining("start the feed again");
         assertThat(simulatedDisk.listPaths()).contains(CatalogFile.FILE_NAME);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 4"})
+    void shouldWriteTheFormatVersionOfTheFeatureLevel(int featureLevel, int formatVersion) throws IOException {
+        Catalog catalog = CATALOG.withMinFeatureLevel(featureLevel);
+        try (FileDisk disk = FileDisk.open(directory)) {
+            CatalogFile.writeFile(disk, catalog);
+        }
+
+        assertThat(directory.resolve(CatalogFile.FILE_NAME)).content().startsWith("beacon-catalog " + formatVersion);
+        assertThat(LiveCatalog.readStoredCopy(directory)).isEqualTo(catalog);
+    }
+
+    @Test
+    void shouldRefuseAnUnsupportedFeatureLevel() throws IOException {
+        Catalog finalized = CATALOG.withMinFeatureLevel(Feature.NEWEST_LEVEL + 1);
+        LiveCatalog running = openReplica(directory, catalog -> {});
+        try (FileDisk disk = FileDisk.open(directory)) {
+            CatalogFile.writeFile(disk, finalized);
+        }
+
+        assertThatThrownBy(() -> running.adoptCatalog(finalized)).hasMessageContaining("does not support");
+        assertThatThrownBy(() -> openReplica(directory, catalog -> {})).hasMessageContaining("does not support");
     }
 
     @Test

@@ -1,8 +1,8 @@
 package io.beacon.simulation;
 
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.history.VerificationResult;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.PairFailureDecoder;

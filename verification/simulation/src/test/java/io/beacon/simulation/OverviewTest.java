@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.admin.Overview;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;

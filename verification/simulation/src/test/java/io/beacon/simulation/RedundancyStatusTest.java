@@ -3,8 +3,8 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.coordinator.api.AdminService;
 import org.junit.jupiter.api.Test;
 
 /** A journal replica with reduced redundancy is a problem in the status, but still counts toward the quorum. */

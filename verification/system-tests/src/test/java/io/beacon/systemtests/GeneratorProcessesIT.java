@@ -5,8 +5,8 @@ import static io.beacon.systemtests.TestCommands.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.beacon.runtime.network.FreePorts;
 import io.beacon.runtime.metrics.LatencyStage;
+import io.beacon.runtime.network.FreePorts;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;

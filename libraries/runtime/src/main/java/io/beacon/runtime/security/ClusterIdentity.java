@@ -25,6 +25,7 @@ public final class ClusterIdentity {
     private static final String TOOL_NAME = "command";
 
     private final String memberName;
+    private final ProtocolVersions protocolVersions = new ProtocolVersions();
     private final Map<Runnable, String> peerClusterIdsByCloseAction = new HashMap<>();
     private final Map<String, Long> refusalNanosByMessage = new TreeMap<>();
     private String clusterId = NONE;
@@ -52,6 +53,10 @@ public final class ClusterIdentity {
             clusterId = adoptedId;
             restrictLinks(adoptedId);
         }
+    }
+
+    public ProtocolVersions getProtocolVersions() {
+        return protocolVersions;
     }
 
     /** Describes each peer that was refused recently. */

@@ -11,19 +11,15 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /**
- * One end of the mutual authentication of an internal connection. Each end sends MAGIC, its protocol version, a nonce,
- * the listening member's name, its own name, its clusterId and a proof. The listener sends its proof only after
- * it has verified the connector's, and zeros if that was invalid.
+ * One end of the mutual authentication of an internal connection. Each end sends MAGIC, its highest and lowest protocol
+ * version, a nonce, the listening member's name, its own name, its clusterId and a proof. A version is one byte, counted from the
+ * digit 0. The listener sends its proof only after it has verified the connector's, and zeros if that was invalid.
  */
 public final class LinkHandshake {
-    /**
-     * Increment it with any change of the messages between nodes that the previous release would misread. It is sent as
-     * one byte, counted from the digit 0.
-     */
-    static final int PROTOCOL_VERSION = 5;
-
     private static final byte[] MAGIC = "BEACON-".getBytes(US_ASCII);
-    private static final int NONCE_OFFSET = MAGIC.length + 1;
+    private static final int MAX_VERSION_OFFSET = MAGIC.length;
+    private static final int MIN_VERSION_OFFSET = MAX_VERSION_OFFSET + 1;
+    private static final int NONCE_OFFSET = MIN_VERSION_OFFSET + 1;
     private static final int NONCE_LENGTH = 32;
     private static final int NAME_OFFSET = NONCE_OFFSET + NONCE_LENGTH;
     private static final int NAME_LENGTH = 24;
@@ -32,6 +28,7 @@ public final class LinkHandshake {
     private static final int HELLO_LENGTH = CLUSTER_ID_OFFSET + ClusterIdentity.ID_LENGTH;
 
     private final LinkKey key;
+    private final ProtocolVersions versions;
     private final Address listenAddress;
     private final boolean connector;
     private final Consumer<byte[]> output;
@@ -45,12 +42,14 @@ public final class LinkHandshake {
             LinkKey key, Address listenAddress, boolean connector, Consumer<byte[]> output, Runnable closeAction) {
         this.closeAction = closeAction;
         this.key = key;
+        versions = key.getIdentity().getProtocolVersions();
         this.listenAddress = listenAddress;
         this.connector = connector;
         this.output = output;
         ownHello = ByteBuffer.allocate(HELLO_LENGTH)
                 .put(MAGIC)
-                .put((byte) ('0' + PROTOCOL_VERSION))
+                .put((byte) ('0' + versions.getMaxVersion()))
+                .put((byte) ('0' + versions.getMinVersion()))
                 .put(key.createNonce(NONCE_LENGTH))
                 .put(listenAddress.memberName().getBytes(US_ASCII))
                 .put(SENDER_NAME_OFFSET, key.getIdentity().getMemberName().getBytes(US_ASCII))
@@ -64,6 +63,7 @@ public final class LinkHandshake {
 
     public void onClosed() {
         key.getIdentity().removePeer(closeAction);
+        versions.removePeer(closeAction);
     }
 
     public boolean isComplete() {
@@ -84,7 +84,7 @@ public final class LinkHandshake {
                             : "the peer did not start link authentication; this port is for nodes, not for clients");
         }
         if (receivedLength >= NONCE_OFFSET) {
-            verifyVersion(Byte.toUnsignedInt(received[MAGIC.length]) - '0');
+            versions.verifyOverlap(readPeerMinVersion(), readPeerMaxVersion());
         }
         if (connector && previousLength < HELLO_LENGTH && receivedLength >= HELLO_LENGTH) {
             output.accept(key.createProof(createTranscript(true)));
@@ -95,12 +95,15 @@ public final class LinkHandshake {
         return usedLength;
     }
 
-    private static void verifyVersion(int peerVersion) throws GeneralSecurityException {
-        if (peerVersion != PROTOCOL_VERSION) {
-            throw new GeneralSecurityException("the peer runs an incompatible release: protocolVersion="
-                    + PROTOCOL_VERSION + ", peerProtocolVersion=" + peerVersion
-                    + "; stop all nodes and start them from one release");
-        }
+    private int readPeerMaxVersion() {
+        return Byte.toUnsignedInt(received[MAX_VERSION_OFFSET]) - '0';
+    }
+
+    /** A release before the oldest version sends one version, and then its nonce. */
+    private int readPeerMinVersion() {
+        return readPeerMaxVersion() < ProtocolVersions.OLDEST_VERSION
+                ? readPeerMaxVersion()
+                : Byte.toUnsignedInt(received[MIN_VERSION_OFFSET]) - '0';
     }
 
     private void verifyProof() throws GeneralSecurityException {
@@ -114,6 +117,7 @@ public final class LinkHandshake {
                     + " or its cluster file has a different address for " + listenAddress);
         }
         verifyMemberName();
+        versions.admitPeer(readPeerMinVersion(), readPeerMaxVersion(), closeAction);
         key.getIdentity()
                 .admitPeer(
                         readText(SENDER_NAME_OFFSET, NAME_LENGTH),

@@ -22,9 +22,9 @@ class ProtocolVersionTest {
             checksum.update(schema.replaceAll("(?s)<!--.*?-->|\\s", "").getBytes(UTF_8));
         }
 
-        assertThat("version=" + LinkHandshake.PROTOCOL_VERSION + ", checksum=" + checksum.getValue())
-                .as("increment LinkHandshake.PROTOCOL_VERSION if the last release would misread the changed messages,"
+        assertThat("version=" + ProtocolVersions.NEWEST_VERSION + ", checksum=" + checksum.getValue())
+                .as("increment ProtocolVersions.NEWEST_VERSION if the last release would misread the changed messages,"
                         + " and record the new values here")
-                .isEqualTo("version=5, checksum=1466606130");
+                .isEqualTo("version=6, checksum=1466606130");
     }
 }

@@ -1,17 +1,16 @@
 package io.beacon.coordinator.access;
 
-import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.api.PendingRequests;
-import io.beacon.coordinator.catalog.CatalogAdditions;
-import io.beacon.coordinator.catalog.CatalogKeeper;
-
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
+import io.beacon.coordinator.api.PendingRequests;
+import io.beacon.coordinator.catalog.CatalogAdditions;
+import io.beacon.coordinator.catalog.CatalogKeeper;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

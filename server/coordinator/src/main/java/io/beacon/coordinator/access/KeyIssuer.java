@@ -1,23 +1,22 @@
 package io.beacon.coordinator.access;
 
-import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.catalog.CatalogAdditions;
-import io.beacon.coordinator.catalog.CatalogKeeper;
-import io.beacon.coordinator.loss.JournalLosses;
-
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
+import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
 import io.beacon.coordinator.admin.AdminMessages.KeySummary;
+import io.beacon.coordinator.catalog.CatalogAdditions;
+import io.beacon.coordinator.catalog.CatalogKeeper;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
+import io.beacon.coordinator.loss.JournalLosses;
 import io.beacon.runtime.RunClock;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -38,7 +37,8 @@ public final class KeyIssuer {
     private final ApiKeys apiKeys;
     private long limitUpdateNanos = RunClock.NEVER;
 
-    public KeyIssuer(CoordinatorContext context, CatalogLog log, CatalogKeeper catalogs, LostKeys lostKeys, ApiKeys apiKeys) {
+    public KeyIssuer(
+            CoordinatorContext context, CatalogLog log, CatalogKeeper catalogs, LostKeys lostKeys, ApiKeys apiKeys) {
         this.lostKeys = lostKeys;
         losses = context.losses;
         clock = context.clock;

@@ -1,15 +1,14 @@
 package io.beacon.coordinator.access;
 
-import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.catalog.CatalogKeeper;
-import io.beacon.coordinator.store.StoredRecord;
-
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.KeyState.LostRange;
 import io.beacon.cluster.KeyState.SessionIdRange;
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.catalog.CatalogKeeper;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.KeyRegistry;
+import io.beacon.coordinator.store.StoredRecord;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 

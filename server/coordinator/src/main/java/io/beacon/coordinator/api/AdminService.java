@@ -1,16 +1,5 @@
 package io.beacon.coordinator.api;
 
-import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.Leader;
-import io.beacon.coordinator.catalog.CatalogAdditions;
-import io.beacon.coordinator.catalog.Membership;
-import io.beacon.coordinator.catalog.TradingStatusChanges;
-import io.beacon.coordinator.status.StatusBuilder;
-import io.beacon.coordinator.view.NodeView;
-import io.beacon.coordinator.view.PairCopy;
-import io.beacon.coordinator.view.PairView;
-import io.beacon.coordinator.view.PartitionView;
-
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.KeyState;
@@ -18,6 +7,8 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.Leader;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
@@ -34,8 +25,16 @@ import io.beacon.coordinator.admin.AdminMessages.SecretStatus;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
+import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.KeyRegistry;
+import io.beacon.coordinator.catalog.Membership;
+import io.beacon.coordinator.catalog.TradingStatusChanges;
+import io.beacon.coordinator.status.StatusBuilder;
+import io.beacon.coordinator.view.NodeView;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
+import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
 import java.util.HashSet;
@@ -64,7 +63,8 @@ public final class AdminService {
     private final Supplier<@Nullable Leader> currentLeader;
     private final Runnable resignLeadership;
 
-    public AdminService(CoordinatorContext context, Supplier<@Nullable Leader> currentLeader, Runnable resignLeadership) {
+    public AdminService(
+            CoordinatorContext context, Supplier<@Nullable Leader> currentLeader, Runnable resignLeadership) {
         this.resignLeadership = resignLeadership;
         this.context = context;
 

@@ -7,8 +7,6 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
-import io.beacon.coordinator.catalog.FeedAssignment;
-import io.beacon.coordinator.catalog.KeyRegistry;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;

@@ -1,9 +1,8 @@
 package io.beacon.coordinator.catalog;
 
-import io.beacon.coordinator.view.ClusterView;
-
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.coordinator.view.ClusterView;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

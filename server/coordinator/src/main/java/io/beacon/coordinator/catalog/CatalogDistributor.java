@@ -1,10 +1,9 @@
 package io.beacon.coordinator.catalog;
 
-import io.beacon.coordinator.view.ClusterView;
-
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogChange;
 import io.beacon.cluster.CatalogFrames;
+import io.beacon.coordinator.view.ClusterView;
 import io.beacon.runtime.Connection;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,26 +1,20 @@
 package io.beacon.coordinator.catalog;
 
-import io.beacon.coordinator.ControlState;
-import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.access.AccessChanges;
-import io.beacon.coordinator.store.StoredRecord;
-import io.beacon.coordinator.view.NodeView;
-
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CommandVersions;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.LegacyCatalog;
 import io.beacon.cluster.LegacyOrigin;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.catalog.AncestorSearch;
-import io.beacon.coordinator.catalog.CatalogLog;
-import io.beacon.coordinator.catalog.CatalogMerge;
-import io.beacon.coordinator.catalog.DivergedCatalogs;
-import io.beacon.coordinator.catalog.KeyRegistry;
-import io.beacon.coordinator.catalog.UnlistedPairScan;
+import io.beacon.coordinator.ControlState;
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.access.AccessChanges;
+import io.beacon.coordinator.store.StoredRecord;
+import io.beacon.coordinator.view.NodeView;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -106,7 +100,8 @@ public final class CatalogKeeper {
                     "importing the catalog of an earlier release, which needs 2 replicas of every journal group");
             return;
         }
-        Catalog stored = getLatest().isCommitted() ? getLatest() : context.fileCatalog;
+        Catalog stored =
+                getLatest().isCommitted() ? getLatest() : context.fileCatalog.withMinFeatureLevel(Feature.NEWEST_LEVEL);
         if (copy != null) {
             // A merge on other journal disks may have renumbered the pairs of this log.
             stored = copy.descendsFrom(getLatest()) && !copy.hasPairIdConflict(getLatest())

@@ -54,7 +54,8 @@ public record DivergedCatalogs(Catalog ancestor, Catalog stored, Catalog copy) {
                         CommandVersions.mergeVersions(
                                 CommandVersions.selectNewestVersions(stored.commandVersionsByTarget()),
                                 copy.commandVersionsByTarget()),
-                        stored.legacyOrigin())
+                        stored.legacyOrigin(),
+                        Math.max(stored.featureLevel(), copy.featureLevel()))
                 .withMembers(members);
         return renumberDisplacedMembers(merged, addedMembers);
     }

@@ -8,7 +8,6 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
-import io.beacon.coordinator.catalog.FeedAssignment;
 import io.beacon.runtime.Address;
 import java.util.List;
 import java.util.function.Predicate;

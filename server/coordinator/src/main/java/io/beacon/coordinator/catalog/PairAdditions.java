@@ -1,9 +1,8 @@
 package io.beacon.coordinator.catalog;
 
+import io.beacon.cluster.PairDefinition;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.view.PairView;
-
-import io.beacon.cluster.PairDefinition;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 

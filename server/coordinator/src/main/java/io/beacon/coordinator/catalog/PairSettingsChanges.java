@@ -1,17 +1,16 @@
 package io.beacon.coordinator.catalog;
 
-import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.api.PendingRequests;
-import io.beacon.coordinator.view.PairCopy;
-import io.beacon.coordinator.view.PairView;
-
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.TradingRules;
+import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.api.PendingRequests;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

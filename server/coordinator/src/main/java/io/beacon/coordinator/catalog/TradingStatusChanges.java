@@ -1,15 +1,14 @@
 package io.beacon.coordinator.catalog;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.Instructions;
-import io.beacon.coordinator.api.PendingRequests;
-import io.beacon.coordinator.view.PairCopy;
-import io.beacon.coordinator.view.PairView;
-
-import io.beacon.cluster.Catalog;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
+import io.beacon.coordinator.api.PendingRequests;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.RunClock;
 import java.util.Map;

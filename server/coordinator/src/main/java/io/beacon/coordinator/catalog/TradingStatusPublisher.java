@@ -1,10 +1,9 @@
 package io.beacon.coordinator.catalog;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
-
-import io.beacon.cluster.Catalog;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,12 +1,11 @@
 package io.beacon.coordinator.detection;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
-
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.RunClock;
 import java.util.HashMap;

@@ -1,17 +1,16 @@
 package io.beacon.coordinator.detection;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.coordinator.view.ClusterView;
 import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
-
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import io.beacon.cluster.Catalog;
-import io.beacon.cluster.CoordinatorClient;
-import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.AdaptiveTimeout;
 import io.beacon.runtime.RunClock;
@@ -151,8 +150,7 @@ public final class FailureDetector {
         return getNotReadyReason(node) == null && isRunning(node);
     }
 
-    public @Nullable
-    String getUnavailableReason(NodeView node) {
+    public @Nullable String getUnavailableReason(NodeView node) {
         if (node.connection == null) {
             return node.connectionNumber == 0 ? "has not connected" : "connection lost";
         }
@@ -162,8 +160,7 @@ public final class FailureDetector {
     }
 
     /** Returns the running partition's copy that owns the pair in its highest epoch. */
-    public @Nullable
-    PairCopy findOwner(PairView pair) {
+    public @Nullable PairCopy findOwner(PairView pair) {
         for (int index = 0; index < pair.copies.size(); index++) {
             PairCopy copy = pair.copies.get(index);
             if (copy.role == PairRole.OWNER && copy.epoch == pair.highestEpoch && isRunning(copy.partition)) {
@@ -173,8 +170,7 @@ public final class FailureDetector {
         return null;
     }
 
-    public @Nullable
-    PairCopy findRunningCopy(PairView pair, PairRole role) {
+    public @Nullable PairCopy findRunningCopy(PairView pair, PairRole role) {
         for (PairCopy copy : pair.copies) {
             if (copy.role == role && isRunning(copy.partition)) {
                 return copy;

@@ -1,14 +1,13 @@
 package io.beacon.coordinator.detection;
 
+import static io.beacon.coordinator.policy.PartitionLoad.MIN_SLOW_RESPONSE_NANOS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
-
-import static io.beacon.coordinator.policy.PartitionLoad.MIN_SLOW_RESPONSE_NANOS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.beacon.protocol.codec.PairRole;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +29,7 @@ public final class OwnerFaults {
     }
 
     /** Returns why a running owner should be replaced, or null. */
-    public @Nullable
-    String findFault(PairCopy owner) {
+    public @Nullable String findFault(PairCopy owner) {
         if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS
                 && (!context.failures.isLastResort(owner.partition) || hasReadyHost(owner.pair))) {
             return "most gateways cannot reach it";

@@ -1,17 +1,16 @@
 package io.beacon.coordinator.detection;
 
-import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.view.NodeView;
-import io.beacon.coordinator.view.PairCopy;
-import io.beacon.coordinator.view.PartitionView;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.detection.ReachabilityMatrix.Column;
 import io.beacon.coordinator.detection.ReachabilityMatrix.Heartbeats;
 import io.beacon.coordinator.detection.ReachabilityMatrix.Load;
+import io.beacon.coordinator.view.NodeView;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.Environment;

@@ -1,17 +1,16 @@
 package io.beacon.coordinator.election;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.detection.PartitionVerdicts;
 import io.beacon.coordinator.migration.Placements;
 import io.beacon.coordinator.takeover.OwnershipReconciler;
 import io.beacon.coordinator.view.NodeView;
-
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import io.beacon.cluster.CoordinatorClient;
-import io.beacon.cluster.Member;
-import io.beacon.cluster.Role;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.protocol.codec.LeaderStatusEncoder;

@@ -1,9 +1,8 @@
 package io.beacon.coordinator.election;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.Leader;
-
-import io.beacon.cluster.ApiKeys;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.DocumentLog;
 import io.beacon.journal.client.JournalClient;
@@ -57,8 +56,7 @@ public final class LeaderElection implements CoordinatorStore.Listener, Document
         log = new CatalogLog(environment, journal, this);
     }
 
-    public @Nullable
-    Leader getLeader() {
+    public @Nullable Leader getLeader() {
         return leader;
     }
 

@@ -1,10 +1,9 @@
 package io.beacon.coordinator.election;
 
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.detection.Verdict;
 import io.beacon.coordinator.view.NodeView;
-
-import io.beacon.cluster.Role;
 import io.beacon.runtime.RunClock;
 import java.util.List;
 import java.util.stream.Stream;
@@ -37,8 +36,7 @@ public final class LeaderIsolation {
     }
 
     /** Call in each round. Returns why this coordinator should resign, or null. */
-    public @Nullable
-    String checkIsolation(boolean leading) {
+    public @Nullable String checkIsolation(boolean leading) {
         if (checkPartitionIsolation(leading)) {
             return "a required partition is not heard";
         }

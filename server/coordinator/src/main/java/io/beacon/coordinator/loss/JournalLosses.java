@@ -1,15 +1,14 @@
 package io.beacon.coordinator.loss;
 
-import io.beacon.coordinator.view.ClusterView;
-import io.beacon.coordinator.view.NodeView;
-import io.beacon.coordinator.view.PairCopy;
-import io.beacon.coordinator.view.PairView;
-
 import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
 
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.catalog.CatalogLog;
+import io.beacon.coordinator.view.ClusterView;
+import io.beacon.coordinator.view.NodeView;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
@@ -173,8 +172,7 @@ public final class JournalLosses {
     }
 
     /** Returns why the pair must have no owner, or null. */
-    public @Nullable
-    String findStopReason(PairView pair) {
+    public @Nullable String findStopReason(PairView pair) {
         if (evidenceByLogId.isEmpty()) {
             return null;
         }

@@ -1,10 +1,9 @@
 package io.beacon.coordinator.loss;
 
 import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.store.StoredRecord;
-
-import io.beacon.coordinator.loss.JournalLosses.Acceptance;
 import io.beacon.coordinator.catalog.CatalogLog;
+import io.beacon.coordinator.loss.JournalLosses.Acceptance;
+import io.beacon.coordinator.store.StoredRecord;
 import java.util.Map;
 import java.util.TreeMap;
 

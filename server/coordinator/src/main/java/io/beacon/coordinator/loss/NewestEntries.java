@@ -1,11 +1,10 @@
 package io.beacon.coordinator.loss;
 
 import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.catalog.CatalogLog;
+import io.beacon.coordinator.loss.JournalLosses.LogEntry;
 import io.beacon.coordinator.store.StoredRecord;
 import io.beacon.coordinator.view.PairView;
-
-import io.beacon.coordinator.loss.JournalLosses.LogEntry;
-import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.protocol.EntryMark;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.RecordStore;

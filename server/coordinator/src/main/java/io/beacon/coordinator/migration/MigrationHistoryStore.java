@@ -1,9 +1,8 @@
 package io.beacon.coordinator.migration;
 
-import io.beacon.coordinator.store.StoredRecord;
-
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.History;
+import io.beacon.coordinator.store.StoredRecord;
 import io.beacon.runtime.RecordStore;
 import java.util.ArrayList;
 import java.util.Iterator;

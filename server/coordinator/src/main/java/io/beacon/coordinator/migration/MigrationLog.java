@@ -1,11 +1,10 @@
 package io.beacon.coordinator.migration;
 
-import io.beacon.coordinator.view.ClusterView;
-import io.beacon.coordinator.view.PairView;
-
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Progress;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import io.beacon.coordinator.view.ClusterView;
+import io.beacon.coordinator.view.PairView;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.runtime.RunClock;
@@ -118,13 +117,11 @@ public final class MigrationLog {
         return activeReportNanos.keySet().stream().map(records::get).toList();
     }
 
-    public @Nullable
-    MigrationRecord findRecord(long migrationId) {
+    public @Nullable MigrationRecord findRecord(long migrationId) {
         return records.get(migrationId);
     }
 
-    public @Nullable
-    MigrationRecord findActiveRecord(int pairId) {
+    public @Nullable MigrationRecord findActiveRecord(int pairId) {
         for (Map.Entry<Long, Long> active : activeReportNanos.descendingMap().entrySet()) {
             MigrationRecord migration = records.get(active.getKey());
             if (migration != null && migration.pairId() == pairId) {

@@ -2,17 +2,16 @@ package io.beacon.coordinator.migration;
 
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.detection.Verdict;
-import io.beacon.coordinator.takeover.QuarantineDrain;
-import io.beacon.coordinator.view.PairCopy;
-import io.beacon.coordinator.view.PairView;
-import io.beacon.coordinator.view.PartitionView;
-
 import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.detection.Verdict;
 import io.beacon.coordinator.policy.PairLoad;
 import io.beacon.coordinator.policy.PairLoad.CopyState;
 import io.beacon.coordinator.policy.PartitionLoad;
 import io.beacon.coordinator.policy.PlacementPlan;
+import io.beacon.coordinator.takeover.QuarantineDrain;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
+import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.PairRole;
 import java.util.Comparator;
 import java.util.Map;

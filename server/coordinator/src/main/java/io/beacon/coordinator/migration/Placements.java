@@ -1,14 +1,13 @@
 package io.beacon.coordinator.migration;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.cluster.PairDefinition;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.store.StoredRecord;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
-
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import io.beacon.cluster.PairDefinition;
 import io.beacon.runtime.RecordStore;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,11 @@
 package io.beacon.coordinator.migration;
 
 import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.policy.PlacementPlan;
 import io.beacon.coordinator.takeover.OwnershipReconciler;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
-
-import io.beacon.coordinator.policy.PlacementPlan;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.RunClock;
 import java.util.Comparator;

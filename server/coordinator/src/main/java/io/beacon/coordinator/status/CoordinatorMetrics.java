@@ -1,12 +1,11 @@
 package io.beacon.coordinator.status;
 
-import io.beacon.coordinator.CoordinatorContext;
-
 import static io.beacon.runtime.metrics.Metric.createCounter;
 import static io.beacon.runtime.metrics.Metric.createGauge;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;

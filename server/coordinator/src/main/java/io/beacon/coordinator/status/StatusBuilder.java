@@ -1,14 +1,8 @@
 package io.beacon.coordinator.status;
 
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.Leader;
-import io.beacon.coordinator.detection.FailureDetector;
-import io.beacon.coordinator.view.NodeView;
-import io.beacon.coordinator.view.PairCopy;
-import io.beacon.coordinator.view.PairView;
-import io.beacon.coordinator.view.PartitionView;
-
-import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.ClusterStatus.NodeStatus;
 import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
@@ -16,6 +10,11 @@ import io.beacon.coordinator.admin.ClusterStatus.PartitionStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
 import io.beacon.coordinator.catalog.CatalogMerge;
+import io.beacon.coordinator.detection.FailureDetector;
+import io.beacon.coordinator.view.NodeView;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
+import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;

@@ -1,10 +1,9 @@
 package io.beacon.coordinator.status;
 
 import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.view.PairView;
-
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview.MigrationImpact;
+import io.beacon.coordinator.view.PairView;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.runtime.metrics.LatencyBuckets;
 import java.util.Arrays;

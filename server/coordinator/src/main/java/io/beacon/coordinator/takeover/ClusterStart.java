@@ -4,7 +4,6 @@ import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.migration.Placements;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
-
 import io.beacon.protocol.Epochs;
 import io.beacon.runtime.RunClock;
 

@@ -3,7 +3,6 @@ package io.beacon.coordinator.takeover;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

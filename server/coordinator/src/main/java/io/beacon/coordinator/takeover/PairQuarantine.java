@@ -5,7 +5,6 @@ import io.beacon.coordinator.detection.Verdict;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
-
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
@@ -178,8 +177,7 @@ public final class PairQuarantine {
     }
 
     /** Returns why the pair has no owner, or null if its failures do not show that. */
-    public @Nullable
-    String describeFailures() {
+    public @Nullable String describeFailures() {
         String exception = failures.isEmpty() ? null : getLastFailure().exception();
         if (exception != null) {
             return (retryCount < 0 ? "" : "quarantined: ") + "its copy on "

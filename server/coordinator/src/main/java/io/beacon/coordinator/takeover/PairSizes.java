@@ -3,7 +3,6 @@ package io.beacon.coordinator.takeover;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.store.StoredRecord;
 import io.beacon.coordinator.view.PairView;
-
 import io.beacon.runtime.RecordStore;
 import io.beacon.runtime.RunClock;
 import java.util.Map;

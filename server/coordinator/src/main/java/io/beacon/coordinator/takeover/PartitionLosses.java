@@ -5,7 +5,6 @@ import io.beacon.coordinator.detection.Verdict;
 import io.beacon.coordinator.view.ClusterView;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PartitionView;
-
 import io.beacon.protocol.codec.PairRole;
 import java.util.List;
 import java.util.stream.Stream;

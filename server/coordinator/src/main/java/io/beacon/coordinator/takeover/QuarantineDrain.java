@@ -4,7 +4,6 @@ import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
-
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

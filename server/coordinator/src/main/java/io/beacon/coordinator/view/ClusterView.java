@@ -63,21 +63,18 @@ public final class ClusterView {
         }
     }
 
-    public @Nullable
-    NodeView findNode(short roleCode, int index) {
+    public @Nullable NodeView findNode(short roleCode, int index) {
         return nodesByKey.get(getKey(roleCode, index));
     }
 
-    public @Nullable
-    PartitionView findPartition(int partitionId) {
+    public @Nullable PartitionView findPartition(int partitionId) {
         return findNode(Role.PARTITION.getCode(), partitionId) instanceof PartitionView partition
                         && partition.getId() == partitionId
                 ? partition
                 : null;
     }
 
-    public @Nullable
-    PairView findPair(int pairId) {
+    public @Nullable PairView findPair(int pairId) {
         return pairsById.get(pairId);
     }
 

@@ -1,13 +1,12 @@
 package io.beacon.coordinator.view;
 
-import io.beacon.coordinator.loss.JournalLosses;
-import io.beacon.coordinator.takeover.PartitionLosses;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
+import io.beacon.coordinator.loss.JournalLosses;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.SurgeDetector;
+import io.beacon.coordinator.takeover.PartitionLosses;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.DisconnectedGatewaysDecoder;
 import io.beacon.protocol.codec.PairRole;

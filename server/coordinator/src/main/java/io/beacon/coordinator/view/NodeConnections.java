@@ -1,12 +1,11 @@
 package io.beacon.coordinator.view;
 
-import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.catalog.CatalogDistributor;
-import io.beacon.coordinator.detection.PartitionPings;
-
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.catalog.CatalogDistributor;
+import io.beacon.coordinator.detection.PartitionPings;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;

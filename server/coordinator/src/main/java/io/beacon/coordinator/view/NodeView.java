@@ -20,8 +20,7 @@ public class NodeView {
     /** Whether its last connection was already silent when it closed. */
     public boolean closedAfterTimeout;
 
-    public @Nullable
-    Connection connection;
+    public @Nullable Connection connection;
     /** Orders the connections that this coordinator has accepted; 0 until the member has connected. */
     public long connectionNumber;
 
@@ -37,12 +36,10 @@ public class NodeView {
     public int heardGatewayCount;
     public int heardPartitionCount;
 
-    public @Nullable
-    String notReadyReason;
+    public @Nullable String notReadyReason;
 
     /** Only reported: a degraded node does its job. */
-    public @Nullable
-    String degradedReason;
+    public @Nullable String degradedReason;
 
     NodeView(Member member, RunClock clock) {
         heartbeats = new PeerLiveness(clock);

@@ -1,13 +1,12 @@
 package io.beacon.coordinator.view;
 
-import io.beacon.coordinator.status.TrafficSeries;
-import io.beacon.coordinator.takeover.PairQuarantine;
-import io.beacon.coordinator.takeover.PairSizes;
-
 import io.beacon.cluster.PairDefinition;
 import io.beacon.coordinator.admin.Overview;
 import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.coordinator.policy.SurgeDetector;
+import io.beacon.coordinator.status.TrafficSeries;
+import io.beacon.coordinator.takeover.PairQuarantine;
+import io.beacon.coordinator.takeover.PairSizes;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.PairRole;
@@ -28,8 +27,7 @@ public final class PairView {
     /** The highest entry that a node has reported as committed, and that the journal must therefore hold. */
     public EntryMark newestEntry = EntryMark.NONE;
     /** The latest owner's last report, also after it has failed or dropped the pair. */
-    public @Nullable
-    PairCopy lastOwner;
+    public @Nullable PairCopy lastOwner;
     /** What an earlier leader has stored. It applies while {@link #lastOwner} is null. */
     public PairSizes.PairSize storedSize = PairSizes.PairSize.UNKNOWN;
 
@@ -83,8 +81,7 @@ public final class PairView {
     }
 
     /** Returns null if the partition has a copy of the pair, or the memory for one. */
-    public @Nullable
-    String describeMissingMemory(PartitionView partition) {
+    public @Nullable String describeMissingMemory(PartitionView partition) {
         return findCopy(partition) != null || getRequiredBytes() <= partition.ownerAvailableBytes
                 ? null
                 : "it lacks memory: requiredBytes=" + getRequiredBytes() + ", availableBytes="
@@ -92,8 +89,7 @@ public final class PairView {
     }
 
     /** Returns why no partition is ordered to take the pair over, or null if neither failures nor memory prevent it. */
-    public @Nullable
-    String describeMissingSuccessor(List<PartitionView> readyPartitions) {
+    public @Nullable String describeMissingSuccessor(List<PartitionView> readyPartitions) {
         String failures = quarantine.describeFailures();
         boolean fitsNowhere = !readyPartitions.isEmpty()
                 && readyPartitions.stream().allMatch(partition -> describeMissingMemory(partition) != null);
@@ -102,8 +98,7 @@ public final class PairView {
                 : failures;
     }
 
-    public @Nullable
-    PairCopy findCopy(PartitionView partition) {
+    public @Nullable PairCopy findCopy(PartitionView partition) {
         for (int index = 0; index < copies.size(); index++) {
             if (copies.get(index).partition == partition) {
                 return copies.get(index);

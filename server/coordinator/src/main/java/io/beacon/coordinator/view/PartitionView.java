@@ -1,12 +1,11 @@
 package io.beacon.coordinator.view;
 
-import io.beacon.coordinator.detection.Verdict;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.detection.Verdict;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.protocol.codec.PeerStatus;

@@ -1,11 +1,10 @@
 package io.beacon.coordinator.election;
 
-import io.beacon.coordinator.ScriptedCluster;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.ScriptedCluster;
 import io.beacon.protocol.Epochs;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,13 +1,12 @@
 package io.beacon.coordinator.migration;
 
-import io.beacon.coordinator.ScriptedCluster;
-import io.beacon.coordinator.api.AdminService;
-import io.beacon.coordinator.store.StoredRecord;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.ScriptedCluster;
 import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.coordinator.store.StoredRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

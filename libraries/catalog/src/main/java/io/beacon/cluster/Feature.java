@@ -1,0 +1,48 @@
+package io.beacon.cluster;
+
+/**
+ * Everything that the previous release cannot read, with the feature level that enables it. A node stores or sends such data
+ * only if {@link Catalog#isEnabled} allows it, and reads it at every level, because a peer may learn of a new level first.
+ *
+ * <pre>
+ * level  release  link protocol
+ * 1      0.3.0    6
+ * 2      0.4.0    6
+ * </pre>
+ */
+public enum Feature {
+    /** Version 4 of the file .catalog, on which release 0.3.0 does not start. */
+    STORED_CATALOG_4(2);
+
+    /** The level of a catalog that names none, and of a cluster file. */
+    public static final int OLDEST_LEVEL = 1;
+
+    /** The level of a new cluster, and the highest one at which this build runs. */
+    public static final int NEWEST_LEVEL = 2;
+
+    private final int level;
+
+    Feature(int level) {
+        this.level = level;
+    }
+
+    public int getLevel() {
+        return level;
+    }
+
+    /**
+     * Returns the link protocol version that has every message of featureLevel.
+     *
+     * @throws IllegalStateException if this build does not support featureLevel
+     */
+    public static int getProtocolVersion(int featureLevel) {
+        return switch (featureLevel) {
+            case 1, 2 -> 6;
+            default ->
+                throw new IllegalStateException(
+                        "this release does not support the cluster's feature level: featureLevel="
+                                + featureLevel + ", supportedLevels=" + OLDEST_LEVEL + ".." + NEWEST_LEVEL
+                                + "; install the release that the other members run");
+        };
+    }
+}
