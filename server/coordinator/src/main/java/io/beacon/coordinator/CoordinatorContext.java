@@ -7,6 +7,7 @@ import io.beacon.coordinator.catalog.CatalogCopies;
 import io.beacon.coordinator.detection.FailureDetector;
 import io.beacon.coordinator.loss.JournalLosses;
 import io.beacon.coordinator.migration.MigrationLog;
+import io.beacon.coordinator.policy.MoveBudget;
 import io.beacon.coordinator.status.TrafficLog;
 import io.beacon.coordinator.view.ClusterView;
 import io.beacon.coordinator.view.LoadReports;
@@ -40,6 +41,7 @@ public final class CoordinatorContext {
     public final LoadReports loadReports;
     public final JournalLosses losses;
     public final MigrationLog migrations;
+    public final MoveBudget moveBudget;
     public final TrafficLog traffic;
     public final Instructions instructions = new Instructions();
 
@@ -79,6 +81,7 @@ public final class CoordinatorContext {
         losses = new JournalLosses(view);
         loadReports = new LoadReports(view, clock, losses);
         migrations = new MigrationLog(view, clock, settings.migrationHistoryCount());
+        moveBudget = new MoveBudget(clock::getNanos, view.partitions::size);
         traffic = new TrafficLog(this);
         Map<Integer, JournalClient> journals = new HashMap<>();
         journalSource = group -> journals.computeIfAbsent(
