@@ -125,6 +125,7 @@
         <field name="revokedCount" id="2" type="int32"/>
         <field name="disabledCount" id="3" type="int32"/>
         <field name="accessRevision" id="4" type="int64"/>
+    <field name="loginsSuspended" id="5" type="BooleanType"/>
     </sbe:message>
 
     <!-- Consumer to partition: send the outcomes after cursor that name gatewayId, or all outcomes if it is 0.
@@ -290,6 +291,21 @@
 
   <!-- Coordinator or gateway to a partition, which returns it at once. At most one is outstanding per connection. -->
   <sbe:message name="Ping" id="124"/>
+
+  <!-- Gateway to partition, which responds at once with CommitStatus. -->
+  <sbe:message name="CommitStatusRequest" id="117"/>
+
+  <!-- For how long the partition has had no evidence that it can commit: on each journal group, in the order of their indexes,
+       and on each pair that is stalled although its group responds. -->
+  <sbe:message name="CommitStatus" id="118">
+    <group name="journalGroups" id="1">
+      <field name="stallNanos" id="2" type="int64"/>
+    </group>
+    <group name="pairs" id="3">
+      <field name="pairId" id="4" type="int32"/>
+      <field name="stallNanos" id="5" type="int64"/>
+    </group>
+  </sbe:message>
 
   <!-- Consumer to a pair's owner, which responds once a journal quorum has shown, after the request, that no later epoch has
        started. Any other partition ignores it, so the consumer repeats it after each Route. -->

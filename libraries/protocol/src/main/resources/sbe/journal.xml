@@ -100,6 +100,10 @@
     <field name="accepting" id="2" type="BooleanType"/>
   </sbe:message>
 
+  <!-- Partition to replica, which returns it once all its earlier writes are durable. A replica that would refuse an append
+       ignores it. -->
+  <sbe:message name="JournalCommitProbe" id="212"/>
+
   <!-- Writer to replica, when no append can carry it, or from a peer that repairs a file.
        It applies only if the replica holds (sequence, epoch). -->
   <sbe:message name="JournalCommitNotice" id="206">

@@ -83,6 +83,7 @@ public final class PairSubscription {
     private boolean cursorEntryIncomplete;
     private long firstRetainedSequence;
     private @Nullable Connection connection;
+    private @Nullable CommitEvidence commitEvidence;
     private int subscriptionId;
     private long epoch = Epochs.NONE;
     private boolean commandStreamOpen;
@@ -158,6 +159,11 @@ public final class PairSubscription {
 
     public boolean canSendCommands() {
         return commandStreamOpen;
+    }
+
+    /** Returns whether the latest attempt's partition has recently shown that it can commit this pair. If not, it is asked again. */
+    public boolean checkCommitEvidence(int journalGroup, long nowNanos) {
+        return commitEvidence != null && commitEvidence.checkPair(pairId, journalGroup, nowNanos);
     }
 
     /** This and the next two values are those of the last OutcomeBatch, so they carry across a change of owner. */
@@ -358,6 +364,7 @@ public final class PairSubscription {
         epoch = route.epoch();
         state = State.REQUESTED;
         connection = ownerConnection;
+        commitEvidence = links.getCommitEvidence(route.partitionId());
         subscriptionId = links.sendSubscribe(ownerConnection, pairId, epoch, cursor, cursorEntry);
         if (pipelineCommands && cursor != NEWEST_CURSOR) {
             openCommandStream();

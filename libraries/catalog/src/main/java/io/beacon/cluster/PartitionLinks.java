@@ -9,6 +9,8 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AccessUpdateDecoder;
 import io.beacon.protocol.codec.CatalogVersionDecoder;
 import io.beacon.protocol.codec.CommandBatchEncoder;
+import io.beacon.protocol.codec.CommitStatusDecoder;
+import io.beacon.protocol.codec.CommitStatusRequestEncoder;
 import io.beacon.protocol.codec.ConfirmOwnerEncoder;
 import io.beacon.protocol.codec.ConsumerHelloEncoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
@@ -28,6 +30,7 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.Link;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -211,6 +214,17 @@ public final class PartitionLinks {
         linksByPartitionId.values().forEach(PartitionLink::sendPing);
     }
 
+    /** A consumer of {@link PairSubscription#checkCommitEvidence} calls this every 100 ms. */
+    public void renewCommitEvidence() {
+        long nowNanos = environment.getMonotonicNanos();
+        linksByPartitionId.values().forEach(partition -> partition.commitEvidence.requestPeriodically(nowNanos));
+    }
+
+    /** Requires a link to partitionId. */
+    CommitEvidence getCommitEvidence(int partitionId) {
+        return Objects.requireNonNull(linksByPartitionId.get(partitionId)).commitEvidence;
+    }
+
     void removeSubscription(int pairId) {
         subscriptionsByPairId.remove(pairId);
     }
@@ -295,6 +309,8 @@ public final class PartitionLinks {
         private final int partitionId;
         private final Address address;
         private final Link link;
+        private final CommitEvidence commitEvidence =
+                new CommitEvidence(environment.getMonotonicNanos(), this::requestCommitStatus);
         private boolean pingOutstanding;
 
         PartitionLink(int partitionId, Address address) {
@@ -311,6 +327,9 @@ public final class PartitionLinks {
                     .feedIndex(feedIndex)
                     .directMemoryBytes(environment.getDirectMemoryLimitBytes());
             connection.send(message.getBuffer(), message.getLength());
+            if (gatewayId != Records.NO_GATEWAY_ID) {
+                requestCommitStatus();
+            }
             for (PairSubscription subscription : getRoutedSubscriptions()) {
                 subscription.onConnect();
             }
@@ -324,6 +343,14 @@ public final class PartitionLinks {
         @Override
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
             int templateId = Messages.getTemplateId(buffer, offset);
+            if (templateId == CommitStatusDecoder.TEMPLATE_ID) {
+                // The frame listeners time single pings, and these pipelined responses would hide a link's delay from
+                // them.
+                commitEvidence.recordStatus(
+                        Messages.wrapMessage(new CommitStatusDecoder(), buffer, offset),
+                        environment.getMonotonicNanos());
+                return;
+            }
             for (int index = 0; index < frameListeners.size(); index++) {
                 frameListeners.get(index).onFrame(partitionId, templateId == PingEncoder.TEMPLATE_ID);
             }
@@ -335,6 +362,7 @@ public final class PartitionLinks {
                 case OwnerConfirmedDecoder.TEMPLATE_ID ->
                     onOwnerConfirmed(Messages.wrapMessage(new OwnerConfirmedDecoder(), buffer, offset));
                 case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
+
                 case TakeoverReplayDecoder.TEMPLATE_ID ->
                     replayedPairIds.add(Messages.wrapMessage(new TakeoverReplayDecoder(), buffer, offset)
                             .pairId());
@@ -353,6 +381,11 @@ public final class PartitionLinks {
             } else if (subscription != null) {
                 subscription.onOutcomeBatch(batch, buffer, offset, length);
             }
+        }
+
+        private void requestCommitStatus() {
+            message.beginMessage(new CommitStatusRequestEncoder());
+            link.send(message.getBuffer(), message.getLength());
         }
 
         private void sendPing() {

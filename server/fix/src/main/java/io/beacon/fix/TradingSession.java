@@ -31,7 +31,7 @@ import quickfix.field.Password;
  * the exact state for a resume, which the core performs.
  */
 final class TradingSession implements FixApplication, SessionTransport {
-    private record NumberedCommand(long requestSequence, Request request) {}
+    private record NumberedCommand(long requestSequence, Request request, long deadlineNanos) {}
 
     /** The log bytes that a session at its memory limit may have in flight. */
     private static final int LIMITED_WINDOW_BYTES = 4 << 10;
@@ -135,7 +135,10 @@ final class TradingSession implements FixApplication, SessionTransport {
         for (Request request : parser.parseMessage(message)) {
             state.logRequest(request, session.getLog());
             if (request.isCommand()) {
-                NumberedCommand command = new NumberedCommand(state.getNextRequestSequence(), request);
+                NumberedCommand command = new NumberedCommand(
+                        state.getNextRequestSequence(),
+                        request,
+                        requireNonNull(core).computeOrderDeadlineNanos(request.pairId));
                 session.getLog().runWhenDurable(() -> {
                     durableCommands.addLast(command);
                     submitCommands();
@@ -375,6 +378,7 @@ final class TradingSession implements FixApplication, SessionTransport {
             fields.clientOrderId = request.clientOrderId;
             fields.price = request.price;
             fields.quantity = request.quantity;
+            fields.deadlineNanos = command.deadlineNanos();
             if (request.type != Request.NEW_ORDER && request.order != null) {
                 fields.relatedId = request.order.orderId;
             }

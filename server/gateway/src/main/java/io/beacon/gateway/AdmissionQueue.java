@@ -40,6 +40,7 @@ final class AdmissionQueue {
     }
 
     private final PairSubscription subscription;
+    private final int journalGroup;
     private final ShardResources resources;
     private final Consumer<Slot> forwardEntry;
     private final Lane orders = new Lane(true);
@@ -62,8 +63,10 @@ final class AdmissionQueue {
     /** The shorter of the last two round trips, so that one pause does not count. */
     private long roundTripNanos;
 
-    AdmissionQueue(PairSubscription subscription, ShardResources resources, Consumer<Slot> forwardEntry) {
+    AdmissionQueue(
+            PairSubscription subscription, int journalGroup, ShardResources resources, Consumer<Slot> forwardEntry) {
         this.subscription = subscription;
+        this.journalGroup = journalGroup;
         this.resources = resources;
         this.forwardEntry = forwardEntry;
         lastRefusalNanos = resources.environment().getMonotonicNanos() - OVERLOAD_TIMEOUT_NANOS;
@@ -96,13 +99,17 @@ final class AdmissionQueue {
         }
         if (!hasWaitingSessions()
                 || !isOverloaded()
-                || !subscription.isActive()
-                || blocked
+                || !isPairAvailable()
                 || 2 * predictWaitNanos(sessionPair) <= computeMaxWaitNanos()) {
             return true;
         }
         recordRefusal();
         return false;
+    }
+
+    /** While this is false, no order is forwarded, because it could be neither refused nor executed in time. */
+    boolean canCommit() {
+        return subscription.checkCommitEvidence(journalGroup, resources.clock().getNanos());
     }
 
     /** Returns true if the entry was forwarded at once. */
@@ -162,8 +169,7 @@ final class AdmissionQueue {
     }
 
     private void expireOrders(Lane lane, long latestArrivalNanos) {
-        RefusalReason reason =
-                subscription.isActive() && !blocked ? RefusalReason.OVERLOADED : RefusalReason.PAIR_UNAVAILABLE;
+        RefusalReason reason = isPairAvailable() ? RefusalReason.OVERLOADED : RefusalReason.PAIR_UNAVAILABLE;
         for (int remainingCount = lane.sessions.size(); remainingCount > 0; remainingCount--) {
             SessionPair sessionPair = removeFirstSession(lane);
             SlotQueue queue = sessionPair.refusableCommands;
@@ -176,6 +182,10 @@ final class AdmissionQueue {
             }
             scheduleSession(sessionPair);
         }
+    }
+
+    private boolean isPairAvailable() {
+        return subscription.isActive() && !blocked && canCommit();
     }
 
     /** Until an order has expired, the credits may reflect only a pause of the owner, and predict nothing. */
@@ -261,6 +271,9 @@ final class AdmissionQueue {
 
     private boolean hasCredit(Lane lane) {
         int creditLimit = lane.refusable ? subscription.getOrderCreditLimit() : subscription.getCancelCreditLimit();
-        return lane.forwardedCount < creditLimit && subscription.canSendCommands() && !blocked;
+        return lane.forwardedCount < creditLimit
+                && subscription.canSendCommands()
+                && !blocked
+                && (!lane.refusable || canCommit());
     }
 }

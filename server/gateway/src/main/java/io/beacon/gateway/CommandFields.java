@@ -23,6 +23,9 @@ public final class CommandFields {
     public long quantity;
     public long relatedId;
 
+    /** See {@link Session#computeOrderDeadlineNanos}. */
+    public long deadlineNanos;
+
     /** Starts the next command; all other fields become 0. */
     public CommandFields reset(EntryType newEntryType, long newRequestSequence, int newPairId) {
         entryType = newEntryType;
@@ -35,6 +38,7 @@ public final class CommandFields {
         price = 0;
         quantity = 0;
         relatedId = 0;
+        deadlineNanos = Long.MAX_VALUE;
         return this;
     }
 

@@ -61,13 +61,13 @@ final class PairChannel implements PairSubscription.Listener {
     /** Whether the router's list of channels with waiting sessions contains this channel. */
     boolean expiryScheduled;
 
-    PairChannel(Router router, ShardResources resources, PartitionLinks partitionLinks, int pairId) {
+    PairChannel(Router router, ShardResources resources, PartitionLinks partitionLinks, int pairId, int journalGroup) {
         this.router = router;
         this.resources = resources;
         this.pairId = pairId;
         subscription = partitionLinks.subscribe(pairId, Records.NEWEST_CURSOR, this);
         gapRecovery = new GapRecovery(resources, subscription);
-        queue = new AdmissionQueue(subscription, resources, this::forwardEntry);
+        queue = new AdmissionQueue(subscription, journalGroup, resources, this::forwardEntry);
         ownerContact = new OwnerContact(
                 partitionLinks,
                 subscription,
@@ -85,6 +85,10 @@ final class PairChannel implements PairSubscription.Listener {
 
     boolean hasOwner() {
         return subscription.canSendCommands();
+    }
+
+    boolean canCommit() {
+        return queue.canCommit();
     }
 
     long getCursor() {

@@ -112,7 +112,7 @@ final class PeerGateways {
         }
     }
 
-    /** Returns whether the channel has been without a subscription, or an entry without an outcome, for the timeout, or may have another owner. */
+    /** Returns whether the channel has been without a subscription, or an entry without an outcome, for the timeout, cannot commit, or may have another owner. */
     private boolean checkChannel(PairChannel channel) {
         OwnerContact contact = channel.ownerContact;
         contact.detachedTickCount = contact.isDetached() ? contact.detachedTickCount + 1 : 0;
@@ -120,8 +120,9 @@ final class PeerGateways {
         boolean linkMissing = missingLinkTickCount >= TIMEOUT_TICK_COUNT;
         // An idle pair looks like one that a partition without a link has taken over.
         boolean mayHaveMoved = contact.advanceIdleTicks() >= TIMEOUT_TICK_COUNT && linkMissing;
-        boolean overdue =
-                detached || (contact.isActive() && (mayHaveMoved || channel.getWaitingNanos() >= TIMEOUT_NANOS));
+        boolean overdue = detached
+                || (contact.isActive()
+                        && (mayHaveMoved || channel.getWaitingNanos() >= TIMEOUT_NANOS || !channel.canCommit()));
         boolean localFault = overdue
                 && (isActiveOnPeer(channel.getPairId(), detached ? Epochs.NONE : contact.getEpoch()) || isInMinority());
         contact.localFaultTickCount = localFault ? contact.localFaultTickCount + 1 : 0;

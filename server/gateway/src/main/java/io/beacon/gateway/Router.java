@@ -40,7 +40,7 @@ final class Router {
         tickClock =
                 new RunClock(resources.environment(), TimeUnit.MILLISECONDS.toNanos(2L * SessionManager.TICK_MILLIS));
         partitionLinks = new PartitionLinks(resources.environment(), connector, catalog, resources.gatewayId());
-        registryChannel = new PairChannel(this, resources, partitionLinks, Records.SESSION_REGISTRY_PAIR_ID);
+        registryChannel = new PairChannel(this, resources, partitionLinks, Records.SESSION_REGISTRY_PAIR_ID, 0);
         addedPairGate = new AddedPairGate(getRegistryConfirmations(), registryChannel);
         updateCatalog(catalog);
     }
@@ -50,7 +50,8 @@ final class Router {
         partitionLinks.updateCatalog(catalog);
         for (PairDefinition pair : catalog.getTradingPairs()) {
             if (!tradingChannelsByPairId.containsKey(pair.pairId())) {
-                PairChannel channel = new PairChannel(this, resources, partitionLinks, pair.pairId());
+                PairChannel channel =
+                        new PairChannel(this, resources, partitionLinks, pair.pairId(), pair.journalGroup());
                 tradingChannels.add(channel);
                 addedPairGate.addChannel(channel);
                 tradingChannelsByPairId.put(pair.pairId(), channel);

@@ -1,5 +1,7 @@
 package io.beacon.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.protocol.Records;
@@ -177,6 +179,18 @@ public final class Session {
         }
     }
 
+    /**
+     * Returns the latest time for submitting an order that arrives now. An adapter that stores an order first needs it, because the
+     * same outage may delay that until the pair can commit again.
+     */
+    public long computeOrderDeadlineNanos(int pairId) {
+        PairChannel channel = manager.getRouter().findTradingChannel(pairId);
+        return channel == null || channel.canCommit()
+                ? Long.MAX_VALUE
+                : resources.clock().getNanos()
+                        + MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
+    }
+
     public void submitCommand(CommandFields fields) {
         submitCommand(fields, null);
     }
@@ -196,6 +210,8 @@ public final class Session {
             refuseUnknownPair(command);
         } else if (accountDisabled && fields.isOrder()) {
             refuseDisabledAccount(command);
+        } else if (refusable && command.arrivalNanos > fields.deadlineNanos) {
+            refuseCommand(command, RefusalReason.PAIR_UNAVAILABLE);
         } else if (refusable && !rateLimiter.tryAcquirePermit(resources.clock().getNanos())) {
             refuseCommand(command, RefusalReason.RATE_LIMIT);
         } else if (!fields.isOrder() && sessionPair.channel.canListFullBook()) {
@@ -319,7 +335,9 @@ public final class Session {
             return;
         }
         for (SessionPair sessionPair : pairsById.values()) {
-            if (sessionPair.forwarded && sessionPair.channel.ownerContact.isLost()) {
+            // After a pause of this gateway, an order waits for commit evidence on a stream that is still open.
+            boolean used = sessionPair.forwarded || (sessionPair.hasQueuedCommands() && sessionPair.channel.hasOwner());
+            if (used && sessionPair.channel.ownerContact.isLost()) {
                 endLostLogin(sessionPair.channel.getPairId());
                 return;
             }

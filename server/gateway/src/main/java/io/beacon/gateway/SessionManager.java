@@ -87,6 +87,7 @@ final class SessionManager {
         if (router.checkOwnerContacts()) {
             resources.sessionTable().copySessions().forEach(Session::checkOwnerContact);
         }
+        router.getPartitionLinks().renewCommitEvidence();
         router.reportOfferedCommands();
         router.getAddedPairGate().requestConfirmation();
         sweep.startSweep();

@@ -10,6 +10,8 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CatalogVersionEncoder;
 import io.beacon.protocol.codec.CommandBatchDecoder;
+import io.beacon.protocol.codec.CommitStatusEncoder;
+import io.beacon.protocol.codec.CommitStatusRequestDecoder;
 import io.beacon.protocol.codec.ConfirmOwnerDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.OwnerConfirmedEncoder;
@@ -154,6 +156,7 @@ final class ScriptedPartition {
                     onSessionRead(connection, Messages.wrapMessage(new ReadSessionOutcomesDecoder(), buffer, offset));
                 case ReadGatewayOutcomesDecoder.TEMPLATE_ID ->
                     onGatewayRead(connection, Messages.wrapMessage(new ReadGatewayOutcomesDecoder(), buffer, offset));
+                case CommitStatusRequestDecoder.TEMPLATE_ID -> sendCommitStatus(connection);
                 case PingDecoder.TEMPLATE_ID -> {} // Tested in beacon-simulation.
                 default -> throw new AssertionError("templateId=" + Messages.getTemplateId(buffer, offset));
             }
@@ -198,6 +201,14 @@ final class ScriptedPartition {
                         .maxPairId(Collections.max(pairs.keySet()));
                 connection.send(message.getBuffer(), message.getLength());
             }
+        }
+
+        /** Reports no stall. CommitOutageTest in beacon-simulation covers those. */
+        private void sendCommitStatus(Connection connection) {
+            CommitStatusEncoder status = message.beginMessage(new CommitStatusEncoder());
+            status.journalGroupsCount(0);
+            status.pairsCount(0);
+            connection.send(message.getBuffer(), message.getLength());
         }
 
         private void onHello(Connection connection) {

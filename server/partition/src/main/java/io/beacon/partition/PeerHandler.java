@@ -14,6 +14,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CatalogUpdateDecoder;
 import io.beacon.protocol.codec.CommandBatchDecoder;
+import io.beacon.protocol.codec.CommitStatusRequestDecoder;
 import io.beacon.protocol.codec.ConfirmOwnerDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
@@ -82,6 +83,7 @@ final class PeerHandler implements ConnectionHandler {
                 context.beginMessage(ping);
                 context.sendMessage(connection);
             }
+            case CommitStatusRequestDecoder.TEMPLATE_ID -> context.sendCommitStatus(connection);
             case ConfirmOwnerDecoder.TEMPLATE_ID ->
                 onConfirmOwner(connection, Messages.wrapMessage(new ConfirmOwnerDecoder(), buffer, offset));
             case CatalogUpdateDecoder.TEMPLATE_ID -> routes.sendCatalog(connection);

@@ -17,6 +17,7 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.CommitStatusRequestDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.ListCheckpointsDecoder;
 import io.beacon.protocol.codec.MigrationOfferEncoder;
@@ -294,6 +295,9 @@ class RegressionTest {
     private record RejectingOwner(List<Long> cursors) implements ConnectionHandler {
         @Override
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
+            if (Messages.getTemplateId(buffer, offset) == CommitStatusRequestDecoder.TEMPLATE_ID) {
+                return;
+            }
             MessageBuffer message = new MessageBuffer();
             if (Messages.getTemplateId(buffer, offset) == ConsumerHelloDecoder.TEMPLATE_ID) {
                 message.beginMessage(new RouteEncoder())

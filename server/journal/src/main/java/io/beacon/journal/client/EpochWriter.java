@@ -64,6 +64,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     private int conflictCount;
     private int conflictTicks;
     private boolean blocked;
+    private boolean stallReported;
     private boolean followedClosely = true;
     private boolean notifying;
     private boolean appendedSinceNoticeTimer;
@@ -184,6 +185,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         if (!closed) {
             sendCommitNotices();
             closed = true;
+            reportStall(false);
             channel.removeEndpoint(promise.ownerId());
             entries.reset(entries.getNextSequence());
         }
@@ -251,12 +253,15 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         // Acknowledgements with different vectors form no quorum; a probe obtains new ones.
         boolean stalled = committedSequence == committedSequenceAtTimer && committedSequence < getLastSequence();
         committedSequenceAtTimer = committedSequence;
+        int streamingCount = 0;
         for (int index = 0; index < followers.length; index++) {
             Follower follower = followers[index];
+            streamingCount += follower.streaming ? 1 : 0;
             if (stalled || !follower.streaming) {
                 sendProbe(index, follower.streamId);
             }
         }
+        reportStall(stalled || streamingCount <= JOURNAL_GROUP_SIZE / 2);
         if (confirmation != null) {
             confirmation.sendProbes();
         }
@@ -285,6 +290,13 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         return true;
     }
 
+    private void reportStall(boolean stalled) {
+        if (stalled != stallReported) {
+            stallReported = stalled;
+            channel.getCommitMonitor().setLogStalled(pairId, stalled);
+        }
+    }
+
     private long getLastSequence() {
         return entries.getNextSequence() - 1;
     }
@@ -310,6 +322,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     }
 
     private void commitEntries(long sequence) {
+        reportStall(false);
         boolean first = committedSequence < epochStartSequence;
         committedSequence = sequence;
         if (first) {

@@ -72,6 +72,10 @@ public final class JournalClient implements EntrySource {
         return writers.isQuorumSlow(minRoundTripNanos);
     }
 
+    public CommitMonitor getCommitMonitor() {
+        return writers.getCommitMonitor();
+    }
+
     /** Asks each replica whether it would accept an append after the committed entry at sequence. */
     public void probeAppend(int pairId, long sequence) {
         writers.probeAppend(pairId, sequence);

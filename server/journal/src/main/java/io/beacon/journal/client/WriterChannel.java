@@ -16,6 +16,7 @@ import io.beacon.protocol.codec.JournalAcksDecoder;
 import io.beacon.protocol.codec.JournalAppendProbeEncoder;
 import io.beacon.protocol.codec.JournalAppendProbeResultDecoder;
 import io.beacon.protocol.codec.JournalAppendRefusedDecoder;
+import io.beacon.protocol.codec.JournalCommitProbeDecoder;
 import io.beacon.protocol.codec.JournalFenceGrantedDecoder;
 import io.beacon.protocol.codec.JournalPromiseConflictDecoder;
 import io.beacon.protocol.codec.JournalReadDecoder;
@@ -70,6 +71,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     private final JournalClientSettings settings;
     private final ReplicaLinks links;
     private final PeerRelay relay;
+    private final CommitMonitor commitMonitor;
     private final RecordQueue.ChunkPool pool;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalAcksDecoder acksDecoder = new JournalAcksDecoder();
@@ -111,6 +113,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         Arrays.setAll(probeTimers, index -> new ProbeTimer());
         links = new ReplicaLinks(environment, replicas, this);
         relay = new PeerRelay(links, settings.maxQueuedBytes());
+        commitMonitor = new CommitMonitor(environment, links);
         environment.scheduleRepeating(TIMER_NANOS, this::onTimer);
         environment.addPoller(() -> {
             if (!blockedWriters.isEmpty()) {
@@ -130,6 +133,10 @@ public final class WriterChannel implements ReplicaLinks.Listener {
 
     ReplicaLinks getLinks() {
         return links;
+    }
+
+    CommitMonitor getCommitMonitor() {
+        return commitMonitor;
     }
 
     /** Sends a status request on each link, which counts as reachable again once it is answered. */
@@ -304,6 +311,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         completePreVote();
         switch (templateId) {
             case JournalAcksDecoder.TEMPLATE_ID -> onAcks(replicaIndex, buffer, offset, length);
+            case JournalCommitProbeDecoder.TEMPLATE_ID -> commitMonitor.recordResponse(replicaIndex);
             case JournalAppendRefusedDecoder.TEMPLATE_ID -> {
                 var refusal = Messages.wrapMessage(new JournalAppendRefusedDecoder(), buffer, offset);
                 Endpoint endpoint = endpointsByOwnerId.get(refusal.ownerId());

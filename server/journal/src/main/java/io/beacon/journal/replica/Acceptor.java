@@ -14,6 +14,7 @@ import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.JournalAppendProbeDecoder;
 import io.beacon.protocol.codec.JournalAppendProbeResultEncoder;
 import io.beacon.protocol.codec.JournalAppendRefusedEncoder;
+import io.beacon.protocol.codec.JournalCommitProbeEncoder;
 import io.beacon.protocol.codec.JournalFenceDecoder;
 import io.beacon.protocol.codec.JournalFenceGrantedEncoder;
 import io.beacon.protocol.codec.JournalPromiseConflictEncoder;
@@ -126,6 +127,13 @@ public final class Acceptor {
                 .pairId(probe.pairId())
                 .accepting(accepting ? BooleanType.TRUE : BooleanType.FALSE);
         connection.send(message.getBuffer(), message.getLength());
+    }
+
+    void onCommitProbe(Connection connection) {
+        if (canVote() && storage.hasUnarchivedCapacity()) {
+            message.beginMessage(new JournalCommitProbeEncoder());
+            replies.sendWhenDurable(connection, message);
+        }
     }
 
     private boolean canVote() {

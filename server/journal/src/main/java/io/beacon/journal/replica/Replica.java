@@ -23,6 +23,7 @@ import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.JournalAppendProbeDecoder;
 import io.beacon.protocol.codec.JournalBackupStartDecoder;
 import io.beacon.protocol.codec.JournalCommitNoticeDecoder;
+import io.beacon.protocol.codec.JournalCommitProbeDecoder;
 import io.beacon.protocol.codec.JournalCompareDecoder;
 import io.beacon.protocol.codec.JournalComparisonDecoder;
 import io.beacon.protocol.codec.JournalDeclareLostDecoder;
@@ -303,6 +304,7 @@ public final class Replica {
                     onCommitNotice(Messages.wrapMessage(noticeDecoder, buffer, offset));
                 case JournalReadDecoder.TEMPLATE_ID -> onRead(connection, buffer, offset, length);
                 case JournalReadResultDecoder.TEMPLATE_ID -> onReadResult(buffer, offset, length);
+                case JournalCommitProbeDecoder.TEMPLATE_ID -> acceptor.onCommitProbe(connection);
                 case JournalAppendProbeDecoder.TEMPLATE_ID ->
                     acceptor.onAppendProbe(
                             connection, Messages.wrapMessage(new JournalAppendProbeDecoder(), buffer, offset));

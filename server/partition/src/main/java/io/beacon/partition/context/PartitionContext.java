@@ -15,12 +15,15 @@ import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.CommitStatusEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.RunClock;
 import io.beacon.snapshot.CheckpointClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -102,6 +105,21 @@ public final class PartitionContext {
 
     public long getJournalSilenceNanos(PairDefinition pair) {
         return peers.getJournalWaitNanos(pair.journalGroup());
+    }
+
+    /** Responds to a gateway's CommitStatusRequest. */
+    public void sendCommitStatus(Connection connection) {
+        CommitStatusEncoder status = beginMessage(new CommitStatusEncoder());
+        CommitStatusEncoder.JournalGroupsEncoder groups = status.journalGroupsCount(journals.size());
+        Map<Integer, Long> stallNanosByPairId = new TreeMap<>();
+        for (JournalClient journal : journals) {
+            groups.next().stallNanos(journal.getCommitMonitor().getGroupStallNanos());
+            stallNanosByPairId.putAll(journal.getCommitMonitor().getStallNanosByLogId());
+        }
+        CommitStatusEncoder.PairsEncoder pairs = status.pairsCount(stallNanosByPairId.size());
+        stallNanosByPairId.forEach(
+                (pairId, stallNanos) -> pairs.next().pairId(pairId).stallNanos(stallNanos));
+        sendMessage(connection);
     }
 
     public JournalClient getJournal(PairDefinition pair) {

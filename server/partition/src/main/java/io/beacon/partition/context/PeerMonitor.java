@@ -119,6 +119,7 @@ final class PeerMonitor {
         for (int index = 0; index < groups.size(); index++) {
             JournalGroup group = groups.get(index);
             group.updateProbe(probeDue);
+            group.client.getCommitMonitor().sendProbes();
             changed |= statuses.setStatus(Role.JOURNAL, index, group.getStatus());
         }
         if (changed || probeDue) {

@@ -1,0 +1,66 @@
+package io.beacon.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.protocol.codec.CommitStatusDecoder;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * A gateway shard's knowledge of when one partition was last able to commit. Only a CommitStatus renews it, so it also expires
+ * if the partition is paused or cut off. Used on the environment's thread.
+ */
+final class CommitEvidence {
+    /** Leaves 100 ms of the documented second for the delay of the last responses. */
+    private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(900);
+
+    /** Every second tick of a shard sends a request. */
+    private static final long REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(150);
+
+    /** Applies while an order waits for evidence, which a pause of this process may have let expire. */
+    private static final long URGENT_REQUEST_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
+
+    private final Runnable sendRequest;
+    private final Long2LongHashMap stallNanosByPairId = new Long2LongHashMap(0);
+    private final LongArrayList stallNanosByGroup = new LongArrayList();
+    private long requestNanos;
+    private long responseNanos;
+
+    CommitEvidence(long nowNanos, Runnable sendRequest) {
+        this.sendRequest = sendRequest;
+        requestNanos = nowNanos - TIMEOUT_NANOS;
+        responseNanos = requestNanos;
+    }
+
+    void requestPeriodically(long nowNanos) {
+        requestIfDue(nowNanos, REQUEST_INTERVAL_NANOS);
+    }
+
+    /** Returns whether the pair could commit within the timeout. If not, it requests newer evidence. */
+    boolean checkPair(int pairId, int journalGroup, long nowNanos) {
+        long stallNanos = journalGroup < stallNanosByGroup.size() ? stallNanosByGroup.getLong(journalGroup) : 0;
+        if (!stallNanosByPairId.isEmpty()) {
+            stallNanos = Math.max(stallNanos, stallNanosByPairId.get(pairId));
+        }
+        if (nowNanos - responseNanos + stallNanos < TIMEOUT_NANOS) {
+            return true;
+        }
+        requestIfDue(nowNanos, URGENT_REQUEST_INTERVAL_NANOS);
+        return false;
+    }
+
+    void recordStatus(CommitStatusDecoder status, long nowNanos) {
+        responseNanos = nowNanos;
+        stallNanosByGroup.clear();
+        status.journalGroups().forEach(group -> stallNanosByGroup.addLong(group.stallNanos()));
+        stallNanosByPairId.clear();
+        status.pairs().forEach(pair -> stallNanosByPairId.put(pair.pairId(), pair.stallNanos()));
+    }
+
+    private void requestIfDue(long nowNanos, long intervalNanos) {
+        if (nowNanos - requestNanos >= intervalNanos) {
+            requestNanos = nowNanos;
+            sendRequest.run();
+        }
+    }
+}

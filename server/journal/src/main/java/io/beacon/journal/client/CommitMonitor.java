@@ -1,0 +1,81 @@
+package io.beacon.journal.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.journal.ReplicaLinks;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.JournalCommitProbeEncoder;
+import io.beacon.runtime.Environment;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Measures for how long a client has had no evidence that its journal group can commit. One probe per replica covers all idle
+ * logs. A probe does not wait for the response to the previous one, so a constant network delay is no stall.
+ */
+public final class CommitMonitor {
+    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+    /** A shorter stall of one log is ordinary commit latency. */
+    private static final long MIN_LOG_STALL_NANOS = 2 * PROBE_INTERVAL_NANOS;
+
+    private final Environment environment;
+    private final ReplicaLinks links;
+    private final MessageBuffer probe = new MessageBuffer();
+    private final long[] responseNanos = new long[Catalog.JOURNAL_GROUP_SIZE];
+    private final Map<Integer, Long> stallStartNanosByLogId = new LinkedHashMap<>();
+
+    CommitMonitor(Environment environment, ReplicaLinks links) {
+        this.environment = environment;
+        this.links = links;
+        probe.beginMessage(new JournalCommitProbeEncoder());
+        Arrays.fill(responseNanos, environment.getMonotonicNanos());
+    }
+
+    /** Call several times per probe interval. A silent replica is probed at every call, so that its return is noticed soon. */
+    public void sendProbes() {
+        for (int index = 0; index < responseNanos.length; index++) {
+            if (environment.getMonotonicNanos() - responseNanos[index] >= PROBE_INTERVAL_NANOS) {
+                links.sendMessage(index, probe);
+            }
+        }
+    }
+
+    /** Returns the time since a quorum last responded. */
+    public long getGroupStallNanos() {
+        long[] sortedNanos = responseNanos.clone();
+        Arrays.sort(sortedNanos);
+        return environment.getMonotonicNanos() - sortedNanos[sortedNanos.length / 2];
+    }
+
+    /** Returns the stalls that {@link #getGroupStallNanos} does not explain, such as that of a log which one of two running replicas lacks. */
+    public Map<Integer, Long> getStallNanosByLogId() {
+        if (stallStartNanosByLogId.isEmpty()) {
+            return Map.of();
+        }
+        long minStallNanos = getGroupStallNanos() + MIN_LOG_STALL_NANOS;
+        Map<Integer, Long> stallNanosByLogId = new LinkedHashMap<>();
+        for (Map.Entry<Integer, Long> stall : stallStartNanosByLogId.entrySet()) {
+            long stallNanos = environment.getMonotonicNanos() - stall.getValue();
+            if (stallNanos < minStallNanos) {
+                break; // The remaining stalls started later.
+            }
+            stallNanosByLogId.put(stall.getKey(), stallNanos);
+        }
+        return stallNanosByLogId;
+    }
+
+    void recordResponse(int replicaIndex) {
+        responseNanos[replicaIndex] = environment.getMonotonicNanos();
+    }
+
+    void setLogStalled(int logId, boolean stalled) {
+        if (stalled) {
+            stallStartNanosByLogId.putIfAbsent(logId, environment.getMonotonicNanos());
+        } else {
+            stallStartNanosByLogId.remove(logId);
+        }
+    }
+}
