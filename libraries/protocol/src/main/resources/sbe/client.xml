@@ -189,6 +189,8 @@
       <type name="quantityIncrement" primitiveType="int64"/>
       <type name="priceBandBasisPoints" primitiveType="int32"/>
       <type name="revision" primitiveType="int32"/>
+      <type name="referencePrice" primitiveType="int64"/>
+      <type name="referenceRevision" primitiveType="int32"/>
       <type name="timestampNanos" primitiveType="int64" offset="60"/>
     </composite>
     <!-- View of a TRADING_STATUS entry, or of its outcome. -->

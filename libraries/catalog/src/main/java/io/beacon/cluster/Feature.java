@@ -11,6 +11,9 @@ package io.beacon.cluster;
  * </pre>
  */
 public enum Feature {
+    /** Matching rules version 4, and with them snapshot version 9. */
+    MATCHING_RULES_4(2),
+
     /** Version 4 of the file .catalog, on which release 0.3.0 does not start. */
     STORED_CATALOG_4(2);
 

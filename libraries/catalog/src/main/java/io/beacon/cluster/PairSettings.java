@@ -7,7 +7,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The properties of a pair that can change, as the cluster file and the admin API name them. Null keeps a value. */
+/**
+ * The properties of a pair that can change, as the cluster file and the admin API name them. Null keeps a value.
+ *
+ * @param referencePriceTicks moves the price band's reference once, so it is no lasting property, and only the admin API has it
+ */
 public record PairSettings(
         @Nullable Long maxPriceTicks,
         @Nullable Long minQuantityLots,
@@ -16,12 +20,48 @@ public record PairSettings(
         @Nullable Integer maxRestingOrderCount,
         @Nullable Long priceIncrementTicks,
         @Nullable Long quantityIncrementLots,
-        @Nullable Integer priceBandBasisPoints) {
+        @Nullable Integer priceBandBasisPoints,
+        @Nullable Long referencePriceTicks) {
     public static final PairSettings EMPTY = new PairSettings(null, null, null, null, null, null, null, null);
 
     public interface SettingVisitor {
         /** value is valid if it is from minValue to maxValue. */
         void visitSetting(String key, long value, long minValue, long maxValue);
+    }
+
+    /** Keeps the reference price. */
+    public PairSettings(
+            @Nullable Long maxPriceTicks,
+            @Nullable Long minQuantityLots,
+            @Nullable Long maxQuantityLots,
+            @Nullable Integer maxAccountOrderCount,
+            @Nullable Integer maxRestingOrderCount,
+            @Nullable Long priceIncrementTicks,
+            @Nullable Long quantityIncrementLots,
+            @Nullable Integer priceBandBasisPoints) {
+        this(
+                maxPriceTicks,
+                minQuantityLots,
+                maxQuantityLots,
+                maxAccountOrderCount,
+                maxRestingOrderCount,
+                priceIncrementTicks,
+                quantityIncrementLots,
+                priceBandBasisPoints,
+                null);
+    }
+
+    public PairSettings withReferencePrice(@Nullable Long priceTicks) {
+        return new PairSettings(
+                maxPriceTicks,
+                minQuantityLots,
+                maxQuantityLots,
+                maxAccountOrderCount,
+                maxRestingOrderCount,
+                priceIncrementTicks,
+                quantityIncrementLots,
+                priceBandBasisPoints,
+                priceTicks);
     }
 
     public static PairSettings copyFromPair(PairDefinition pair) {
@@ -87,6 +127,8 @@ public record PairSettings(
                         requireNonNullElse(priceIncrementTicks, pair.rules().priceIncrement()),
                         requireNonNullElse(quantityIncrementLots, pair.rules().quantityIncrement()),
                         requireNonNullElse(priceBandBasisPoints, pair.rules().priceBandBasisPoints()),
-                        revision));
+                        revision,
+                        requireNonNullElse(referencePriceTicks, pair.rules().referencePrice()),
+                        referencePriceTicks == null ? pair.rules().referenceRevision() : revision));
     }
 }

@@ -1,5 +1,7 @@
 package io.beacon.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+
 /**
  * The content of a pair's TRADING_RULES entry.
  *
@@ -7,10 +9,18 @@ package io.beacon.cluster;
  * @param quantityIncrement in lots
  * @param priceBandBasisPoints is 0 for no band
  * @param revision rises with each change of these rules or of the pair's limits, so that an owner never restores older ones
+ * @param referencePrice the price band's reference that an operator last set, in ticks, or 0
+ * @param referenceRevision the revision that set referencePrice; a pair that has applied it ignores the price in later entries
  */
-public record TradingRules(long priceIncrement, long quantityIncrement, int priceBandBasisPoints, int revision) {
+public record TradingRules(
+        long priceIncrement,
+        long quantityIncrement,
+        int priceBandBasisPoints,
+        int revision,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long referencePrice,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int referenceRevision) {
     /** What a pair has without such an entry. */
-    public static final TradingRules NONE = new TradingRules(1, 1, 0, 0);
+    public static final TradingRules NONE = new TradingRules(1, 1, 0, 0, 0, 0);
 
     /** Higher revisions come from the admin API. */
     public static final int CLUSTER_FILE_REVISION = 1;

@@ -62,7 +62,7 @@ final class IncomingOrder {
      * changed nothing, is then held and applied again after them.
      */
     boolean tryFindQuotes(long entry, int sessionIndex, long session) {
-        if (!priceBand.isEnabled()
+        if (!priceBand.needsQuotes()
                 || quotes.tryFindPrices(outcomes.getEntrySequence(), SessionTable.getAccountId(session))) {
             return true;
         }
@@ -77,8 +77,11 @@ final class IncomingOrder {
     boolean trySetLimits(int side, long price) {
         makerSide = OrderBook.getOppositeSide(side);
         limitKey = price == 0 ? 0 : OrderBook.getKey(makerSide, price);
-        bandKey = priceBand.isEnabled() ? priceBand.computeLimitKey(quotes, makerSide) : 0;
-        return book.hasOrderWithin(makerSide, bandKey) || !book.hasOrderWithin(makerSide, limitKey);
+        boolean crosses = book.hasOrderWithin(makerSide, limitKey);
+        bandKey = priceBand.isEnabled() && crosses
+                ? priceBand.computeLimitKey(quotes, makerSide, outcomes.getTimestampNanos())
+                : 0;
+        return !crosses || book.hasOrderWithin(makerSide, bandKey);
     }
 
     /** Follows trySetLimits. */
@@ -136,7 +139,7 @@ final class IncomingOrder {
             book.prefetchRemovalOutOfLine(NativeMemory.getInt(maker + OrderRecord.NEXT_IN_SEGMENT));
         }
         book.fillOrder(makerIndex, quantity);
-        priceBand.recordTrade(getPrice(maker));
+        priceBand.recordTrade(getPrice(maker), quantity, outcomes.getTimestampNanos());
         OrderRecord.addFilledQuantity(taker, quantity);
         outcomes.appendFill(maker, true, getPrice(maker), quantity, getOrderId(taker));
         outcomes.appendFill(taker, false, getPrice(maker), quantity, getOrderId(maker));

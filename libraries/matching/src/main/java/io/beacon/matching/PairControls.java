@@ -88,6 +88,7 @@ final class PairControls {
         maxQuantity = getLong(entry + ConfigurationEntryDecoder.maxQuantityEncodingOffset());
         maxAccountOrderCount = getInt(entry + ConfigurationEntryDecoder.maxAccountOrderCountEncodingOffset());
         maxRestingOrderCount = getInt(entry + ConfigurationEntryDecoder.maxRestingOrderCountEncodingOffset());
+        priceBand.selectReference(getRulesVersion());
         updateRejections();
     }
 
@@ -107,6 +108,10 @@ final class PairControls {
         priceIncrement = Math.max(1, getLong(entry + RulesEntryDecoder.priceIncrementEncodingOffset()));
         quantityIncrement = Math.max(1, getLong(entry + RulesEntryDecoder.quantityIncrementEncodingOffset()));
         priceBand.setWidth(getInt(entry + RulesEntryDecoder.priceBandBasisPointsEncodingOffset()));
+        priceBand.selectReference(getRulesVersion());
+        if (getInt(entry + RulesEntryDecoder.referenceRevisionEncodingOffset()) > rulesRevision) {
+            priceBand.setReferencePrice(getLong(entry + RulesEntryDecoder.referencePriceEncodingOffset()));
+        }
         rulesRevision = getInt(entry + RulesEntryDecoder.revisionEncodingOffset());
     }
 
@@ -194,6 +199,7 @@ final class PairControls {
         quantityIncrement = fields.getLong();
         rulesRevision = fields.getInt();
         priceBand.readFields(fields);
+        priceBand.selectReference(getRulesVersion());
         statusRevision = fields.getLong();
         accessRevision = fields.getLong();
         updateRejections();

@@ -228,21 +228,32 @@ public final class PairState implements AutoCloseable {
         return store;
     }
 
-    /** Writes all state that is neither in a page nor derived from one. */
-    void writeFields(ByteBuffer fields) {
+    /** Returns the oldest version that holds all of the state. */
+    SnapshotVersion getSnapshotVersion() {
+        return getRulesVersion() >= 4 ? SnapshotVersion.VERSION_9 : SnapshotVersion.VERSION_8;
+    }
+
+    /** Writes all state that is neither in a page nor derived from one. Each version appends its fields. */
+    void writeFields(ByteBuffer fields, SnapshotVersion version) {
         outcomeWriter.writeFields(fields);
         controls.writeFields(fields);
         sessions.writeFields(fields);
         book.writeFields(fields);
         scans.writeFields(fields);
+        if (version.isAtLeast(SnapshotVersion.VERSION_9)) {
+            controls.priceBand.tradedReference.writeFields(fields);
+        }
     }
 
-    void readFields(ByteBuffer fields) {
+    void readFields(ByteBuffer fields, SnapshotVersion version) {
         outcomeWriter.readFields(fields);
         controls.readFields(fields);
         sessions.readFields(fields);
         book.readFields(fields);
         scans.readFields(fields);
+        if (version.isAtLeast(SnapshotVersion.VERSION_9)) {
+            controls.priceBand.tradedReference.readFields(fields);
+        }
     }
 
     private long findGroupAddress(DirectBuffer entries, int offset, int groupSize) {

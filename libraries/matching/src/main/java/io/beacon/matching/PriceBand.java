@@ -6,6 +6,12 @@ import java.nio.ByteBuffer;
 final class PriceBand {
     private static final int BASIS_POINTS_PER_UNIT = 10_000;
 
+    /** Is all zeros unless followsTrades. */
+    final TradedReference tradedReference = new TradedReference();
+
+    /** Whether the pair has a band, and rules version 4 or later. */
+    private boolean followsTrades;
+
     /** 0 is no band. */
     private int widthBasisPoints;
 
@@ -16,8 +22,30 @@ final class PriceBand {
         widthBasisPoints = basisPoints > 0 && basisPoints <= BASIS_POINTS_PER_UNIT ? basisPoints : 0;
     }
 
-    void recordTrade(long price) {
+    /** Follows each change of the width or of the rules version. */
+    void selectReference(int rulesVersion) {
+        if (followsTrades != (isEnabled() && rulesVersion >= 4)) {
+            followsTrades = !followsTrades;
+            tradedReference.restartAt(followsTrades ? lastTradePrice : 0);
+        }
+    }
+
+    void setReferencePrice(long price) {
+        if (followsTrades && price > 0) {
+            tradedReference.setPrice(price);
+        }
+    }
+
+    void recordTrade(long price, long quantity, long timestampNanos) {
         lastTradePrice = price;
+        if (followsTrades) {
+            tradedReference.recordTrade(price, quantity, timestampNanos);
+        }
+    }
+
+    /** Returns whether computeLimitKey reads its quotes. */
+    boolean needsQuotes() {
+        return isEnabled() && tradedReference.getPrice() == 0;
     }
 
     boolean isEnabled() {
@@ -30,19 +58,21 @@ final class PriceBand {
                 || OrderBook.getOrderKey(order) > OrderBook.getKey(OrderRecord.getSide(order), lastTradePrice);
     }
 
-    /** Returns the lowest key of makerSide at which an incoming order may trade now. Requires isEnabled(). */
-    long computeLimitKey(ReferenceQuotes quotes, int makerSide) {
-        long reference = computeReferencePrice(quotes.getPrice(EntryRecord.BUY), quotes.getPrice(EntryRecord.SELL));
-        if (reference == 0) {
-            return 0;
+    /** Returns the lowest key of makerSide at which a crossing order may trade. It can end a period. Requires isEnabled(). */
+    long computeLimitKey(ReferenceQuotes quotes, int makerSide, long timestampNanos) {
+        long reference;
+        if (needsQuotes()) {
+            reference = computeQuotedReference(quotes.getPrice(EntryRecord.BUY), quotes.getPrice(EntryRecord.SELL));
+        } else {
+            tradedReference.endPeriodIfDue(timestampNanos, Math.max(1, computeWidth(tradedReference.getPrice())));
+            reference = tradedReference.getPrice();
         }
-        long width = reference / BASIS_POINTS_PER_UNIT * widthBasisPoints
-                + reference % BASIS_POINTS_PER_UNIT * widthBasisPoints / BASIS_POINTS_PER_UNIT;
-        return Math.max(0, OrderBook.getKey(makerSide, reference) - width);
+        return reference == 0 ? 0 : Math.max(0, OrderBook.getKey(makerSide, reference) - computeWidth(reference));
     }
 
     long getStateHash() {
-        return Hashes.appendValue(widthBasisPoints, lastTradePrice);
+        long hash = Hashes.appendValue(widthBasisPoints, lastTradePrice);
+        return followsTrades ? Hashes.appendValue(hash, tradedReference.getStateHash()) : hash;
     }
 
     void writeFields(ByteBuffer fields) {
@@ -54,8 +84,13 @@ final class PriceBand {
         lastTradePrice = fields.getLong();
     }
 
+    private long computeWidth(long reference) {
+        return reference / BASIS_POINTS_PER_UNIT * widthBasisPoints
+                + reference % BASIS_POINTS_PER_UNIT * widthBasisPoints / BASIS_POINTS_PER_UNIT;
+    }
+
     /** The price of a side without a quote is 0. Returns 0 if there is neither a trade nor a quote. */
-    private long computeReferencePrice(long bestBid, long bestAsk) {
+    private long computeQuotedReference(long bestBid, long bestAsk) {
         if (lastTradePrice == 0) {
             return bestBid == 0 || bestAsk == 0 ? bestBid + bestAsk : (bestBid + bestAsk) >>> 1;
         }

@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class Snapshot implements AutoCloseable {
     public static final int MAX_CHUNK_LENGTH = SnapshotFormat.MAX_CHUNK_LENGTH;
 
-    private static final int MAX_FIELDS_LENGTH = 512;
+    private static final int MAX_FIELDS_LENGTH = 1024;
 
     private final int pairId;
+    private final SnapshotVersion version;
     private final long appliedSequence;
     private final long outcomeSequence;
     private final long sizeBytes;
@@ -43,20 +44,21 @@ public final class Snapshot implements AutoCloseable {
 
     Snapshot(PairState state) {
         pairId = state.getPairId();
+        version = state.getSnapshotVersion();
         appliedSequence = state.getAppliedSequence();
         outcomeSequence = state.getOutcomeSequence();
         sizeBytes = state.getSizeBytes();
         store = state.getStore();
         allocator = store.getAllocator();
         List<PageTable> tables = store.getTables();
-        pageAddresses = new long[tables.size()][];
-        pageCounts = new int[tables.size()];
+        pageAddresses = new long[version.tableCount][];
+        pageCounts = new int[version.tableCount];
         for (int index = 0; index < pageCounts.length; index++) {
             pageAddresses[index] = tables.get(index).getPageAddresses();
             pageCounts[index] = tables.get(index).getPageCount();
             fields.putInt(pageCounts[index]);
         }
-        state.writeFields(fields);
+        state.writeFields(fields, version);
         scratchPage[0] = allocator.acquirePage();
         undoLog = store.beginSnapshot();
     }
@@ -96,7 +98,7 @@ public final class Snapshot implements AutoCloseable {
             chunk = SnapshotFormat.allocateChunkBuffer();
         }
         ByteBuffer buffer = chunk.clear();
-        buffer.putInt(SnapshotFormat.MAGIC).putInt(SnapshotFormat.VERSION).putInt(0);
+        buffer.putInt(SnapshotFormat.MAGIC).putInt(version.number).putInt(0);
         buffer.putInt(pairId).putInt(chunkIndex).putInt(previousChecksum);
         if (chunkIndex == 0) {
             buffer.put(fields.array(), 0, fields.position());

@@ -8,9 +8,6 @@ import java.util.zip.CRC32C;
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer comes from ByteBuffer.allocate.
 final class SnapshotFormat {
     static final int MAGIC = 0x504E5342;
-    /** Covers the chunk layout, the fields of chunk 0, the layout of every page and the hash functions. */
-    static final int VERSION = 8;
-
     static final int MAGIC_OFFSET = 0;
     static final int VERSION_OFFSET = 4;
     static final int CHECKSUM_OFFSET = 8;

@@ -16,6 +16,7 @@ public final class SnapshotLoader implements AutoCloseable {
     private final List<PageTable> tables;
     private final int[] pageCounts;
     private final ByteBuffer chunk = SnapshotFormat.allocateChunkBuffer();
+    private SnapshotVersion version = SnapshotVersion.VERSION_8;
     private int nextChunkIndex;
     private int previousChecksum;
     private int tableIndex;
@@ -84,7 +85,7 @@ public final class SnapshotLoader implements AutoCloseable {
         source.getBytes(offset, chunk.array(), 0, length);
         chunk.limit(length).position(HEADER_LENGTH);
         requireValue("magic", SnapshotFormat.MAGIC, chunk.getInt(SnapshotFormat.MAGIC_OFFSET));
-        requireValue("version", SnapshotFormat.VERSION, chunk.getInt(SnapshotFormat.VERSION_OFFSET));
+        readVersion(chunk.getInt(SnapshotFormat.VERSION_OFFSET));
         int checksum = SnapshotFormat.computeChecksum(chunk, length);
         requireValue("checksum", checksum, chunk.getInt(SnapshotFormat.CHECKSUM_OFFSET));
         requireValue("pairId", pairId, chunk.getInt(SnapshotFormat.PAIR_ID_OFFSET));
@@ -93,15 +94,28 @@ public final class SnapshotLoader implements AutoCloseable {
         previousChecksum = checksum;
     }
 
+    private void readVersion(int number) throws SnapshotException {
+        if (nextChunkIndex == 0) {
+            SnapshotVersion found = SnapshotVersion.findVersion(number);
+            if (found == null) {
+                throw createException(
+                        "version differs: expected=" + SnapshotVersion.listNumbers() + ", actual=" + number);
+            }
+            version = found;
+        }
+        requireValue("version", version.number, number);
+    }
+
     private void loadFields() throws SnapshotException {
         try {
-            for (int index = 0; index < pageCounts.length; index++) {
+            for (int index = 0; index < version.tableCount; index++) {
                 pageCounts[index] = chunk.getInt();
             }
-            state.readFields(chunk);
+            state.readFields(chunk, version);
         } catch (BufferUnderflowException exception) {
             throw createException("the fields are truncated at length=" + chunk.limit());
         }
+        requireValue("version", state.getSnapshotVersion().number, version.number);
         skipCompleteTables();
     }
 

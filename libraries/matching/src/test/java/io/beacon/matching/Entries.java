@@ -58,4 +58,15 @@ final class Entries {
         new StatusEntryEncoder().wrap(entry.buffer(), 0).tradingStatus(status);
         return entry;
     }
+
+    static EntryEncoder createBandRules(
+            int priceBandBasisPoints, int revision, long referencePrice, int referenceRevision) {
+        EntryEncoder entry = createRules(1, 1, priceBandBasisPoints);
+        new RulesEntryEncoder()
+                .wrap(entry.buffer(), 0)
+                .revision(revision)
+                .referencePrice(referencePrice)
+                .referenceRevision(referenceRevision);
+        return entry;
+    }
 }

@@ -82,6 +82,30 @@ final class EntryGenerator {
         return createEntriesWithRefills(count, 0, count);
     }
 
+    /** Has a narrow price band, an operator who sets its reference, and a clock that mostly advances. */
+    DirectBuffer createEntriesWithBand(int count) {
+        UnsafeBuffer entries = new UnsafeBuffer(createEntries(count));
+        long maxIntervalNanos = 1L << random.nextInt(26, 33);
+        long timestampNanos = 0;
+        for (int index = 0; index < count; index++) {
+            int offset = index * Records.ENTRY_LENGTH;
+            int revision = 1 + index / 300;
+            if (index % 300 == 20) {
+                EntryEncoder rules = Entries.createBandRules(
+                        random.nextInt(2 << random.nextInt(12)),
+                        revision,
+                        random.nextInt(10) == 0 ? createExtremeValue() : random.nextLong(2 * profile.levelCount() + 2),
+                        revision - random.nextInt(3));
+                entries.putBytes(offset, rules.buffer(), 0, Records.ENTRY_LENGTH);
+            } else if (index % 300 == 100) {
+                entries.putBytes(offset, Entries.createUnlimitedConfiguration().buffer(), 0, Records.ENTRY_LENGTH);
+            }
+            timestampNanos += random.nextLong(maxIntervalNanos) * (random.nextInt(200) == 0 ? -50 : 1);
+            new EntryEncoder().wrap(entries, offset).timestampNanos(timestampNanos);
+        }
+        return entries;
+    }
+
     /** Alternates between refillCount entries that only add orders, and mixedCount entries of every type. */
     DirectBuffer createEntriesWithRefills(int count, int refillCount, int mixedCount) {
         UnsafeBuffer entries = new UnsafeBuffer(new byte[count * Records.ENTRY_LENGTH]);

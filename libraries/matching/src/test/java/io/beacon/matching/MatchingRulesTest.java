@@ -266,10 +266,10 @@ class MatchingRulesTest {
     @Test
     void shouldNotApplyUnsupportedRulesVersion() {
         EntryEncoder configuration = Entries.createConfiguration(1, 1, 1, 1);
-        configuration.buffer().putByte(1, (byte) 4);
+        configuration.buffer().putByte(1, (byte) 5);
         long expectedHash = state.getStateHash();
 
-        assertThatThrownBy(() -> applyEntry(configuration)).hasMessageContaining("entrySequence=2, rulesVersion=4");
+        assertThatThrownBy(() -> applyEntry(configuration)).hasMessageContaining("entrySequence=2, rulesVersion=5");
         assertThat(state.getStateHash()).isEqualTo(expectedHash);
     }
 

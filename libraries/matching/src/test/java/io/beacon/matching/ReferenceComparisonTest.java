@@ -43,6 +43,14 @@ class ReferenceComparisonTest {
         compareWithReference(random, Profile.createRandom(random), 4_000);
     }
 
+    @Property(tries = 300, shrinking = ShrinkingMode.OFF)
+    void shouldMatchReferenceOnMovingPriceBand(@ForAll long seed) throws SnapshotException {
+        SplittableRandom random = new SplittableRandom(seed);
+        Profile profile = new Profile(12, 6, 2_000, 1L << random.nextInt(2, 42), 2_000);
+        journal = new EntryGenerator(random, profile).createEntriesWithBand(4_000);
+        compareJournal(random);
+    }
+
     /** The book is large enough for index splits, several tree heights and prefetching. */
     @Property(tries = 4, shrinking = ShrinkingMode.OFF)
     void shouldMatchReferenceOnLargeBook(@ForAll long seed) throws SnapshotException {

@@ -3,6 +3,7 @@ package io.beacon.cli;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.coordinator.admin.AdminClient;
+import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +45,17 @@ final class PairSettingsOptions {
     @Option(
             names = "--price-band-basis-points",
             paramLabel = "N",
-            description = "How far an order may trade from the reference price: the last trade's, raised to other"
-                    + " accounts' best bid or lowered to their best ask."
-                    + " 100 is 1%%, and 0 is no band.")
+            description = "How far an order may trade from the reference price. 100 is 1%%, and 0 is no band.")
     @Nullable
     Integer priceBandBasisPoints;
+
+    @Option(
+            names = "--reference-price-ticks",
+            paramLabel = "N",
+            description =
+                    "Move the price band's reference here now, for a listing or after a gap. It then follows trades again.")
+    @Nullable
+    Long referencePriceTicks;
 
     /** Without an option, it only reads the settings. */
     PairDefinition applySettings(AdminClient client, int pairId) {
@@ -60,7 +67,8 @@ final class PairSettingsOptions {
                 maxRestingOrderCount,
                 priceIncrementTicks,
                 quantityIncrementLots,
-                priceBandBasisPoints);
+                priceBandBasisPoints,
+                referencePriceTicks);
         return settings.equals(PairSettings.EMPTY)
                 ? Objects.requireNonNull(client.getCatalog().findPair(pairId))
                 : client.changePairSettings(pairId, settings);
@@ -74,6 +82,15 @@ final class PairSettingsOptions {
                 pair,
                 (key, value, minValue, maxValue) ->
                         text.append(String.format(Locale.ROOT, "%n  %-24s %d", key, value)));
+        long referencePrice = pair.rules().referencePrice();
+        if (referencePrice != 0) {
+            text.append(String.format(
+                    Locale.ROOT,
+                    "%n  %-24s %d (price %s, as last set; trades move it)",
+                    "reference_price_ticks",
+                    referencePrice,
+                    pair.tickSize().multiply(BigDecimal.valueOf(referencePrice)).toPlainString()));
+        }
         return text.toString();
     }
 }

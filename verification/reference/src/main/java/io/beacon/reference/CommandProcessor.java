@@ -25,13 +25,17 @@ final class CommandProcessor {
     private @Nullable PairLimits limits;
     private int rulesVersion;
     private TradingRules rules = TradingRules.NONE;
+
+    /** Is null without a band, and before rules version 4. */
+    private @Nullable BandReference bandReference;
+
     private TradingStatus tradingStatus = TradingStatus.OPEN;
 
     CommandProcessor(EntryDecoder entry, OrderBook book, AccountScans scans, OutcomePublisher publisher) {
         this.entry = entry;
         this.book = book;
         this.scans = scans;
-        executor = new OrderExecutor(book, scans, publisher);
+        executor = new OrderExecutor(book, scans, publisher, this::recordTrade);
         this.publisher = publisher;
     }
 
@@ -41,10 +45,32 @@ final class CommandProcessor {
 
     void setRulesVersion(int rulesVersion) {
         this.rulesVersion = rulesVersion;
+        updateBandReference();
     }
 
     void setRules(TradingRules rules) {
         this.rules = rules;
+        updateBandReference();
+    }
+
+    void setReferencePrice(long price) {
+        if (bandReference != null && price > 0) {
+            bandReference.setPrice(price);
+        }
+    }
+
+    private void updateBandReference() {
+        if (rulesVersion < 4 || !rules.hasBand()) {
+            bandReference = null;
+        } else if (bandReference == null) {
+            bandReference = new BandReference(book.getLastTradePrice());
+        }
+    }
+
+    private void recordTrade(long price, long quantity) {
+        if (bandReference != null) {
+            bandReference.recordTrade(price, quantity, entry.timestampNanos());
+        }
     }
 
     boolean isDelisted() {
@@ -210,12 +236,19 @@ final class CommandProcessor {
         if (order.orderType == OrderType.POST_ONLY) {
             return OutcomeReason.POST_ONLY_WOULD_TRADE;
         }
-        order.bandLimit = rules.computeBandLimit(
-                order.side,
-                book,
-                quote -> rulesVersion < 3
-                        || (!quote.isCancelled() && quote.session.accountId != order.session.accountId));
+        if (bandReference != null) {
+            bandReference.endPeriodIfDue(entry.timestampNanos(), rules);
+        }
+        order.bandLimit = rules.computeBandLimit(order.side, rules.hasBand() ? findReferencePrice(order) : 0);
         return order.isWithinBand(book.getBestMaker(order).price) ? OutcomeReason.NONE : OutcomeReason.PRICE_BAND;
+    }
+
+    private long findReferencePrice(Order order) {
+        if (bandReference != null && bandReference.getPrice() != 0) {
+            return bandReference.getPrice();
+        }
+        return book.computeReferencePrice(quote ->
+                rulesVersion < 3 || (!quote.isCancelled() && quote.session.accountId != order.session.accountId));
     }
 
     private @Nullable Order findNamedOrder(Session session) {

@@ -96,6 +96,10 @@ final class OrderBook {
                 : getLevels(side).firstEntry().getValue().getOldestOrder();
     }
 
+    long getLastTradePrice() {
+        return lastTradePrice;
+    }
+
     void recordTrade(long price) {
         lastTradePrice = price;
     }

@@ -8,13 +8,19 @@ import io.beacon.protocol.codec.SelfTradePrevention;
 
 /** Trades and cancels orders, and publishes the order reports. */
 final class OrderExecutor {
+    interface TradeListener {
+        void onTrade(long price, long quantity);
+    }
+
     private static final int MAX_CHECKED_ORDER_COUNT = 4_096;
 
     private final OrderBook book;
     private final AccountScans scans;
     private final OutcomePublisher publisher;
+    private final TradeListener tradeListener;
 
-    OrderExecutor(OrderBook book, AccountScans scans, OutcomePublisher publisher) {
+    OrderExecutor(OrderBook book, AccountScans scans, OutcomePublisher publisher, TradeListener tradeListener) {
+        this.tradeListener = tradeListener;
         this.scans = scans;
         this.book = book;
         this.publisher = publisher;
@@ -84,6 +90,7 @@ final class OrderExecutor {
     private void executeTrade(Order maker, Order taker) {
         long quantity = Math.min(maker.getRemainingQuantity(), taker.getRemainingQuantity());
         book.recordTrade(maker.price);
+        tradeListener.onTrade(maker.price, quantity);
         maker.filledQuantity += quantity;
         taker.filledQuantity += quantity;
         if (maker.getRemainingQuantity() == 0) {

@@ -32,6 +32,7 @@ public final class ReferenceMatcher {
 
     private TimestampHistory timestamps = TimestampHistory.EMPTY;
     private int rulesVersion;
+    private int rulesRevision;
 
     /** Applies the entry at offset and returns its outcomes; a duplicate has none. */
     public List<byte[]> applyEntry(long entrySequence, DirectBuffer buffer, int offset) {
@@ -268,6 +269,10 @@ public final class ReferenceMatcher {
         if (rulesVersion >= 2) {
             commands.setRules(
                     new TradingRules(rules.priceIncrement(), rules.quantityIncrement(), rules.priceBandBasisPoints()));
+            if (rules.referenceRevision() > rulesRevision) {
+                commands.setReferencePrice(rules.referencePrice());
+            }
+            rulesRevision = rules.revision();
         }
     }
 

@@ -3,7 +3,6 @@ package io.beacon.reference;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.Side;
 import java.math.BigInteger;
-import java.util.function.Predicate;
 
 /** The part of a TRADING_RULES entry that affects outcomes. */
 record TradingRules(long priceIncrement, long quantityIncrement, int priceBandBasisPoints) {
@@ -19,16 +18,23 @@ record TradingRules(long priceIncrement, long quantityIncrement, int priceBandBa
                 : OutcomeReason.NONE;
     }
 
-    /** Returns the worst price at which an incoming order on side may trade. */
-    long computeBandLimit(Side side, OrderBook book, Predicate<Order> quoteFilter) {
-        long referencePrice =
-                priceBandBasisPoints < 1 || priceBandBasisPoints > 10_000 ? 0 : book.computeReferencePrice(quoteFilter);
+    boolean hasBand() {
+        return priceBandBasisPoints >= 1 && priceBandBasisPoints <= 10_000;
+    }
+
+    BigInteger computeBandWidth(long referencePrice) {
+        return BigInteger.valueOf(referencePrice)
+                .multiply(BigInteger.valueOf(priceBandBasisPoints))
+                .divide(BigInteger.valueOf(10_000));
+    }
+
+    /** Returns the worst price at which an incoming order on side may trade. referencePrice is 0 for no limit. */
+    long computeBandLimit(Side side, long referencePrice) {
         if (referencePrice == 0) {
             return side == Side.BUY ? Long.MAX_VALUE : 0;
         }
         BigInteger reference = BigInteger.valueOf(referencePrice);
-        BigInteger width =
-                reference.multiply(BigInteger.valueOf(priceBandBasisPoints)).divide(BigInteger.valueOf(10_000));
+        BigInteger width = computeBandWidth(referencePrice);
         BigInteger limit = side == Side.BUY ? reference.add(width) : reference.subtract(width);
         return limit.min(BigInteger.valueOf(Long.MAX_VALUE)).longValueExact();
     }

@@ -14,6 +14,7 @@ import io.beacon.coordinator.api.AdminService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -92,7 +93,11 @@ final class CatalogChanges {
                 choices.pickElement(List.of(1L, 1L, 2L)),
                 choices.pickElement(List.of(1L, 1L, 2L)),
                 choices.pickElement(List.of(0, 10, 200)));
-        sendRequest(admin -> admin.changePairSettings(pairId, settings), changedPairs::add);
+        boolean setsReference = !Objects.equals(settings.priceBandBasisPoints(), 0) && choices.drawPercent(50);
+        PairSettings request = setsReference
+                ? settings.withReferencePrice(CommandGenerator.MIDDLE_PRICE + (long) choices.drawInt(-20, 20))
+                : settings;
+        sendRequest(admin -> admin.changePairSettings(pairId, request), changedPairs::add);
     }
 
     void createKey() {

@@ -9,7 +9,7 @@ import org.agrona.collections.Long2LongHashMap;
 
 /** Draws commands of every kind around one price, so that orders trade, rest, are cancelled and are rejected. */
 final class CommandGenerator {
-    private static final int MIDDLE_PRICE = 1000;
+    static final int MIDDLE_PRICE = 1000;
     private static final int RECENT_ORDER_COUNT = 12;
     private static final List<OrderType> ORDER_TYPES =
             List.of(OrderType.IMMEDIATE_OR_CANCEL, OrderType.FILL_OR_KILL, OrderType.POST_ONLY, OrderType.MARKET);

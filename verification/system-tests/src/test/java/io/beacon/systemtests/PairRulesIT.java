@@ -41,6 +41,7 @@ class PairRulesIT {
             try (BeaconClient maker = connectClient(cluster, 1);
                     BeaconClient taker = connectClient(cluster, 2)) {
                 verifyPriceBand(maker, taker);
+                verifyReferencePrice(cluster, maker, taker);
                 verifySettings(cluster, maker, taker);
                 verifyDelisting(cluster, maker);
             }
@@ -59,6 +60,21 @@ class PairRulesIT {
                 .extracting(Report::reason, Report::filledQuantity)
                 .containsExactly(OutcomeReason.PRICE_BAND, 1L);
         assertThat(placeOrder(taker, Side.SELL, 11, 1).join().reason()).isEqualTo(OutcomeReason.PRICE_BAND);
+    }
+
+    private void verifyReferencePrice(TestCluster cluster, BeaconClient maker, BeaconClient taker) {
+        placeOrder(maker, Side.SELL, 90_000, 1).join();
+        long dustOrderId = placeOrder(maker, Side.BUY, 89_999, 1).join().clientOrderId();
+        assertThat(placeOrder(taker, Side.BUY, 90_000, 1).join().reason()).isEqualTo(OutcomeReason.PRICE_BAND);
+        maker.cancelOrder(maker.getPair("ETH-BTC"), dustOrderId).join();
+
+        assertThat(runCommand(cluster, "pair set ETH-BTC --reference-price-ticks 0", 2))
+                .contains("reference_price_ticks must be from 1");
+        assertThat(runCommand(cluster, "pair set ETH-BTC --reference-price-ticks 9 --price-band-basis-points 0", 3))
+                .contains("needs a price band");
+        assertThat(runCommand(cluster, "pair set ETH-BTC --reference-price-ticks 85000", 0))
+                .contains("price 850.00");
+        assertThat(placeOrder(taker, Side.BUY, 90_000, 1).join().reason()).isEqualTo(OutcomeReason.NONE);
     }
 
     private void verifySettings(TestCluster cluster, BeaconClient maker, BeaconClient taker) {

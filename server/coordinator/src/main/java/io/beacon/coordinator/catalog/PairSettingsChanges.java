@@ -2,6 +2,7 @@ package io.beacon.coordinator.catalog;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CommandVersions;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.TradingRules;
@@ -46,6 +47,9 @@ public final class PairSettingsChanges {
                                 TradingRules.CLUSTER_FILE_REVISION,
                                 Math.max(current.rules().revision(), getOwnerRevision(pair))));
         PairSettings.visitSettings(changed, PairSettingsChanges::requireRange);
+        if (settings.referencePriceTicks() != null) {
+            requireValidReference(changed, catalog);
+        }
         CompletableFuture<PairDefinition> result = requests.addRequest("the owner of pair " + pair.getId());
         LOG.info("changing a pair's settings: {}", changed);
         catalogs.storeCatalog(
@@ -72,6 +76,22 @@ public final class PairSettingsChanges {
     private int getOwnerRevision(PairView pair) {
         PairCopy owner = context.failures.findOwner(pair);
         return owner == null ? 0 : owner.rulesRevision;
+    }
+
+    private static void requireValidReference(PairDefinition changed, Catalog catalog) {
+        requireRange("reference_price_ticks", changed.rules().referencePrice(), 1, changed.maxPrice());
+        if (!catalog.isEnabled(Feature.MATCHING_RULES_4)) {
+            throw new AdminException(
+                    Kind.CONFLICT,
+                    "reference_price_ticks needs feature level " + Feature.MATCHING_RULES_4.getLevel()
+                            + ": featureLevel=" + catalog.featureLevel() + "; run: beacon upgrade finalize");
+        }
+        if (changed.rules().priceBandBasisPoints() == 0) {
+            throw new AdminException(
+                    Kind.CONFLICT,
+                    "reference_price_ticks needs a price band: symbol=" + changed.symbol()
+                            + ", price_band_basis_points=0");
+        }
     }
 
     private static void requireRange(String key, long value, long minValue, long maxValue) {

@@ -1,6 +1,7 @@
 package io.beacon.node.warmup;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
@@ -146,7 +147,7 @@ final class WarmUpCluster {
                 PairDefinition.createSessionRegistry(0),
                 PairDefinition.createDefault(1, "WARM-UP-1", 0, 0),
                 PairDefinition.createDefault(2, "WARM-UP-2", 0, 1));
-        return new Catalog(0, members, pairs, 0, List.of(), List.of());
+        return new Catalog(0, members, pairs, 0, List.of(), List.of()).withMinFeatureLevel(Feature.NEWEST_LEVEL);
     }
 
     private void addEnvironment(NettyEnvironment environment) {

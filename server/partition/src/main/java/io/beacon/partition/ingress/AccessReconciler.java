@@ -5,6 +5,7 @@ import io.beacon.partition.context.AccessRules;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.sequencer.Sequencer;
+import io.beacon.partition.sequencer.SettingsReconciler;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
@@ -33,9 +34,13 @@ final class AccessReconciler {
 
     private static final int SESSIONS_PER_QUERY = 4096;
 
+    /** The first rules version that has ACCESS_REVISION. */
+    private static final int MIN_RULES_VERSION = 3;
+
     private final PartitionContext context;
     private final PairReplica replica;
     private final Sequencer sequencer;
+    private final SettingsReconciler settings;
     private final EntryDecoder command = new EntryDecoder();
     private AccessRules rules;
     private Phase phase = Phase.IDLE;
@@ -46,7 +51,8 @@ final class AccessReconciler {
     private int sessionCursor;
     private @Nullable Runnable onReady;
 
-    AccessReconciler(PartitionContext context, PairReplica replica, Sequencer sequencer) {
+    AccessReconciler(PartitionContext context, PairReplica replica, Sequencer sequencer, SettingsReconciler settings) {
+        this.settings = settings;
         this.context = context;
         this.replica = replica;
         this.sequencer = sequencer;
@@ -57,7 +63,7 @@ final class AccessReconciler {
 
     /** Runs task once commands may be admitted: at once if the log has the catalog's revision. */
     void runWhenReady(Runnable task) {
-        if (rules.revision() == journaledRevision && replica.getRulesVersion() == Records.RULES_VERSION) {
+        if (rules.revision() == journaledRevision && replica.getRulesVersion() >= MIN_RULES_VERSION) {
             task.run();
         } else {
             onReady = task;
@@ -134,6 +140,8 @@ final class AccessReconciler {
 
     private void finishScan() {
         if (rules.revision() > journaledRevision) {
+            // A finalization waits for its revision, which must therefore follow the new matching rules.
+            settings.enqueueIfDue(context.getCatalog());
             journaledRevision = rules.revision();
             sequencer.enqueueEntries(sequencer.getControlEntries().encodeAccessRevision(journaledRevision), 0, 1);
         }

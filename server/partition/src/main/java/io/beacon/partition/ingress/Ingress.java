@@ -8,6 +8,7 @@ import io.beacon.partition.publisher.Publisher;
 import io.beacon.partition.publisher.RouteAnnouncer;
 import io.beacon.partition.publisher.Subscription;
 import io.beacon.partition.sequencer.Sequencer;
+import io.beacon.partition.sequencer.SettingsReconciler;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.EntryType;
@@ -52,6 +53,7 @@ public final class Ingress {
             RouteAnnouncer routes,
             Publisher publisher,
             Sequencer sequencer,
+            SettingsReconciler settings,
             PairAdmission admission,
             Int2IntHashMap disconnectedMillis) {
         this.context = context;
@@ -62,7 +64,9 @@ public final class Ingress {
         cursors = new CursorVerifier(context.getJournal(replica.getDefinition()), context.getLosses(), replica);
         gatewayLossDetector =
                 new GatewayLossDetector(context, replica, routes, publisher, sequencer, disconnectedMillis);
-        access = replica.getDefinition().isTradingPair() ? new AccessReconciler(context, replica, sequencer) : null;
+        access = replica.getDefinition().isTradingPair()
+                ? new AccessReconciler(context, replica, sequencer, settings)
+                : null;
         epochStartSequence = sequencer.getLastSequence();
     }
 

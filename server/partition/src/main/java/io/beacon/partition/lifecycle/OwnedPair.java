@@ -102,6 +102,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
                 services.publishing().getRoutes(),
                 publisher,
                 sequencer,
+                settingsReconciler,
                 admission,
                 start.disconnectedMillis());
         migration = new OutgoingMigration(

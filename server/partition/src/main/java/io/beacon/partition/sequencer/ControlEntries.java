@@ -29,11 +29,11 @@ public final class ControlEntries {
         return buffer;
     }
 
-    public DirectBuffer encodeConfiguration(PairDefinition pair) {
+    public DirectBuffer encodeConfiguration(PairDefinition pair, int rulesVersion) {
         new ConfigurationEntryEncoder()
                 .wrap(clearBuffer(), 0)
                 .entryType(EntryType.PAIR_CONFIGURATION)
-                .rulesVersion(Records.RULES_VERSION)
+                .rulesVersion((short) rulesVersion)
                 .tickUnscaledValue(pair.tickSize().unscaledValue().intValueExact())
                 .tickScale((byte) pair.tickSize().scale())
                 .lotUnscaledValue(pair.lotSize().unscaledValue().intValueExact())
@@ -53,7 +53,9 @@ public final class ControlEntries {
                 .priceIncrement(rules.priceIncrement())
                 .quantityIncrement(rules.quantityIncrement())
                 .priceBandBasisPoints(rules.priceBandBasisPoints())
-                .revision(rules.revision());
+                .revision(rules.revision())
+                .referencePrice(rules.referencePrice())
+                .referenceRevision(rules.referenceRevision());
         return buffer;
     }
 

@@ -1,15 +1,20 @@
 package io.beacon.partition.sequencer;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.partition.matcher.PairReplica;
+import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.ConfigurationEntryDecoder;
+import io.beacon.protocol.codec.EntryType;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Journals an owned pair's settings when the catalog has a newer revision than the pair. The revision is in the last
- * entry, so the next owner repeats a change that an epoch's end has dropped in part.
+ * entry, so the next owner repeats a change that an epoch's end has dropped in part. It also journals the matching rules
+ * of the catalog's feature level, and never lower ones than the log has, because this node's catalog may be old.
  */
 public final class SettingsReconciler {
     private final PairReplica replica;
@@ -17,11 +22,13 @@ public final class SettingsReconciler {
     private @Nullable Catalog searchedCatalog;
     private PairDefinition definition;
     private int enqueuedRevision = -1;
+    private int enqueuedRulesVersion;
 
     public SettingsReconciler(PairReplica replica, Sequencer sequencer) {
         this.replica = replica;
         this.sequencer = sequencer;
         definition = replica.getDefinition();
+        enqueuedRulesVersion = findLastRulesVersion(replica);
     }
 
     @SuppressWarnings("ReferenceEquality") // A catalog is immutable.
@@ -32,12 +39,31 @@ public final class SettingsReconciler {
         }
         int revision = definition.rules().revision();
         boolean revised = revision > replica.getRulesRevision();
-        if (revision > enqueuedRevision && (revised || replica.getRulesVersion() < Records.RULES_VERSION)) {
+        int allowedRulesVersion = catalog.isEnabled(Feature.MATCHING_RULES_4) ? 4 : 3;
+        if ((revised && revision > enqueuedRevision) || allowedRulesVersion > enqueuedRulesVersion) {
+            enqueuedRulesVersion = Math.max(enqueuedRulesVersion, allowedRulesVersion);
             enqueuedRevision = revision;
-            sequencer.enqueueEntries(sequencer.getControlEntries().encodeConfiguration(definition), 0, 1);
+            sequencer.enqueueEntries(
+                    sequencer.getControlEntries().encodeConfiguration(definition, enqueuedRulesVersion), 0, 1);
             if (revised) {
                 sequencer.enqueueEntries(sequencer.getControlEntries().encodeRules(definition.rules()), 0, 1);
             }
         }
+    }
+
+    /** Includes the entries that the matcher has not applied yet. */
+    private static int findLastRulesVersion(PairReplica replica) {
+        RecordQueue entries = replica.getEntries();
+        ConfigurationEntryDecoder entry = new ConfigurationEntryDecoder();
+        int rulesVersion = replica.getRulesVersion();
+        long sequence = Math.max(entries.getFirstSequence(), replica.getAppliedSequence() + 1);
+        for (; rulesVersion < Records.RULES_VERSION && sequence < entries.getNextSequence(); sequence++) {
+            if (entry.wrap(entries.getBuffer(sequence), entries.getOffset(sequence))
+                            .entryType()
+                    == EntryType.PAIR_CONFIGURATION) {
+                rulesVersion = entry.rulesVersion();
+            }
+        }
+        return rulesVersion;
     }
 }
