@@ -21,10 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param feedCopyCount how many feed nodes store each pair
  * @param feedIndexesByPairId the feeds that store each pair, the preferred one first
  * @param tradingStatusesByPairId what the owners have reported, for pair lists; an absent pair is open
- * @param clusterId never changes once the leader has committed it; until then {@link ClusterIdentity#NONE}
+ * @param clusterId is {@link ClusterIdentity#NONE} in the data of release 0.2.0 or earlier, and in a cluster file without cluster_id
  * @param statusRevisionsByPairId the revision of the entry that last set each pair's trading status, also to open
  * @param commandVersionsByTarget the version of the last command for an account, a pair or a member; see {@link CommandVersions}
- * @param legacyOrigin is recorded when a catalog of release 0.2.0 is upgraded or relocated
  * @param featureLevel enables each {@link Feature} up to that level, and never decreases
  */
 public record Catalog(
@@ -42,7 +41,6 @@ public record Catalog(
         SkippedVersions skippedVersions,
         Map<Integer, Long> statusRevisionsByPairId,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> commandVersionsByTarget,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LegacyOrigin legacyOrigin,
         int featureLevel) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
@@ -57,7 +55,7 @@ public record Catalog(
     /** A gatewayId has 9 bits for the index. */
     private static final int MAX_GATEWAY_COUNT = 512;
 
-    /** A stored document may lack the last eight components. */
+    /** A stored document may lack the later components. */
     public Catalog {
         tradingStatusesByPairId = Objects.requireNonNullElse(tradingStatusesByPairId, Map.of());
         memberChanges = Objects.requireNonNullElse(memberChanges, MemberChanges.EMPTY);
@@ -91,7 +89,6 @@ public record Catalog(
                 SkippedVersions.EMPTY,
                 Map.of(),
                 Map.of(),
-                null,
                 Feature.OLDEST_LEVEL);
     }
 
@@ -112,31 +109,23 @@ public record Catalog(
         return !clusterId.equals(ClusterIdentity.NONE);
     }
 
-    /** Returns whether this catalog replaces other. The versions of two clusters are not comparable. */
+    /** Returns whether this catalog replaces other.  */
     public boolean supersedes(Catalog other) {
-        return clusterId.equals(other.clusterId) ? version > other.version : !other.hasClusterId();
+        return version > other.version;
     }
 
-    /** Returns whether this catalog has every change of other, which is not another cluster's. */
+    /** Returns whether this catalog has every change of other. */
     public boolean descendsFrom(Catalog other) {
         return version >= other.version && !skippedVersions.containsVersion(other.version);
     }
 
-    /** Returns whether other belongs to the same cluster, and replacing it by this catalog would lose a change. */
+    /** Returns whether replacing other by this catalog would lose a change. */
     public boolean lacksChangesOf(Catalog other) {
-        if (!other.hasClusterId()) {
-            return skippedVersions.containsVersion(other.version)
-                    && LegacyOrigin.collectValues(this).matchesCopy(other);
-        }
-        return clusterId.equals(other.clusterId) && !descendsFrom(other);
+        return !descendsFrom(other);
     }
 
     public Catalog withSkippedVersions(SkippedVersions newSkippedVersions) {
         return copyWith(draft -> draft.skippedVersions = newSkippedVersions);
-    }
-
-    public Catalog withLegacyOrigin(LegacyOrigin origin) {
-        return copyWith(draft -> draft.legacyOrigin = origin);
     }
 
     public Catalog withClusterId(String newClusterId) {
@@ -311,9 +300,6 @@ public record Catalog(
         Map<Integer, Long> statusRevisionsByPairId;
         Map<String, Long> commandVersionsByTarget;
 
-        @Nullable
-        LegacyOrigin legacyOrigin;
-
         int featureLevel;
 
         Draft(Catalog source) {
@@ -331,7 +317,6 @@ public record Catalog(
             skippedVersions = source.skippedVersions;
             statusRevisionsByPairId = source.statusRevisionsByPairId;
             commandVersionsByTarget = source.commandVersionsByTarget;
-            legacyOrigin = source.legacyOrigin;
             featureLevel = source.featureLevel;
         }
 
@@ -351,7 +336,6 @@ public record Catalog(
                     skippedVersions,
                     statusRevisionsByPairId,
                     commandVersionsByTarget,
-                    legacyOrigin,
                     featureLevel);
         }
     }

@@ -7,7 +7,6 @@ import io.beacon.protocol.codec.TradingStatus;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -45,7 +44,6 @@ public record CatalogChange(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
         Map<String, Long> commandVersionsByTarget,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LegacyOrigin legacyOrigin,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer featureLevel) {
 
     public static CatalogChange computeChange(Catalog base, Catalog target) {
@@ -83,7 +81,6 @@ public record CatalogChange(
                         ? null
                         : target.statusRevisionsByPairId(),
                 commandVersions,
-                Objects.equals(base.legacyOrigin(), target.legacyOrigin()) ? null : target.legacyOrigin(),
                 base.featureLevel() == target.featureLevel() ? null : target.featureLevel());
     }
 
@@ -114,7 +111,6 @@ public record CatalogChange(
                 requireNonNullElse(statusRevisionsByPairId, base.statusRevisionsByPairId()),
                 CommandVersions.mergeVersions(
                         base.commandVersionsByTarget(), requireNonNullElse(commandVersionsByTarget, Map.of())),
-                legacyOrigin == null ? base.legacyOrigin() : legacyOrigin,
                 requireNonNullElse(featureLevel, base.featureLevel()));
     }
 

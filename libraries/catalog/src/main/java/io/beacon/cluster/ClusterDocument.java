@@ -52,6 +52,9 @@ final class ClusterDocument {
         public @Nullable String caFile;
     }
 
+    /** Not a String, because YAML reads some identifiers as numbers, which lose digits. */
+    public @Nullable JsonNode clusterId;
+
     public String dataDirectory = "data";
     public @Nullable String secretFile;
     public TlsSection tls = new TlsSection();

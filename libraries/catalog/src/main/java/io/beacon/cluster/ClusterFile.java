@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -54,7 +55,7 @@ public final class ClusterFile {
         this.sourceName = sourceName;
         YamlFiles.visitValues(content, "", this::rejectVariable);
         document = YamlFiles.convertNode(content, ClusterDocument.class, sourceName);
-        catalog = new CatalogParser(document, sourceName).parseCatalog();
+        catalog = new CatalogParser(document, sourceName).parseCatalog().withClusterId(getConfiguredClusterId());
         declaredCatalog = catalog;
         requireLiteralPath("data_directory", document.dataDirectory);
         requireLiteralPath("secret_file", document.secretFile);
@@ -80,7 +81,7 @@ public final class ClusterFile {
         sourceName = source.sourceName;
         document = source.document;
         tls = source.tls;
-        declaredCatalog = source.declaredCatalog;
+        declaredCatalog = source.declaredCatalog.withClusterId(catalog.clusterId());
         this.catalog = catalog;
     }
 
@@ -142,6 +143,40 @@ public final class ClusterFile {
         return new ClusterFile(this, MemberNumbering.resolveFile(catalog, stored));
     }
 
+    /** Returns a copy whose catalogs and links have clusterId. */
+    public ClusterFile withClusterId(String clusterId) {
+        return new ClusterFile(this, catalog.withClusterId(clusterId));
+    }
+
+    /** Returns cluster_id, or {@link ClusterIdentity#NONE} without that key. */
+    public String getConfiguredClusterId() {
+        JsonNode value = document.clusterId;
+        if (value == null) {
+            return ClusterIdentity.NONE;
+        }
+        String clusterId = value.asText().strip().toLowerCase(Locale.ROOT);
+        if (value.isFloatingPointNumber() || !ClusterIds.isValid(clusterId)) {
+            throw new ConfigurationException(
+                    sourceName,
+                    "cluster_id",
+                    "expected 16 hexadecimal digits in quotes, such as the output of 'openssl rand -hex 8', but got "
+                            + value);
+        }
+        return clusterId;
+    }
+
+    /** Returns cluster_id, or else the content of the {@link ClusterIdFile}, or else {@link ClusterIdentity#NONE}. */
+    public String findAssignedClusterId() {
+        return document.clusterId != null
+                ? getConfiguredClusterId()
+                : new ClusterIdFile(getDataDirectory()).readClusterId();
+    }
+
+    /** Returns the clusterId of a machine that has only this file, without cluster_id, and the secret. */
+    public String deriveClusterId() {
+        return ClusterIds.deriveId(readSecret(), declaredCatalog.getMembers(Role.COORDINATOR));
+    }
+
     /** Returns the members and pairs as the file lists them, also after {@link #withMembersOf}. */
     public Catalog getDeclaredCatalog() {
         return declaredCatalog;
@@ -175,12 +210,16 @@ public final class ClusterFile {
         Path file = getSecretFile();
         try {
             if (document.secretFile == null) {
-                SecretFiles.createIfAbsent(getDataDirectory(), file);
+                SecretFiles.createIfAbsent(getDataDirectory(), file, "");
             }
             return new ClusterSecrets(SecretFiles.readSecrets(file));
         } catch (IOException e) {
             throw new ConfigurationException(sourceName, "secret_file", "cannot use " + file + ": " + e);
         }
+    }
+
+    public boolean hasSecretFileKey() {
+        return document.secretFile != null;
     }
 
     public Path getSecretFile() {
@@ -200,7 +239,7 @@ public final class ClusterFile {
 
     /** Returns what a command needs to connect to the nodes' internal and client ports. It reads no private key. */
     public NetworkSecurity createClientSecurity() {
-        return createClientSecurity(catalog);
+        return createClientSecurity(catalog.withClusterId(resolveClusterId()));
     }
 
     /** Links only with members of the cluster that storedCatalog names. */
@@ -211,7 +250,7 @@ public final class ClusterFile {
 
     /** Returns what a node needs. A role that has no TLS port reads no TLS file. */
     public NetworkSecurity createNodeSecurity(Member member) {
-        return createNodeSecurity(member, readSecrets(), new ClusterIdentity(member.getName()));
+        return createNodeSecurity(member, readSecrets(), new ClusterIdentity(member.getName(), resolveClusterId()));
     }
 
     public NetworkSecurity createNodeSecurity(Member member, ClusterSecrets secrets, ClusterIdentity identity) {
@@ -253,6 +292,13 @@ public final class ClusterFile {
     private ProcessSettings getProcessSettings(Role role, ProcessSettings defaults) {
         ProcessSettings common = applySection("processes", document.processes, ALL_PROCESSES_SECTION, defaults);
         return applySection("processes", document.processes, role.getLabel(), common);
+    }
+
+    /** Returns the clusterId of the links that this instance configures. */
+    public String resolveClusterId() {
+        String clusterId =
+                catalog.clusterId().equals(ClusterIdentity.NONE) ? findAssignedClusterId() : catalog.clusterId();
+        return clusterId.equals(ClusterIdentity.NONE) ? deriveClusterId() : clusterId;
     }
 
     /** Only a shell expands "~". Either value would silently name a directory beside the cluster file. */

@@ -30,13 +30,22 @@ public final class ClusterMarkers {
     public static String verifyMarker(Path directory, String expectedId) throws IOException {
         String clusterId = expectedId;
         for (String markedId : listMarkedIds(directory)) {
-            if (!clusterId.equals(ClusterIdentity.NONE) && !clusterId.equals(markedId)) {
-                throw new IllegalStateException("the directory has the data of another cluster: directory=" + directory
-                        + ", clusterId=" + markedId + ", expectedClusterId=" + clusterId);
-            }
-            clusterId = markedId;
+            clusterId = verifyClusterId(directory, markedId, clusterId);
         }
         return clusterId;
+    }
+
+    /** As {@link #verifyMarker}, for the data at path, which names actualId. */
+    public static String verifyClusterId(Path path, String actualId, String expectedId) {
+        if (actualId.equals(ClusterIdentity.NONE)) {
+            return expectedId;
+        }
+        if (!expectedId.equals(ClusterIdentity.NONE) && !expectedId.equals(actualId)) {
+            throw new IllegalStateException(
+                    "the directory has the data of another cluster: path=" + path + ", clusterId=" + actualId
+                            + ", expectedClusterId=" + expectedId + "; see docs/cluster-identity.md");
+        }
+        return actualId;
     }
 
     private static List<String> listMarkedIds(Path directory) throws IOException {

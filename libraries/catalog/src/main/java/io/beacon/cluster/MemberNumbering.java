@@ -69,10 +69,7 @@ public final class MemberNumbering {
      * that the file omits keeps them. Any other file moves only its restored replicas.
      */
     public static Catalog applyRelocation(Catalog file, Catalog stored) {
-        if (file.getJournalGroupCount() == 0
-                || file.members().stream()
-                        .filter(member -> member.role() == Role.COORDINATOR || member.role() == Role.JOURNAL)
-                        .anyMatch(member -> isAddressKnown(member, stored))) {
+        if (!isRelocated(file, stored)) {
             return moveRestoredReplicas(file, stored);
         }
         int lastGroup = stored.pairs().stream()
@@ -82,13 +79,16 @@ public final class MemberNumbering {
         List<Member> replicas = stored.getMembers(Role.JOURNAL).stream()
                 .filter(replica -> replica.index() / Catalog.JOURNAL_GROUP_SIZE <= lastGroup)
                 .toList();
-        // Without a clusterId, only the replaced addresses show that stored may be another cluster's.
-        Catalog identified = stored.isCommitted() && !stored.hasClusterId() && stored.legacyOrigin() == null
-                ? stored.withLegacyOrigin(LegacyOrigin.collectValues(stored))
-                : stored;
-        return identified
-                .withMemberChanges(file.memberChanges())
+        return stored.withMemberChanges(file.memberChanges())
                 .withMembers(combineMembers(List.of(replicas, file.members())));
+    }
+
+    /** Returns whether file has no address that a coordinator or a replica of stored has or had. */
+    public static boolean isRelocated(Catalog file, Catalog stored) {
+        return file.getJournalGroupCount() > 0
+                && file.members().stream()
+                        .filter(member -> member.role() == Role.COORDINATOR || member.role() == Role.JOURNAL)
+                        .noneMatch(member -> isAddressKnown(member, stored));
     }
 
     /** Returns the replicas of file that stored would ignore, because it has their logs at other addresses. */

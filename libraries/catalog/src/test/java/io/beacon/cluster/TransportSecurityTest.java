@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** TLS and link authentication between two environments, over loopback sockets. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -172,54 +171,39 @@ class TransportSecurityTest {
 
     @Test
     void shouldRefuseAMemberWithTheDataOfAnotherCluster() {
-        ClusterIdentity connector = createIdentity("journal-0", CLUSTER_ID);
-        startEchoServer(ConnectionKind.INTERNAL, createSecurity(createIdentity("journal-1", OTHER_CLUSTER_ID)));
+        ClusterIdentity connector = new ClusterIdentity("journal-0", CLUSTER_ID);
+        startEchoServer(ConnectionKind.INTERNAL, createSecurity(new ClusterIdentity("journal-1", OTHER_CLUSTER_ID)));
 
         assertForeignServerRefused(connector);
         assertThat(serverHandlerCount).hasValue(0);
     }
 
     @Test
-    void shouldLinkAnEmptyMemberWithOnlyOneCluster() {
-        ClusterIdentity connector = createIdentity("journal-0", ClusterIdentity.NONE);
-        startEchoServer(ConnectionKind.INTERNAL, createSecurity(createIdentity("journal-1", CLUSTER_ID)));
-        connectClient(address, ConnectionKind.INTERNAL, createSecurity(connector))
-                .opened
-                .join();
+    void shouldRefuseAPeerThatNamesNoCluster() {
+        startEchoServer(ConnectionKind.INTERNAL, createSecurity(new ClusterIdentity("journal-1", CLUSTER_ID)));
 
-        server.setSecurity(createSecurity(createIdentity("journal-1", OTHER_CLUSTER_ID)));
-
-        assertForeignServerRefused(connector);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the first answer is an empty member's only evidence",
-            withExceptions = IllegalStateException.class)
-    void shouldJoinItsClusterAfterAForeignMemberAnswersFirst() {
-        ClusterIdentity connector = createIdentity("journal-0", ClusterIdentity.NONE);
-        startEchoServer(ConnectionKind.INTERNAL, createSecurity(createIdentity("journal-1", OTHER_CLUSTER_ID)));
-        connectClient(address, ConnectionKind.INTERNAL, createSecurity(connector))
-                .opened
-                .join();
-
-        connector.adoptClusterId(CLUSTER_ID);
-
-        assertForeignServerRefused(connector);
-    }
-
-    @Test
-    void shouldCloseAnAcceptedLinkOnceTheListenerLearnsThatItsClusterIsAnother() {
-        ClusterIdentity listener = createIdentity("journal-1", ClusterIdentity.NONE);
-        startEchoServer(ConnectionKind.INTERNAL, createSecurity(listener));
         Recorder recorder = connectClient(
-                address, ConnectionKind.INTERNAL, createSecurity(createIdentity("feed-0", OTHER_CLUSTER_ID)));
-        Connection connection = recorder.opened.join();
+                address,
+                ConnectionKind.INTERNAL,
+                createSecurity(new ClusterIdentity("journal-0", ClusterIdentity.NONE)));
 
-        listener.adoptClusterId(CLUSTER_ID);
+        assertThat(CompletableFuture.anyOf(recorder.opened, recorder.failure).join())
+                .asString()
+                .contains("another cluster");
+        assertThat(serverHandlerCount).hasValue(0);
+    }
 
-        recorder.ended.join();
-        assertThat(client.call(connection::isOpen).join()).isFalse();
+    @Test
+    void shouldJoinItsClusterAfterAForeignMemberAnswersFirst() {
+        ClusterIdentity connector = new ClusterIdentity("journal-0", CLUSTER_ID);
+        startEchoServer(ConnectionKind.INTERNAL, createSecurity(new ClusterIdentity("journal-1", OTHER_CLUSTER_ID)));
+        assertForeignServerRefused(connector);
+
+        server.setSecurity(createSecurity(new ClusterIdentity("journal-1", CLUSTER_ID)));
+        Recorder recorder = connectClient(address, ConnectionKind.INTERNAL, createSecurity(connector));
+
+        assertThat(CompletableFuture.anyOf(recorder.opened, recorder.failure).join())
+                .isInstanceOf(Connection.class);
     }
 
     @Test
@@ -354,12 +338,6 @@ class TransportSecurityTest {
         assertRefused(ConnectionKind.INTERNAL, createTlsNode("ca", LOOPBACK, VALID), "does not use TLS");
     }
 
-    private static ClusterIdentity createIdentity(String memberName, String clusterId) {
-        ClusterIdentity identity = new ClusterIdentity(memberName);
-        identity.adoptClusterId(clusterId);
-        return identity;
-    }
-
     private static NetworkSecurity createSecurity(ClusterIdentity identity) {
         return new NetworkSecurity(
                 new LinkKey(new ClusterSecrets("one secret".getBytes(UTF_8)), identity), null, null, false);
@@ -367,7 +345,7 @@ class TransportSecurityTest {
 
     private void assertForeignServerRefused(ClusterIdentity connector) {
         String expectedCause = "journal-1: its data belongs to another cluster than that of journal-0: clusterId="
-                + OTHER_CLUSTER_ID + ", expectedClusterId=" + CLUSTER_ID;
+                + OTHER_CLUSTER_ID + ", expectedClusterId=" + CLUSTER_ID + "; see docs/cluster-identity.md";
         Recorder recorder = connectClient(address, ConnectionKind.INTERNAL, createSecurity(connector));
         assertThat(CompletableFuture.anyOf(recorder.opened, recorder.failure).join())
                 .isEqualTo(expectedCause);

@@ -75,7 +75,7 @@ public final class CoordinatorContext {
         leaderHeartbeats.recordResponse(); // A leader needs one timeout to connect.
         relayedLeaderHeartbeats = new PeerLiveness(clock);
         view = new ClusterView(fileCatalog, settings.policy(), clock);
-        copies = new CatalogCopies(view, apiKeys);
+        copies = new CatalogCopies(view);
         failures = new FailureDetector(view, clock, settings);
 
         losses = new JournalLosses(view);

@@ -22,7 +22,6 @@ import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.coordinator.catalog.Membership;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
-import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
 import java.util.List;
@@ -111,20 +110,6 @@ class LateCatalogCopyTest {
     }
 
     @Test
-    void shouldMergeACopyWithoutAClusterIdOnlyIfItNamesTheSecret() {
-        Catalog lost = createLostVersion();
-        Catalog released = lost.withClusterId(ClusterIdentity.NONE).withRevokedSessions(List.of(5));
-        addPair("NEW");
-        assertThat(getCatalog().lacksChangesOf(released.withKeys(KeyState.EMPTY)))
-                .isFalse();
-
-        offerCopy(released);
-
-        assertThat(getCatalog().revokedSessionIds()).containsExactly(5);
-        assertThat(getCatalog().clusterId()).isEqualTo(lost.clusterId());
-    }
-
-    @Test
     void shouldKeepLaterSettingsWithALowerRevision() {
         Catalog lost = createLostVersion();
         // A scripted partition reports no settings, so the request is committed but does not complete.
@@ -193,25 +178,6 @@ class LateCatalogCopyTest {
         checkPromise(
                 getCatalog().disabledAccountIds().contains(ACCOUNT_ID),
                 "an earlier command has enabled accountId=" + ACCOUNT_ID);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldNotMergeAForeignCopyWithoutAClusterId(boolean appliesClusterFile) {
-        Catalog lost = createLostVersion();
-        List<Member> foreignMembers = lost.members().stream()
-                .map(member -> new Member(
-                        member.role(), member.index(), "foreign-" + member.host(), member.port(), member.spare()))
-                .toList();
-        addPair("NEW");
-
-        Catalog foreign = lost.withClusterId(ClusterIdentity.NONE)
-                .withMembers(foreignMembers)
-                .withDisabledAccounts(List.of(ACCOUNT_ID));
-        runCopyHolder(appliesClusterFile ? foreign.withMembersOf(cluster.fileCatalog) : foreign);
-
-        checkPromise(
-                getCatalog().disabledAccountIds().isEmpty(), "the foreign copy has disabled accountId=" + ACCOUNT_ID);
     }
 
     @Test

@@ -2,7 +2,6 @@ package io.beacon.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
@@ -96,8 +95,9 @@ class RestoredCatalogTest {
         cluster.fileCatalog = cluster.fileCatalog.withMembers(
                 Stream.concat(cluster.fileCatalog.members().stream(), secondGroup.stream())
                         .toList());
-        writeReleasedCatalog(
-                CatalogAdditions.addPair(cluster.fileCatalog, pair).withVersion(Catalog.MIN_COMMITTED_VERSION));
+        writeReleasedCatalog(CatalogAdditions.addPair(cluster.fileCatalog, pair)
+                .withClusterId(ClusterIdentity.NONE)
+                .withVersion(Catalog.MIN_COMMITTED_VERSION));
         if (!omitsGroup) {
             cluster.world.startProcess("owner", environment -> new JournalClient(environment, cluster.fileCatalog, 1)
                     .takeOver(pair.pairId(), 0, 0, 1, new IdleOwner()));
@@ -116,25 +116,6 @@ class RestoredCatalogTest {
 
         String problems = cluster.callAdmin(AdminService::getStatus).problems().toString();
         assertThat(problems).contains(omitsGroup ? "OTHER: journal group 1 has lost committed entries" : "[]");
-    }
-
-    @Test
-    void shouldRefuseAReleasedJournalOfAnotherCluster() {
-        Catalog own = createCatalog();
-        writeReleasedCatalog(own.withClusterId(ClusterIdentity.NONE));
-        replicas.forEach(replica -> cluster.getProcess(replica.getName()).kill());
-        cluster.fileCatalog.getMembers(Role.COORDINATOR).forEach(cluster::startMember);
-        Member gateway = cluster.fileCatalog.getMembers(Role.GATEWAY).get(0);
-        cluster.world.startProcess(gateway.host(), environment -> {
-            var unused = new CoordinatorClient(
-                    environment, own.withVersion(1_000), gateway, 0, new CoordinatorClient.Listener() {});
-        });
-        cluster.runMillis(1_000);
-
-        replicas.forEach(cluster::startMember);
-
-        assertThatThrownBy(() -> cluster.runMillis(10_000))
-                .hasStackTraceContaining("another cluster than the journal's");
     }
 
     @Test

@@ -69,7 +69,7 @@ public final class ScriptedCluster {
     public final InMemoryEnsemble ensemble = new InMemoryEnsemble();
     public final Set<TakeoverOrder> takeoverOrders = new LinkedHashSet<>();
     public final List<CoordinatorClient> gatewayShards = new ArrayList<>();
-    public Catalog fileCatalog = createCatalog();
+    public Catalog fileCatalog = createCatalog().withClusterId("00000000000000aa");
     byte[] secret = SECRET;
     /** Without DEFAULT_STANDBYS only a large pair has a standby, so that the others exercise recovery without one. */
     CoordinatorSettings settings = DEFAULT_STANDBYS

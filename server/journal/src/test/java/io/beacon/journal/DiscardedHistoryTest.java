@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.journal.SimulatedClient.Reader;
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.journal.storage.JournalFiles;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
@@ -15,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk returns after its group has continued without entries that it holds. */
 class DiscardedHistoryTest {
@@ -156,24 +154,6 @@ class DiscardedHistoryTest {
         group.world.runFor(SECOND);
 
         assertThat(reader.nextSequence).isEqualTo(group.oracle.getLastSequence(PAIR_ID) + 1);
-    }
-
-    @Test
-    @ExpectedToFail(value = "the files of release 0.2.0 name no cluster", withExceptions = BrokenPromiseException.class)
-    void shouldNotAdoptForeignDiskThatNamesNoCluster() {
-        SimulatedGroup foreignGroup = SimulatedGroup.startGroup(2);
-        new SimulatedClient(foreignGroup, 0).takeOver(PAIR_ID).commitEntries(50);
-        group.killReplica(1);
-        group.getDisk(1).restoreImage(foreignGroup.getDisk(1).copyImage());
-        group.startReplica(1);
-        group.world.runFor(5 * SECOND);
-        group.restartReplica(0);
-        group.world.runFor(5 * SECOND);
-
-        SimulatedClient.Writer writer = new SimulatedClient(group, 0).startTakeover(PAIR_ID);
-        group.world.runFor(5 * SECOND);
-
-        checkPromise(writer.committedSequence <= 1, "committedSequence=" + writer.committedSequence);
     }
 
     @Test

@@ -17,6 +17,7 @@ import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.StorageLoader;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.disk.FileDisk;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -320,7 +321,8 @@ class JournalBackupTest {
     }
 
     private Manifest restoreReplica(String memberName, JournalRestore.Offload offload) throws IOException {
-        return new JournalRestore(backup, file.getCatalog(), offload)
+        return new JournalRestore(
+                        backup, file.getCatalog().withClusterId(backup.verifyClusterId(ClusterIdentity.NONE)), offload)
                 .restoreReplica(file.getMember(memberName), getRestoredDirectory(memberName));
     }
 

@@ -73,8 +73,7 @@ final class CatalogDownload implements CoordinatorClient.Listener {
         context.supervise("catalog-download", failure);
     }
 
-    /** A catalog of an earlier release has no clusterId, and so may be another cluster's. */
     private boolean isUsable(Catalog catalog) {
-        return catalog.hasClusterId() && apiKeys.matchesSecret(catalog.keys());
+        return catalog.version() >= Catalog.MIN_COMMITTED_VERSION && apiKeys.matchesSecret(catalog.keys());
     }
 }

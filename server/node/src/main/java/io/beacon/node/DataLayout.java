@@ -3,7 +3,6 @@ package io.beacon.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.ClusterMarkers;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.runtime.disk.Disk;
@@ -18,37 +17,16 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The files that name the member and the cluster of a data directory. Release 0.1.0 also listed its file's pairs there. */
+/** The file that names the member of a data directory. Release 0.1.0 also listed its file's pairs there. */
 final class DataLayout {
     private static final String FILE_NAME = ".layout";
     private static final Pattern PAIR_LINE =
             Pattern.compile("pair_id=(\\d+) symbol=(\\S+) journal_group=(\\d+) tick_size=([\\d.]+) lot_size=([\\d.]+)");
 
-    /** The directories of a replica. Each may be a volume of its own. */
-    private static final List<String> MARKED_DIRECTORIES = List.of("journal/wal", "journal/archive", "checkpoints");
-
-    /** Exists only after `beacon journal offload`. */
-    private static final String OFFLOAD_DIRECTORY = "journal/offloaded";
-
     private DataLayout() {}
 
-    /** Returns the clusterId of a member's data. Throws IllegalStateException if parts of it belong to two clusters. */
-    static String readClusterId(Path directory, Catalog storedCatalog) throws IOException {
-        String clusterId = storedCatalog.clusterId();
-        for (String path : MARKED_DIRECTORIES) {
-            clusterId = ClusterMarkers.verifyMarker(directory.resolve(path), clusterId);
-        }
-        return ClusterMarkers.verifyMarker(directory.resolve(OFFLOAD_DIRECTORY), clusterId);
-    }
-
-    /** Names clusterId in each directory of a replica. disk has its root at directory. */
-    static void markReplicaDirectories(Path directory, Disk disk, String clusterId) throws IOException {
-        for (String path : MARKED_DIRECTORIES) {
-            ClusterMarkers.writeMarker(disk, path, clusterId);
-        }
-        if (Files.isWritable(directory.resolve(OFFLOAD_DIRECTORY))) {
-            ClusterMarkers.writeMarker(disk, OFFLOAD_DIRECTORY, clusterId);
-        }
+    static boolean hasRecordedPairs(Path directory) throws IOException {
+        return readLines(directory).size() > 1;
     }
 
     /** Throws IllegalStateException if the directory belongs to another member. */

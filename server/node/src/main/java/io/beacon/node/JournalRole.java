@@ -30,7 +30,7 @@ final class JournalRole implements NodeRole {
 
     @Override
     public void start(NodeContext context) {
-        context.getLiveCatalog().requireOwnLegacyCopy(context.createApiKeys());
+
         context.getMonitor().addProbe(new MetricSource() {
             @Override
             public void collectMetrics(MetricSink sink) {

@@ -1,6 +1,5 @@
 package io.beacon.node;
 
-import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Feature;
@@ -11,17 +10,13 @@ import io.beacon.cluster.Role;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import io.beacon.runtime.disk.Disk;
-import io.beacon.runtime.security.ClusterIdentity;
+import io.beacon.runtime.security.ProtocolVersions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,15 +29,11 @@ public final class LiveCatalog {
     private static final Logger LOG = LoggerFactory.getLogger(LiveCatalog.class);
     private static final long WRITE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Path directory;
-    private final ClusterIdentity identity;
     private final Consumer<Catalog> checkMembership;
     private final Role role;
-    private final boolean relocatesLegacyCopy;
+    private final String clusterId;
+    private final ProtocolVersions protocolVersions;
     private volatile Catalog catalog;
-
-    /** Used only on the writer's worker. */
-    private boolean markersPending;
 
     // Used only on the thread of the writer's environment.
     private Catalog storedCatalog;
@@ -58,12 +49,13 @@ public final class LiveCatalog {
             Path directory,
             Catalog fileCatalog,
             Member self,
-            ClusterIdentity identity,
+            ProtocolVersions protocolVersions,
             Consumer<Catalog> checkMembership)
             throws IOException {
-        this.directory = directory;
-        this.identity = identity;
-        markersPending = self.role() == Role.JOURNAL;
+
+        clusterId = fileCatalog.clusterId();
+        this.protocolVersions = protocolVersions;
+
         this.checkMembership = checkMembership;
         Path file = directory.resolve(CatalogFile.FILE_NAME);
         Catalog copy = Files.exists(file) ? CatalogFile.readFile(file) : null;
@@ -72,8 +64,7 @@ public final class LiveCatalog {
                 : DataLayout.applyRecordedPairs(directory, fileCatalog);
         applyFeatureLevel(catalog);
         role = self.role();
-        relocatesLegacyCopy = copy != null && copy.legacyOrigin() == null && catalog.legacyOrigin() != null;
-        identity.adoptClusterId(DataLayout.readClusterId(directory, catalog));
+
         storedCatalog = catalog;
         previousIntervalCatalog = catalog;
     }
@@ -81,7 +72,9 @@ public final class LiveCatalog {
     /** Returns the newest committed catalog in the data directories of this machine, or null. */
     public static @Nullable Catalog findStoredCatalog(ClusterFile file) throws IOException {
         Catalog newest = readNewestCopy(
-                file.getCatalog().members().stream().map(file::getDataDirectory).toList(), LiveCatalog::readStoredCopy);
+                file.getCatalog().members().stream().map(file::getDataDirectory).toList(),
+                new MachineIdentity(file).findClusterId(),
+                LiveCatalog::readStoredCopy);
         return newest.isCommitted() ? newest.withMembersOf(file.getCatalog()) : null;
     }
 
@@ -89,25 +82,18 @@ public final class LiveCatalog {
         Catalog readCopy(Path directory) throws IOException;
     }
 
-    /**
-     * Returns the newest copy of the cluster that most copies name, because a leftover directory may be another cluster's. It holds one
-     * copy at a time, because each can have a million key digests.
-     */
-    static Catalog readNewestCopy(List<Path> directories, CopyReader reader) throws IOException {
-        record Summary(Path directory, String clusterId, long version) {}
-        List<Summary> summaries = new ArrayList<>();
+    /** Returns the newest copy that names clusterId. It holds one copy at a time, because each can have a million key digests. */
+    static Catalog readNewestCopy(List<Path> directories, String clusterId, CopyReader reader) throws IOException {
+        Path newestDirectory = null;
+        long newestVersion = -1;
         for (Path directory : directories) {
             Catalog copy = reader.readCopy(directory).withKeys(KeyState.EMPTY);
-            summaries.add(new Summary(directory, copy.clusterId(), copy.version()));
+            if (copy.clusterId().equals(clusterId) && copy.version() > newestVersion) {
+                newestDirectory = directory;
+                newestVersion = copy.version();
+            }
         }
-        Map<String, Long> countsByClusterId = summaries.stream()
-                .filter(copy -> !copy.clusterId().equals(ClusterIdentity.NONE))
-                .collect(Collectors.groupingBy(Summary::clusterId, Collectors.counting()));
-        Summary newest = summaries.stream()
-                .max(Comparator.comparingLong((Summary copy) -> countsByClusterId.getOrDefault(copy.clusterId(), 0L))
-                        .thenComparingLong(Summary::version))
-                .orElse(null);
-        return newest == null ? Catalog.EMPTY : reader.readCopy(newest.directory());
+        return newestDirectory == null ? Catalog.EMPTY : reader.readCopy(newestDirectory);
     }
 
     /** Returns {@link Catalog#EMPTY} if directory has no readable copy. */
@@ -120,27 +106,18 @@ public final class LiveCatalog {
         return catalog;
     }
 
-    /** Throws IllegalStateException if a copy of release 0.2.0 shares neither the secret nor an address with this cluster. */
-    void requireOwnLegacyCopy(ApiKeys apiKeys) {
-        if (relocatesLegacyCopy && !apiKeys.matchesSecret(catalog.keys())) {
-            throw new IllegalStateException(
-                    "the directory has the data of another cluster, with another secret and other addresses: directory="
-                            + directory + "; move it away, or delete its " + CatalogFile.FILE_NAME
-                            + " if this cluster has changed both");
-        }
-    }
-
+    /** An adopted or copied log has this cluster's identifier only from its next change on. */
     synchronized void adoptCatalog(Catalog received) {
-        identity.adoptClusterId(received.clusterId());
+
         if (received.supersedes(catalog)) {
             applyFeatureLevel(received);
-            catalog = received;
+            catalog = received.withClusterId(clusterId);
         }
     }
 
     /** Throws IllegalStateException if this build does not support the level of newest. */
     private void applyFeatureLevel(Catalog newest) {
-        identity.getProtocolVersions().raiseMinVersion(Feature.getProtocolVersion(newest.featureLevel()));
+        protocolVersions.raiseMinVersion(Feature.getProtocolVersion(newest.featureLevel()));
     }
 
     /** Returns a listener that adopts each catalog and stores it on a worker thread. A process has at most one. */
@@ -169,7 +146,7 @@ public final class LiveCatalog {
             return;
         }
         writing = true;
-        worker.submit(() -> writeFiles(disk, newest), failure -> {
+        worker.submit(() -> CatalogFile.writeFile(disk, newest), failure -> {
             writing = false;
             if (failure != null) {
                 LOG.error("cannot store the catalog: version={}, cause={}", newest.version(), failure.toString());
@@ -186,13 +163,5 @@ public final class LiveCatalog {
             checkMembership.accept(newest);
             submitWrite(worker, disk);
         });
-    }
-
-    private void writeFiles(Disk disk, Catalog newest) throws IOException {
-        if (markersPending && newest.hasClusterId()) {
-            DataLayout.markReplicaDirectories(directory, disk, newest.clusterId());
-            markersPending = false;
-        }
-        CatalogFile.writeFile(disk, newest);
     }
 }

@@ -7,12 +7,13 @@ import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.network.FreePorts;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,35 +21,67 @@ import org.slf4j.LoggerFactory;
 public final class MemberLookup {
     private static final Logger LOG = LoggerFactory.getLogger(MemberLookup.class);
 
+    /** The longest delay of a replica's start by coordinators that do not respond. */
+    private static final long REPLICA_LOOKUP_TIMEOUT_MILLIS = 2_500;
+
     private MemberLookup() {}
 
-    /** As {@link #resolveMembers}, but prefers the member's own copy of the catalog. */
-    public static ClusterFile resolveMember(ClusterFile file, String memberName) {
-        Catalog ownCopy = readCatalog(file.getDataDirectory().resolve(memberName));
-        ClusterFile resolved = file.withMembersOf(ownCopy);
-        return ownCopy.isCommitted() && hasLocalMember(resolved, memberName)
-                ? resolved
-                : resolveMembers(file, List.of(memberName));
+    /** As {@link #resolveMembers}, for a starting member. Only a replica can move while it is stopped, so any other uses its own copy. */
+    public static ClusterFile resolveMember(ClusterFile unresolved, String memberName) {
+        ClusterFile file = addClusterId(unresolved);
+        MemberDirectory directory = new MemberDirectory(file.getDataDirectory().resolve(memberName));
+        Catalog ownCopy = directory.readCatalog();
+        if (!ownCopy.isCommitted() || !isSameCluster(file, ownCopy)) {
+            return resolveMembers(file, List.of(memberName));
+        }
+        Catalog newest = ownCopy;
+        if (directory.hasRole(Role.JOURNAL)) {
+            Catalog received = CompletableFuture.supplyAsync(() -> new AdminClient(file).getCatalogCopy())
+                    .exceptionally(unavailable -> Catalog.EMPTY)
+                    .completeOnTimeout(Catalog.EMPTY, REPLICA_LOOKUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+            newest = selectNewestCatalog(file, received);
+        }
+        ClusterFile resolved = file.withMembersOf(newest);
+        return hasLocalMember(resolved, memberName) ? resolved : resolveMembers(file, List.of(memberName));
     }
 
     /** Uses the newest catalog on this machine. Asks the coordinators unless that places each of memberNames on this machine. */
-    public static ClusterFile resolveMembers(ClusterFile file, List<String> memberNames) {
-        ClusterFile resolved = file.withMembersOf(findNewestCatalog(file.getDataDirectory()));
+    public static ClusterFile resolveMembers(ClusterFile unresolved, List<String> memberNames) {
+        ClusterFile file = addClusterId(unresolved);
+        ClusterFile resolved = file.withMembersOf(selectNewestCatalog(file, Catalog.EMPTY));
         return memberNames.stream().allMatch(name -> hasLocalMember(resolved, name))
                 ? resolved
                 : resolveAllMembers(file);
     }
 
-    /** Uses the newest catalog of this machine and the coordinators, for a command that connects to members. Needs no leader. */
-    public static ClusterFile resolveAllMembers(ClusterFile file) {
-        Catalog newest = findNewestCatalog(file.getDataDirectory());
+    /**
+     * Uses the newest catalog of this machine and the coordinators, for a command that connects to members. Needs no leader. On a machine
+     * that belongs to no cluster, a command addresses that of the coordinators. A member takes its own from {@link MachineIdentity}.
+     */
+    public static ClusterFile resolveAllMembers(ClusterFile unresolved) {
+        ClusterFile file = addClusterId(unresolved);
+        Catalog received = Catalog.EMPTY;
         try {
-            Catalog received = new AdminClient(file).getCatalogCopy();
-            newest = newest.supersedes(received) ? newest : received;
+            received = new AdminClient(file).getCatalogCopy();
         } catch (AdminException e) {
             LOG.warn("cannot read the members from a coordinator: cause={}", e.getMessage());
         }
-        return file.withMembersOf(newest);
+        Catalog newest = selectNewestCatalog(file, received);
+        return (newest.isCommitted() ? file.withClusterId(newest.clusterId()) : file).withMembersOf(newest);
+    }
+
+    private static ClusterFile addClusterId(ClusterFile file) {
+        try {
+            return file.withClusterId(new MachineIdentity(file).findClusterId());
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + file.getDataDirectory() + ": " + e, e);
+        }
+    }
+
+    private static boolean isSameCluster(ClusterFile file, Catalog copy) {
+        String clusterId = file.getCatalog().clusterId();
+        return clusterId.equals(ClusterIdentity.NONE) || clusterId.equals(copy.clusterId());
     }
 
     private static boolean hasLocalMember(ClusterFile file, String memberName) {
@@ -57,31 +90,17 @@ public final class MemberLookup {
                         member.getName().equals(memberName) && FreePorts.isFree(new Address(member.host(), 0)));
     }
 
-    /** Returns {@link Catalog#EMPTY} if no member in dataDirectory has a readable copy. */
-    public static Catalog findNewestCatalog(Path dataDirectory) {
-        if (!Files.isDirectory(dataDirectory) || !Files.isReadable(dataDirectory)) {
-            return Catalog.EMPTY;
-        }
-        try (Stream<Path> directories = Files.list(dataDirectory)) {
-            return LiveCatalog.readNewestCopy(
-                    directories.filter(MemberLookup::isMemberDirectory).toList(), MemberLookup::readCatalog);
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot list " + dataDirectory + ": " + e, e);
-        }
-    }
-
-    /** A directory that was moved aside, such as journal-0.old, may hold a catalog that a restore has discarded. */
-    private static boolean isMemberDirectory(Path directory) {
-        String name = directory.getFileName().toString();
-        return Stream.of(Role.values()).anyMatch(role -> name.matches(role.getLabel() + "-\\d+"));
-    }
-
-    /** Skips a damaged copy, which its own member reports when it starts. */
-    private static Catalog readCatalog(Path directory) {
+    /** Returns the newest of received and this machine's readable copies, or {@link Catalog#EMPTY}. */
+    private static Catalog selectNewestCatalog(ClusterFile file, Catalog received) {
+        List<Path> directories = MemberDirectory.listDirectories(file.getDataDirectory()).stream()
+                .map(MemberDirectory::path)
+                .toList();
         try {
-            return LiveCatalog.readStoredCopy(directory);
+            Catalog stored = LiveCatalog.readNewestCopy(
+                    directories, file.getCatalog().clusterId(), path -> new MemberDirectory(path).readCatalog());
+            return isSameCluster(file, received) && received.version() > stored.version() ? received : stored;
         } catch (IOException e) {
-            return Catalog.EMPTY;
+            throw new UncheckedIOException("cannot read " + file.getDataDirectory() + ": " + e, e);
         }
     }
 }

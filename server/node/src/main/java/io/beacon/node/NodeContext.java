@@ -65,10 +65,11 @@ public final class NodeContext {
         this.disk = disk;
         this.hooks = hooks;
         secrets = file.readSecrets();
-        identity = new ClusterIdentity(member.getName());
+        identity = new ClusterIdentity(member.getName(), file.getCatalog().clusterId());
         security = file.createNodeSecurity(member, secrets, identity);
         new SecretWatcher(file.getSecretFile(), secrets).start();
-        liveCatalog = new LiveCatalog(getDataDirectory(), file.getCatalog(), member, identity, this::checkMembership);
+        liveCatalog = new LiveCatalog(
+                getDataDirectory(), file.getCatalog(), member, identity.getProtocolVersions(), this::checkMembership);
     }
 
     /** Locks the member's data directory for the life of this process. */
@@ -78,15 +79,18 @@ public final class NodeContext {
         double budgetScale = budgets.computeScale(Runtime.getRuntime().maxMemory());
         Path directory = file.getDataDirectory(member);
         FileDisk disk = FileDisk.open(directory);
+        String clusterId;
         try {
             PidFile.writeFile(directory);
             DataLayout.verifyAndRecord(directory, disk, member);
+            clusterId = new MachineIdentity(file).openMember(member, disk);
         } catch (IOException e) {
             throw new IOException("cannot use the data directory: directory=" + directory + ", cause=" + e, e);
         }
         LOG.info(
-                "starting: member={}, address={}, pid={}, dataDirectory={}, javaVersion={}",
+                "starting: member={}, clusterId={}, address={}, pid={}, dataDirectory={}, javaVersion={}",
                 member.getName(),
+                clusterId,
                 member.getInternalAddress(),
                 ProcessHandle.current().pid(),
                 directory,
@@ -95,7 +99,7 @@ public final class NodeContext {
             LOG.info("heap_mebibytes is below its default, so the default budgets are scaled: percent={}", (int)
                     (100 * budgetScale));
         }
-        return new NodeContext(file, member, disk, hooks, budgetScale);
+        return new NodeContext(file.withClusterId(clusterId), member, disk, hooks, budgetScale);
     }
 
     /**

@@ -1,25 +1,20 @@
 package io.beacon.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchIllegalStateException;
 
-import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.Json;
-import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
-import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.disk.FileDisk;
 import io.beacon.runtime.security.ClusterIdentity;
+import io.beacon.runtime.security.ProtocolVersions;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.IOException;
@@ -28,17 +23,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LiveCatalogTest {
@@ -56,7 +47,7 @@ class LiveCatalogTest {
         List<WeakReference<Catalog>> copies = new ArrayList<>();
 
         Catalog newest = LiveCatalog.readNewestCopy(
-                Stream.of("3", "9", "4", "5").map(Path::of).toList(), member -> {
+                Stream.of("3", "9", "4", "5").map(Path::of).toList(), ClusterIdentity.NONE, member -> {
                     System.gc();
                     assertThat(copies)
                             .filteredOn(reference -> reference.get() != null)
@@ -90,24 +81,6 @@ class LiveCatalogTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"own, own, false", "own, other, false", "other, own, false", "other, other, true"})
-    void shouldRefuseAReleasedCopyWithAnotherSecretAndOtherAddresses(String host, String secret, boolean refused)
-            throws IOException {
-        Catalog copy = createJournalCatalog(host)
-                .withVersion(1_000)
-                .withKeys(new ApiKeys(secret.getBytes(UTF_8)).applySecrets(KeyState.EMPTY, Stream.empty()));
-        Files.writeString(directory.resolve(CatalogFile.FILE_NAME), "beacon-catalog 2\n" + Json.formatJson(copy));
-        Catalog file = createJournalCatalog("own");
-        LiveCatalog live = new LiveCatalog(
-                directory, file, file.members().get(0), new ClusterIdentity("journal-0"), catalog -> {});
-
-        Throwable failure =
-                catchIllegalStateException(() -> live.requireOwnLegacyCopy(new ApiKeys("own".getBytes(UTF_8))));
-
-        assertThat(failure != null).isEqualTo(refused);
-    }
-
     @Test
     void shouldStopAFeedAfterStoringAChangedPairId() throws IOException {
         Catalog copy = CATALOG.withPairs(List.of(PairDefinition.createDefault(1, "OLD", 0, 0)));
@@ -116,8 +89,7 @@ class LiveCatalogTest {
             CatalogFile.writeFile(disk, copy);
         }
         Member feed = new Member(Role.FEED, 0, "node", 1000, false);
-        LiveCatalog live =
-                new LiveCatalog(directory, Catalog.EMPTY, feed, new ClusterIdentity("feed-0"), catalog -> {});
+        LiveCatalog live = new LiveCatalog(directory, Catalog.EMPTY, feed, new ProtocolVersions(), catalog -> {});
         world.startProcess("node", environment -> live.createWriter(environment).accept(merged));
 
         assertThatThrownBy(() -> world.runFor(SECONDS.toNanos(3))).hasStackTraceContaining("start the feed again");
@@ -177,21 +149,6 @@ class LiveCatalogTest {
         assertThat(checkedCatalogs).contains(CATALOG);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"journal/wal", "journal/archive", "journal/offloaded", "checkpoints", ".catalog"})
-    void shouldRefuseAReplicaWithAPartOfAnotherCluster(String path) throws IOException {
-        Path own = createReplicaDirectory("00000000000000aa");
-        Path foreign = createReplicaDirectory("00000000000000bb");
-        assertThat(openReplica(own, catalog -> {}).getCatalog().clusterId()).isEqualTo("00000000000000aa");
-
-        Files.move(own.resolve(path), directory.resolve("removed"));
-        Files.move(foreign.resolve(path), own.resolve(path));
-
-        assertThatIllegalStateException()
-                .isThrownBy(() -> openReplica(own, catalog -> {}))
-                .withMessageContaining("the data of another cluster");
-    }
-
     @Test
     void shouldNotSelectTheNewerCopyOfALeftoverDirectory() throws IOException {
         Catalog own = CATALOG.withClusterId("00000000000000aa");
@@ -200,22 +157,8 @@ class LiveCatalogTest {
         List<Catalog> copies = List.of(own.withVersion(999), foreign, own, Catalog.EMPTY);
         List<Path> members = Stream.of("0", "1", "2", "3").map(Path::of).toList();
 
-        assertThat(LiveCatalog.readNewestCopy(members, member -> copies.get(members.indexOf(member))))
+        assertThat(LiveCatalog.readNewestCopy(members, own.clusterId(), member -> copies.get(members.indexOf(member))))
                 .isEqualTo(own);
-    }
-
-    private Path createReplicaDirectory(String clusterId) throws IOException {
-        Path root = directory.resolve(clusterId);
-        Files.createDirectories(root.resolve("journal/offloaded"));
-        CompletableFuture<Catalog> stored = new CompletableFuture<>();
-        LiveCatalog live = openReplica(root, stored::complete);
-        try (NettyEnvironment environment = NettyEnvironment.start("journal", root)) {
-            environment.execute(() -> live.createWriter(environment).accept(CATALOG.withClusterId(clusterId)));
-            while (!Files.exists(root.resolve(CatalogFile.FILE_NAME)) || !stored.isDone()) {
-                LockSupport.parkNanos(1_000_000);
-            }
-        }
-        return root;
     }
 
     private static LiveCatalog openReplica(Path root, Consumer<Catalog> checkMembership) throws IOException {
@@ -223,7 +166,7 @@ class LiveCatalogTest {
                 root,
                 Catalog.EMPTY,
                 new Member(Role.JOURNAL, 0, "journal-0", 1000, false),
-                new ClusterIdentity("journal-0"),
+                new ProtocolVersions(),
                 checkMembership);
     }
 
@@ -231,11 +174,5 @@ class LiveCatalogTest {
         LiveCatalog live = openReplica(directory, checkedCatalogs::add);
         world.startProcess("node", environment -> live.createWriter(environment).accept(CATALOG));
         world.runFor(SECONDS.toNanos(3));
-    }
-
-    private static Catalog createJournalCatalog(String host) {
-        return Catalog.EMPTY.withMembers(IntStream.range(0, Catalog.JOURNAL_GROUP_SIZE)
-                .mapToObj(index -> new Member(Role.JOURNAL, index, host + index, 1000, false))
-                .toList());
     }
 }

@@ -18,14 +18,13 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MemberLookupTest {
     private static final Member REPLACEMENT = new Member(Role.JOURNAL, 0, FreePorts.LOOPBACK_HOST, 4_000, false);
     private static final Member ADDED_GATEWAY = new Member(Role.GATEWAY, 1, FreePorts.LOOPBACK_HOST, 4_008, false);
 
     @Test
-    void shouldLearnTheMembersFromAFollower(@TempDir Path directory) {
+    void shouldLearnTheMembersFromAFollower(@TempDir Path directory) throws IOException {
         ClusterFile file = ClusterFile.createTemporary("coordinators: 1", directory);
         try (NettyEnvironment environment = NettyEnvironment.start("coordinator")) {
             CoordinatorServer follower = environment
@@ -49,6 +48,10 @@ class MemberLookupTest {
                         .contains(ADDED_GATEWAY, REPLACEMENT);
                 assertThat(MemberLookup.resolveAllMembers(file).getMember("journal-0"))
                         .isEqualTo(REPLACEMENT);
+
+                writeCatalogCopy(file, "journal-0", file.getCatalog().withVersion(Catalog.MIN_COMMITTED_VERSION));
+                assertThat(MemberLookup.resolveMember(file, "journal-0").getMember("journal-0"))
+                        .isEqualTo(REPLACEMENT);
             }
         }
     }
@@ -67,7 +70,6 @@ class MemberLookupTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a member prefers its own copy of the catalog", withExceptions = AssertionError.class)
     void shouldUseTheNewestAddressOfAReplicaThatWasReplacedWhileStopped(@TempDir Path directory) throws IOException {
         ClusterFile file = ClusterFile.createTemporary("{}", directory);
         Member expected = new Member(Role.JOURNAL, 0, FreePorts.LOOPBACK_HOST, 4_016, false);
@@ -92,6 +94,6 @@ class MemberLookupTest {
     private static Catalog changeMembers(ClusterFile file) {
         return file.getCatalog()
                 .changeMembers(List.of(file.getMember("journal-0")), List.of(REPLACEMENT, ADDED_GATEWAY))
-                .withVersion(Catalog.MIN_COMMITTED_VERSION);
+                .withVersion(Catalog.MIN_COMMITTED_VERSION + 1);
     }
 }

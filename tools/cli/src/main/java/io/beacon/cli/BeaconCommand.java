@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             PolicyCommand.class,
             KeyCommand.class,
             SecretCommand.class,
+            UpgradeCommand.class,
             TlsCommand.class,
             AccountCommand.class,
             ExportCommand.class,

@@ -11,10 +11,12 @@ import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.journal.archive.ArchiveDirectories;
 import io.beacon.journal.backup.JournalBackup;
 import io.beacon.journal.backup.JournalRestore;
+import io.beacon.node.MachineIdentity;
 import io.beacon.node.MemberLookup;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.network.FreePorts;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -150,6 +152,11 @@ final class JournalArchiveCommands {
                 description = "Restore although the backup's secret is lost, which revokes the keys of release 0.1.0.")
         boolean revokesUnregisteredKeys;
 
+        @Option(
+                names = "--as-copy",
+                description = "Create a separate copy of the backup's cluster, with another cluster identifier.")
+        boolean copyRequested;
+
         @Mixin
         JsonOption json;
 
@@ -169,10 +176,12 @@ final class JournalArchiveCommands {
                 }
             }
             Catalog stored = readVerifiedCatalog(backup, file);
+            String clusterId = RestoredIdentity.selectClusterId(
+                    file, backup.verifyClusterId(ClusterIdentity.NONE), stored, copyRequested);
             Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
             JournalRestore restore = new JournalRestore(
                     backup,
-                    file.getCatalog(),
+                    file.getCatalog().withClusterId(clusterId),
                     offload == null ? null : new JournalRestore.Offload(offload.directory, offload.keptFileCount));
             List<Member> restorableMembers = new ArrayList<>();
             for (Member member : selectMembers(file)) {
@@ -188,6 +197,14 @@ final class JournalArchiveCommands {
                     var unused = restore.readVerifiedManifest(member);
                     restorableMembers.add(member);
                 }
+            }
+            new MachineIdentity(file).assignTo(clusterId);
+            if (file.listHosts().size() > 1
+                    && !clusterId.equals(file.getConfiguredClusterId())
+                    && !clusterId.equals(file.deriveClusterId())) {
+                LOG.warn(
+                        "a machine with an empty data directory needs this line in its cluster file: cluster_id: \"{}\"",
+                        clusterId);
             }
             for (Member member : restorableMembers) {
                 manifests.put(member.getName(), restore.restoreReplica(member, file.getDataDirectory(member)));

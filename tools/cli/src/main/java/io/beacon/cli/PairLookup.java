@@ -36,7 +36,7 @@ final class PairLookup {
             ClusterFile resolved = MemberLookup.resolveAllMembers(file);
             Catalog committed = readCatalogLog(resolved, timeoutSeconds);
             if (committed.isCommitted()) {
-                return committed.withMembersOf(resolved.getCatalog());
+                return committed.withMembersOf(resolved.getCatalog()).withClusterId(resolved.resolveClusterId());
             }
             Catalog stored = LiveCatalog.findStoredCatalog(resolved);
             if (stored != null
@@ -64,7 +64,7 @@ final class PairLookup {
     private static Catalog readCatalogLog(ClusterFile file, int timeoutSeconds) {
         CompletableFuture<Catalog> result = new CompletableFuture<>();
         try (NettyEnvironment environment = NettyEnvironment.start("catalog")) {
-            environment.setSecurity(file.createClientSecurity(MemberLookup.findNewestCatalog(file.getDataDirectory())));
+            environment.setSecurity(file.createClientSecurity());
             environment.execute(() -> new CatalogLogReader(environment, timeoutSeconds, result::complete)
                     .startReading(file.getCatalog()));
             // The environment terminates first only with an exception, which join throws.

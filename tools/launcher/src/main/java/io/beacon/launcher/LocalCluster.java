@@ -4,6 +4,7 @@ import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.node.LogRotation;
 import io.beacon.node.Machine;
+import io.beacon.node.MachineIdentity;
 import io.beacon.node.PidFile;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.network.FreePorts;
@@ -76,6 +77,12 @@ public final class LocalCluster implements AutoCloseable {
                 members.stream().filter(member -> !isRunning(member)).toList();
         stopped.forEach(LocalCluster::requireFreePorts);
         file.readSecret();
+        try {
+            new MachineIdentity(file).prepareStart(stopped);
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "cannot use the data directory: directory=" + file.getDataDirectory() + ", cause=" + e, e);
+        }
         Machine machine = Machine.detectMachine();
         stopped.forEach(member -> startProcess(member, machine));
         return stopped;

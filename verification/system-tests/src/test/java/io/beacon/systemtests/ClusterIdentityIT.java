@@ -1,6 +1,7 @@
 package io.beacon.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.beacon.client.BeaconClient;
@@ -10,12 +11,14 @@ import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.YamlFiles;
+import io.beacon.launcher.LocalCluster;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.network.FreePorts;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -60,21 +63,68 @@ class ClusterIdentityIT {
             IoUtil.delete(replicaDirectory.toFile(), false);
             Files.move(foreignDirectory, replicaDirectory);
 
-            cluster.processes.start();
-            cluster.processes.awaitReady(
-                    () -> {
-                        String reason = String.valueOf(cluster.admin.getNotReadyReason());
-                        return reason.contains("journal-2: its data belongs to another cluster") ? null : reason;
-                    },
-                    TIMEOUT);
+            assertThatThrownBy(cluster.processes::start).hasMessageContaining("the data of another cluster");
 
-            assertThat(runCommand(cluster.file, "export", "book", "BTC-USD"))
-                    .contains("1001")
-                    .isEqualTo(expectedBook);
-            cluster.processes.killMember(replica);
-            IoUtil.delete(replicaDirectory.toFile(), false);
+            // The whole machine of journal-2 is the other cluster's, so the replica starts.
+            Path machine = Files.createDirectories(directory.resolve("machine/data"));
+            Files.move(replicaDirectory, machine.resolve("journal-2"));
+            Files.copy(cluster.file.getSecretFile(), machine.resolve("cluster-secret"));
+            ClusterFile machineFile =
+                    ClusterFile.readFile(Files.copy(cluster.file.getPath(), machine.resolveSibling("cluster.yaml")));
+            try (LocalCluster foreignMachine = new LocalCluster(machineFile)) {
+                foreignMachine.startMembers(List.of(replica));
+                Member coordinator = cluster.file.getMember("coordinator-0");
+                cluster.processes.killMember(coordinator);
+                IoUtil.delete(cluster.file.getDataDirectory(coordinator).toFile(), false);
+                cluster.processes.startMembers(List.of(coordinator));
+                cluster.processes.awaitReady(
+                        () -> {
+                            String reason = String.valueOf(cluster.admin.getNotReadyReason());
+                            return reason.contains("journal-2: its data belongs to another cluster") ? null : reason;
+                        },
+                        TIMEOUT);
+                assertThat(runCommand(cluster.file, "export", "book", "BTC-USD"))
+                        .contains("1001")
+                        .isEqualTo(expectedBook);
+            }
+
             cluster.start();
             assertThat(runCommand(cluster.file, "export", "book", "BTC-USD")).isEqualTo(expectedBook);
+            assertThat(machine.resolve("journal-2/journal/wal")).isNotEmptyDirectory();
+        }
+    }
+
+    @Test
+    void shouldKeepARestoredCopyOutOfTheOriginalCluster() throws IOException {
+        String backup = directory.resolve("backup").toString();
+        try (TestCluster original = new TestCluster(CLUSTER, directory);
+                TestCluster copy = new TestCluster(
+                        CLUSTER + "secret_file: " + original.file.getSecretFile(), directory.resolve("copy"))) {
+            original.start();
+            placeOrders(original, 1_001);
+            runCommand(original.file, "journal", "backup", backup);
+            runCommand(copy.file, "journal", "restore", backup);
+            runCommand(copy.file, "cluster", "start");
+            assertThat(runCommand(copy.file, "export", "book", "BTC-USD")).contains("1001");
+            assertThat(copy.admin.getCatalog().clusterId())
+                    .isNotEqualTo(original.admin.getCatalog().clusterId());
+            copy.processes.stop();
+
+            // The copy's gateway starts with the original's addresses.
+            Member gateway = original.file.getMember("gateway-0");
+            original.processes.killMember(gateway);
+            Files.copy(original.file.getPath(), copy.file.getPath(), StandardCopyOption.REPLACE_EXISTING);
+            Files.copy(
+                    original.file.getSecretFile(), copy.file.getDataDirectory().resolve("cluster-secret"));
+            try (LocalCluster misconfigured = new LocalCluster(ClusterFile.readFile(copy.file.getPath()))) {
+                misconfigured.startMembers(List.of(gateway));
+                misconfigured.awaitReady(
+                        () -> {
+                            String reason = String.valueOf(original.admin.getNotReadyReason());
+                            return reason.contains("gateway-0: its data belongs to another cluster") ? null : reason;
+                        },
+                        TIMEOUT);
+            }
         }
     }
 

@@ -42,6 +42,8 @@ class StoredDataIT {
     @TempDir
     Path directory;
 
+    private boolean adoptionRequired;
+
     static List<Path> listFixtures() throws IOException {
         return StoredDataFixture.listFiles(Path.of("src/test/fixtures"));
     }
@@ -139,6 +141,7 @@ class StoredDataIT {
                     }
                 }
             }
+            adoptData(cluster);
             cluster.start();
             assertThat(cluster.admin.getCatalog().clusterId()).isNotEmpty().isEqualTo(clusterId);
             checkPairs(cluster, expected);
@@ -200,11 +203,23 @@ class StoredDataIT {
 
     private Expected extractFixture(Path fixture) throws IOException {
         StoredDataFixture.extractArchive(fixture, directory);
+        adoptionRequired = fixture.getFileName().toString().matches("0\\.[12]\\..*");
         return Json.parseJson(Files.readString(directory.resolve(StoredDataFixture.EXPECTED_FILE)), Expected.class);
     }
 
     private TestCluster createCluster() throws IOException {
-        return new TestCluster(Files.readString(directory.resolve(StoredDataFixture.CLUSTER_FILE)), directory);
+        TestCluster cluster =
+                new TestCluster(Files.readString(directory.resolve(StoredDataFixture.CLUSTER_FILE)), directory);
+        if (adoptionRequired) {
+            assertThatThrownBy(cluster.processes::start).hasMessageContaining("beacon upgrade adopt");
+            adoptData(cluster);
+        }
+        return cluster;
+    }
+
+    private static void adoptData(TestCluster cluster) {
+        CommandResult adoption = TestCommands.runCommand(cluster.file, "upgrade", "adopt");
+        assertThat(adoption.exitCode()).as(adoption.output()).isZero();
     }
 
     private static void checkPairs(TestCluster cluster, Expected expected) throws Exception {

@@ -62,7 +62,7 @@ public final class LinkHandshake {
     }
 
     public void onClosed() {
-        key.getIdentity().removePeer(closeAction);
+
         versions.removePeer(closeAction);
     }
 
@@ -121,9 +121,7 @@ public final class LinkHandshake {
         key.getIdentity()
                 .admitPeer(
                         readText(SENDER_NAME_OFFSET, NAME_LENGTH),
-                        readText(CLUSTER_ID_OFFSET, ClusterIdentity.ID_LENGTH),
-                        connector,
-                        closeAction);
+                        readText(CLUSTER_ID_OFFSET, ClusterIdentity.ID_LENGTH));
     }
 
     private String readText(int offset, int paddedLength) {

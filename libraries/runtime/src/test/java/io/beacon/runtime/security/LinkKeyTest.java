@@ -23,6 +23,6 @@ class LinkKeyTest {
                 new ClusterSecrets(secrets.chars()
                         .mapToObj(letter -> new byte[] {(byte) letter})
                         .toList()),
-                new ClusterIdentity("journal-0"));
+                new ClusterIdentity("journal-0", "00000000000000aa"));
     }
 }

@@ -6,7 +6,6 @@ import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.LegacyCatalog;
-import io.beacon.cluster.LegacyOrigin;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
@@ -61,7 +60,7 @@ public final class CatalogKeeper {
         LegacyCatalog legacy = StoredRecord.parseRecord(storeRecords, LEGACY_RECORD_KEY, LegacyCatalog.class);
         hasLegacyRecord = legacy != null;
         if (log.getCatalog().isCommitted()) {
-            context.copies.adoptLogCatalog(log.getCatalog(), log.getClusterId());
+            context.copies.adoptCatalog(log.getCatalog());
         } else if (legacy != null) {
             context.adoptCatalog(legacy.convertToCatalog());
         }
@@ -116,15 +115,12 @@ public final class CatalogKeeper {
         CatalogMerge merge = CatalogMerge.mergeCatalogs(stored, context.fileCatalog, this::isMemberInUse);
         problems = merge.conflicts();
         problems.forEach(LOG::error);
-        Catalog next = applySecret(merge.catalog());
-        if (getLatest().isCommitted() && !getLatest().hasClusterId()) {
-            next = next.withLegacyOrigin(
-                    LegacyOrigin.collectValues(getLatest()).addValues(LegacyOrigin.collectValues(next)));
-        }
+        // An adopted log names no cluster, and that of a separate copy names the original.
+        Catalog next = applySecret(merge.catalog()).withClusterId(context.fileCatalog.clusterId());
         if (!getLatest().keys().legacyKeysListed()) {
             next = next.withKeys(next.keys().withLegacyKeys(log.getKeys().streamDigests()));
         }
-        if (next.equals(getLatest()) && next.hasClusterId()) {
+        if (next.equals(getLatest())) {
             context.view.setCatalog(next);
             distributeCatalog.run();
             synchronizedOnce = true;

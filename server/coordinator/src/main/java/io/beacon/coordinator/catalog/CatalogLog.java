@@ -1,7 +1,5 @@
 package io.beacon.coordinator.catalog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogChange;
@@ -11,12 +9,9 @@ import io.beacon.journal.client.JournalClient;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.RecordStore;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +38,6 @@ public final class CatalogLog implements RecordStore {
     private final Map<String, String> records = new TreeMap<>();
     private final DocumentLog log;
     private Catalog catalog = Catalog.EMPTY;
-    private Catalog firstCatalog = Catalog.EMPTY;
 
     /** Follows the log until {@link #startTerm}, so that an election replays only its end. */
     public CatalogLog(Environment environment, JournalClient journal, DocumentLog.Listener listener) {
@@ -65,11 +59,6 @@ public final class CatalogLog implements RecordStore {
         return catalog;
     }
 
-    /** Returns the clusterId of a log that has a catalog. For one of release 0.2.0, that is the one it will get. */
-    public String getClusterId() {
-        return catalog.hasClusterId() ? catalog.clusterId() : deriveClusterId(firstCatalog);
-    }
-
     public KeyRegistry getKeys() {
         return keys;
     }
@@ -78,11 +67,7 @@ public final class CatalogLog implements RecordStore {
         return Collections.unmodifiableMap(records);
     }
 
-    /** Gives a catalog without a clusterId the one of this log. */
-    public void appendCatalog(Catalog changed, Consumer<Catalog> onCommitted) {
-        Catalog next = changed.hasClusterId()
-                ? changed
-                : changed.withClusterId(deriveClusterId(firstCatalog.isCommitted() ? firstCatalog : changed));
+    public void appendCatalog(Catalog next, Consumer<Catalog> onCommitted) {
         appendDocument(
                 new Document(CatalogChange.computeChange(catalog, next), null, null), () -> onCommitted.accept(next));
     }
@@ -113,16 +98,6 @@ public final class CatalogLog implements RecordStore {
         log.close();
     }
 
-    /** The result is not random, so that a restored backup of release 0.2.0 gets the clusterId that the upgrade gave its cluster. */
-    private static String deriveClusterId(Catalog first) {
-        String origin = first.members().stream()
-                .map(member -> member.getInternalAddress().toString())
-                .collect(Collectors.joining(
-                        ",", first.version() + "," + first.keys().secretFingerprint() + ",", ""));
-        return HexFormat.of()
-                .toHexDigits(UUID.nameUUIDFromBytes(origin.getBytes(UTF_8)).getMostSignificantBits());
-    }
-
     private void appendDocument(Document document, Runnable onCommitted) {
         applyDocument(document);
         log.appendDocument(Json.formatJson(document), onCommitted);
@@ -131,7 +106,6 @@ public final class CatalogLog implements RecordStore {
     private void applyDocument(Document document) {
         if (document.change() != null) {
             catalog = document.change().applyTo(catalog);
-            firstCatalog = firstCatalog.isCommitted() ? firstCatalog : catalog;
         }
         if (document.key() != null) {
             keys.addKey(document.key());

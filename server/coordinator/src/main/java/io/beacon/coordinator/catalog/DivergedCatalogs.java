@@ -48,13 +48,12 @@ public record DivergedCatalogs(Catalog ancestor, Catalog stored, Catalog copy) {
                                         .filter(removed -> members.stream().noneMatch(removed::hasSameRoleAndAddress))
                                         .toList()),
                         mergedPairs.tradingStatusesByPairId(),
-                        copy.hasClusterId() ? copy.clusterId() : stored.clusterId(),
+                        stored.clusterId(),
                         SkippedVersions.computeIntersection(stored, copy),
                         mergedPairs.statusRevisionsByPairId(),
                         CommandVersions.mergeVersions(
                                 CommandVersions.selectNewestVersions(stored.commandVersionsByTarget()),
                                 copy.commandVersionsByTarget()),
-                        stored.legacyOrigin(),
                         Math.max(stored.featureLevel(), copy.featureLevel()))
                 .withMembers(members);
         return renumberDisplacedMembers(merged, addedMembers);

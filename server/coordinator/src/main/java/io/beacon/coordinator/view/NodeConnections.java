@@ -91,7 +91,7 @@ public final class NodeConnections {
 
         private long catalogVersion;
         private long sentCatalogVersion;
-        private long refusedCatalogVersion;
+
         /** When the node last reported a catalog that was not older than the view's. */
         private long catalogCurrentNanos = RunClock.NEVER;
 
@@ -144,12 +144,8 @@ public final class NodeConnections {
                 case CatalogFragmentDecoder.TEMPLATE_ID, CatalogUpdateDecoder.TEMPLATE_ID -> {
                     Catalog received =
                             catalogReceiver.decodeFrame(connection, context.view.getCatalog(), buffer, offset);
-                    if (received != null && !context.copies.tryAdoptCopy(received)) {
-                        LOG.warn(
-                                "ignoring a catalog that may be another cluster's: version={}, clusterId={}",
-                                received.version(),
-                                received.clusterId());
-                        refusedCatalogVersion = received.version();
+                    if (received != null) {
+                        context.copies.adoptCatalog(received);
                     }
                 }
                 case PeerReportDecoder.TEMPLATE_ID -> onPeerReport(Messages.wrapMessage(peerReport, buffer, offset));
@@ -220,11 +216,7 @@ public final class NodeConnections {
         private void onHeartbeat(Connection connection, NodeHeartbeatDecoder message) {
             openConnection = connection;
 
-            catalogVersion = message.catalogVersion() == refusedCatalogVersion
-                            && refusedCatalogVersion
-                                    != context.view.getCatalog().version()
-                    ? 0
-                    : message.catalogVersion();
+            catalogVersion = message.catalogVersion();
             String detail = message.detail();
             notReadyReason = message.ready() == BooleanType.TRUE ? null : detail;
             degradedReason = notReadyReason != null || detail.isEmpty() ? null : detail;

@@ -163,7 +163,7 @@ public final class JournalBackup {
     }
 
     /** Applies {@link ClusterMarkers#verifyMarker} to the backups of all groups. */
-    String verifyClusterId(String expectedId) throws IOException {
+    public String verifyClusterId(String expectedId) throws IOException {
         String clusterId = expectedId;
         for (String name : listMemberNames()) {
             clusterId = ClusterMarkers.verifyMarker(directory.resolve(name), clusterId);

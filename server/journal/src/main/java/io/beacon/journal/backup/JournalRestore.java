@@ -10,7 +10,6 @@ import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.Marker;
 import io.beacon.journal.storage.SegmentFormat;
 import io.beacon.runtime.disk.FileDisk;
-import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -27,6 +26,7 @@ public final class JournalRestore {
     private final Catalog catalog;
     private final @Nullable Offload offload;
 
+    /** The restored replicas belong to the cluster that catalog names. */
     public JournalRestore(JournalBackup backup, Catalog catalog, @Nullable Offload offload) {
         this.backup = backup;
         this.catalog = catalog;
@@ -36,8 +36,8 @@ public final class JournalRestore {
     /** Gives a replica without a journal the state of the backup. After an interruption it does not start until this is repeated. */
     public Manifest restoreReplica(Member replica, Path dataDirectory) throws IOException {
         Manifest manifest = readVerifiedManifest(replica);
-        String clusterId = ClusterMarkers.verifyMarker(
-                dataDirectory.resolve(JournalFiles.WAL_DIRECTORY), backup.verifyClusterId(ClusterIdentity.NONE));
+        String clusterId =
+                ClusterMarkers.verifyMarker(dataDirectory.resolve(JournalFiles.WAL_DIRECTORY), catalog.clusterId());
         try (FileDisk disk = FileDisk.open(dataDirectory)) {
             JournalFiles files = new JournalFiles(disk, replica.index());
             files.offloadedId().set(Marker.OFFLOADED_ID.readValue(files));

@@ -1,0 +1,44 @@
+# Cluster identity
+
+## Problem
+
+Release 0.3.0 derived the identifier from the catalog log, so an empty member and the data of 0.2.0 took it from the first peer that
+answered. With one replica on the directory of a 0.2.0 staging cluster, 40 foreign orders entered the book. An empty member that first
+reached a foreign one joined that cluster, and an empty coordinator adopted a foreign catalog. Each earlier fix had added a guess from
+secrets and addresses (`LegacyOrigin`, the origins in `CatalogCopies`).
+
+## Decision
+
+The identifier is an input of the process, as in Kafka's KRaft. `MachineIdentity` decides it before the first link, every part of a
+member's directory is checked against it and marked before it gets data, and the handshake only compares two strings. No catalog code
+decides anything by cluster any more. [The manual](../docs/cluster-identity.md) has the rules.
+
+| Option for its source | Result |
+|---|---|
+| A mandatory `cluster_id`, or a format command | The only one without a gap, but every documented set-up on several machines would stop starting. Kept as the recommended key. |
+| In or beside the secret file | Clusters that share a secret would share it, and systemd mounts that directory read-only. |
+| Always a hash of the secret and the addresses | A cluster that is deleted and created again on one machine would accept its predecessor's disks, which 0.3.0 refused. |
+| Always random, stored in the data directory | Machines that start separately would never agree. |
+| Random where one command sees the whole cluster, and otherwise the hash | Chosen. |
+
+`secret stage` appends the first secret's fingerprint to the new secret, so a replacement machine computes the same hash after a rotation.
+
+`cluster start MEMBER` on a machine without any data copies the identifier from the leader's committed catalog, as an operator would. This
+keeps `member add` working for a cluster that `cluster start` created. A foreign coordinator cannot be that leader, because it links with
+no replica. `beacon node` never asks.
+
+## What cannot be decided
+
+Without `cluster_id`, a new machine's only inputs are the cluster file and the secret. If two clusters that were both created with
+`beacon node` have the same of both, no rule can give their machines different identifiers and still give one cluster's machines the same
+one. Release 0.3.0 told such clusters apart once their members had data, at the price of learning from peers.
+
+## Restored copies
+
+A copy kept the original's identifier and secret, so only its addresses kept its gateway out of the original. A restore at entirely new
+addresses now gets the hash as its identifier, which the copy's other machines compute too. The leader appends it to the restored log.
+
+## Tests
+
+`MachineIdentityTest`, `TransportSecurityTest`, `ClusterIdentityIT` and `StoredDataIT`. They replace the simulated tests of foreign disks and
+catalogs, because simulated links have no handshake, and no such data reaches a replica or a coordinator any more.

@@ -1,0 +1,52 @@
+package io.beacon.cli;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.MemberNumbering;
+import io.beacon.node.MachineIdentity;
+import io.beacon.runtime.security.ClusterIdentity;
+import java.io.IOException;
+
+/** Decides whether a restore continues the backup's cluster, or creates a separate copy, which never links with the original. */
+final class RestoredIdentity {
+    private RestoredIdentity() {}
+
+    /**
+     * Returns the clusterId of the restored replicas. Throws IllegalArgumentException if the machine belongs to another cluster.
+     *
+     * @param backupId is NONE for a backup of release 0.2.0
+     * @param stored the backup's catalog, or {@link Catalog#EMPTY} if this machine lacks that part of the backup
+     */
+    static String selectClusterId(ClusterFile file, String backupId, Catalog stored, boolean copyRequested)
+            throws IOException {
+        MachineIdentity machine = new MachineIdentity(file);
+        String machineId = machine.findClusterId();
+        boolean assigned = !machineId.equals(ClusterIdentity.NONE);
+        if (backupId.equals(ClusterIdentity.NONE)) {
+            return assigned ? machineId : file.deriveClusterId();
+        }
+        boolean configured = !file.getConfiguredClusterId().equals(ClusterIdentity.NONE);
+        boolean hasData = assigned && machine.hasMemberData();
+        boolean copy = copyRequested || (!hasData && describesSeparateCopy(file.getDeclaredCatalog(), stored));
+        String unassignedId = copy ? file.deriveClusterId() : backupId;
+        String clusterId = configured || hasData ? machineId : unassignedId;
+        if (copy && clusterId.equals(backupId)) {
+            throw new IllegalArgumentException(
+                    "a separate copy needs another cluster_id than the original: clusterId=" + backupId
+                            + "; set a new one in the cluster file and add --as-copy, or, to move the original, list its replicas in restored_journals");
+        }
+        if (!copyRequested && !clusterId.equals(backupId) && clusterId.equals(machineId)) {
+            throw new IllegalArgumentException(
+                    "the backup has the data of another cluster than this machine's: backupClusterId=" + backupId
+                            + ", expectedClusterId=" + machineId
+                            + "; to make this cluster a copy of that one, empty the directories of all its members and add --as-copy");
+        }
+        return clusterId;
+    }
+
+    private static boolean describesSeparateCopy(Catalog file, Catalog stored) {
+        return stored.isCommitted()
+                && file.memberChanges().added().isEmpty()
+                && MemberNumbering.isRelocated(file, stored);
+    }
+}
