@@ -272,6 +272,20 @@
         </group>
     </sbe:message>
 
+  <!-- Gateway to each coordinator, before a PeerReport that changes a status and while the list grows: the pairs on
+       which commands wait for a partition that is not RESPONSIVE. -->
+  <sbe:message name="WaitingPairs" id="186">
+    <group name="pairs" id="1">
+      <field name="pairId" id="2" type="int32"/>
+    </group>
+  </sbe:message>
+
+  <!-- A partition's probe thread to each coordinator, on a connection of its own: first, and after each Ping. -->
+  <sbe:message name="ProbeResponse" id="187">
+    <field name="partitionId" id="1" type="int32"/>
+    <field name="incarnation" id="2" type="int64"/>
+  </sbe:message>
+
   <!-- Leader to each node, periodically, and from that node to each coordinator. -->
   <sbe:message name="RelayedLeaderHeartbeat" id="193"/>
 

@@ -2,18 +2,18 @@ package io.beacon.runtime;
 
 /** A failure timeout that stays above the recent delays of peers that had not failed, as on a contended host. */
 public final class AdaptiveTimeout {
-    /** The timeout is this multiple of the longest recent delay. */
-    private static final double DELAY_FACTOR = 2.5;
-
     private static final double DECAY_NANOS = 15e9;
 
     private final RunClock clock;
+private final double delayFactor;
     private final long minNanos;
     private final long maxNanos;
     private double raisedNanos;
     private long raiseTimeNanos;
 
-    public AdaptiveTimeout(RunClock clock, long minNanos, long maxNanos) {
+    /** The timeout is delayFactor times the longest recent delay. */
+public AdaptiveTimeout(RunClock clock, double delayFactor, long minNanos, long maxNanos) {
+this.delayFactor = delayFactor;
         this.clock = clock;
         this.minNanos = minNanos;
         this.maxNanos = maxNanos;
@@ -21,7 +21,7 @@ public final class AdaptiveTimeout {
 
     /** Records a silence or a wait that ended with a response. */
     public void recordDelay(long delayNanos) {
-        double requiredNanos = Math.min(DELAY_FACTOR * delayNanos, (double) maxNanos);
+        double requiredNanos = Math.min(delayFactor * delayNanos, (double) maxNanos);
         if (requiredNanos > minNanos && requiredNanos > getNanos()) {
             raisedNanos = requiredNanos;
             raiseTimeNanos = clock.getNanos();

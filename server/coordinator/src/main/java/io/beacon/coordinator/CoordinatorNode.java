@@ -65,7 +65,7 @@ public final class CoordinatorNode {
         election = new LeaderElection(
                 environment, context, store, apiKeys, connections::distributeCatalog, this::runRound);
         admin = new AdminService(context, election::getLeader, election::resignLeadership);
-        verdicts = new PartitionVerdicts(environment, context);
+        verdicts = new PartitionVerdicts(environment, context, this::runRound);
         isolation = new LeaderIsolation(context);
         actingLeader = new ActingLeader(context, verdicts, store);
     }

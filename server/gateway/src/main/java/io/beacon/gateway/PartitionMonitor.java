@@ -1,5 +1,7 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.codec.WaitingPairsEncoder;
+import io.beacon.protocol.MessageBuffer;
 import static io.beacon.runtime.PeerLiveness.SLOW_FACTOR;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -22,22 +24,17 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reports to the coordinators whether this gateway gets results from each partition. Any frame shows that a partition
- * runs, so it is pinged only periodically and while its results are overdue. A ping needs no journal, which tells a
- * stopped or slow partition from one that waits for its journal group. A reference partition is pinged at the same time,
- * so that a delay in this gateway counts against nobody.
+ * Reports to the coordinators which partitions delay this gateway's commands, and on which pairs. Any frame shows that a
+ * partition runs, so it is pinged only periodically and while its results are overdue. A ping needs no journal, which tells a
+ * stalled partition from one that waits for its journal group. A reference partition is pinged at the same time, so that a
+ * delay in this gateway counts against nobody. A report is only a suspicion; the coordinator finds the cause.
  */
 final class PartitionMonitor {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(4);
-    private static final int DELAY_DECAY_TICK_COUNT = 125;
-    private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(20);
-    /** A command takes about four of the partition's rounds, and a ping one. */
-    private static final long MIN_SLOW_RESPONSE_NANOS = MIN_TIMEOUT_NANOS / 4;
-
+    private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(12);
+    private static final long MIN_LATE_NANOS = MILLISECONDS.toNanos(20);
     private static final long UNREACHABLE_NANOS = MILLISECONDS.toNanos(400);
 
-    /** A partition that has just started stalls this long while it compiles code and touches memory. */
-    private static final long STARTUP_STALL_NANOS = MILLISECONDS.toNanos(40);
     /** A partition that sends, but neither responds nor returns results for this long, receives nothing. */
     private static final long ONE_WAY_CUT_NANOS = MILLISECONDS.toNanos(600);
 
@@ -66,17 +63,15 @@ final class PartitionMonitor {
     private final Supplier<Catalog> catalogSource;
     private final ShardPipe pipe;
     private final RunClock clock;
-    private final AdaptiveTimeout timeout;
+    private final MessageBuffer message = new MessageBuffer();
+private final List<PairChannel> waitingChannels = new ArrayList<>();
     private final PeerStatuses statuses = new PeerStatuses();
     private final List<Peer> peers = new ArrayList<>();
     private final Int2ObjectHashMap<Peer> peersByPartitionId = new Int2ObjectHashMap<>();
     private final Runnable tickTask = this::onTick;
     private boolean tickScheduled;
-    private long tickDueNanos;
-    /** The recent peak of this thread's own delays. On a contended machine, the partitions have them too. */
-    private long tickDelayNanos;
-
-    private @Nullable Peer referencePeer;
+    private int reportedPairCount;
+private @Nullable Peer referencePeer;
     private long referenceResponseNanos;
 
     PartitionMonitor(ShardResources resources, Router router, Supplier<Catalog> catalogSource, ShardPipe pipe) {
@@ -86,10 +81,7 @@ final class PartitionMonitor {
         this.catalogSource = catalogSource;
         this.pipe = pipe;
         clock = new RunClock(environment, 2 * TICK_NANOS);
-        // The timeout also decays between ticks.
-        timeout = new AdaptiveTimeout(new RunClock(environment, Long.MAX_VALUE), MIN_TIMEOUT_NANOS, UNREACHABLE_NANOS);
-        timeout.recordDelay(STARTUP_STALL_NANOS);
-    }
+        }
 
     void start() {
         router.getPartitionLinks().addFrameListener(this::onFrame);
@@ -106,10 +98,6 @@ final class PartitionMonitor {
         Peer peer = peersByPartitionId.get(partitionId);
         if (peer == null) {
             return;
-        }
-        long stallNanos = peer.getStallNanos();
-        if (stallNanos < UNREACHABLE_NANOS) {
-            timeout.recordDelay(stallNanos);
         }
         peer.frames.recordResponse();
         if (pingResponse) {
@@ -128,6 +116,7 @@ final class PartitionMonitor {
         }
         peers.forEach(this::sendPing);
         statuses.broadcastReport(pipe::sendReport);
+reportedPairCount = 0; // The next tick renews the list.
     }
 
     private void sendPing(Peer peer) {
@@ -140,21 +129,31 @@ final class PartitionMonitor {
     private void scheduleTick() {
         if (!tickScheduled) {
             tickScheduled = true;
-            tickDueNanos = environment.getMonotonicNanos() + TICK_NANOS;
             environment.schedule(TICK_NANOS, tickTask);
         }
     }
 
     private void onTick() {
         tickScheduled = false;
-        tickDelayNanos = Math.max(
-                tickDelayNanos - tickDelayNanos / DELAY_DECAY_TICK_COUNT,
-                Math.min(environment.getMonotonicNanos() - tickDueNanos, UNREACHABLE_NANOS / SLOW_FACTOR));
-        peers.forEach(peer -> peer.resultDelayNanos = 0);
+        waitingChannels.clear();
+peers.forEach(peer -> peer.resultDelayNanos = 0);
         recordResultDelay(router.getRegistryChannel());
         router.getTradingChannels().forEach(this::recordResultDelay);
-        if (!peers.isEmpty() && updateStatuses()) {
+        boolean changed = !peers.isEmpty() && updateStatuses();
+        reportWaitingPairs(changed);
+        if (changed) {
             statuses.broadcastReport(pipe::sendReport);
+        }
+    }
+
+    /** The list precedes each new status, and is sent again when it has grown by a quarter. */
+    private void reportWaitingPairs(boolean statusChanged) {
+        waitingChannels.removeIf(channel -> statuses.getStatus(Role.PARTITION, channel.getOwnerPartitionId()) == PeerStatus.RESPONSIVE);
+        if (statusChanged || 4 * waitingChannels.size() > 5 * reportedPairCount) {
+            reportedPairCount = waitingChannels.size();
+            WaitingPairsEncoder.PairsEncoder rows = message.beginMessage(new WaitingPairsEncoder()).pairsCount(reportedPairCount);
+            waitingChannels.forEach(channel -> rows.next().pairId(channel.getPairId()));
+            pipe.sendReport(message.getBuffer(), message.getLength());
         }
     }
 
@@ -163,6 +162,7 @@ final class PartitionMonitor {
         Peer peer = delayNanos == 0 ? null : peersByPartitionId.get(channel.getOwnerPartitionId());
         if (peer != null) {
             peer.resultDelayNanos = Math.max(peer.resultDelayNanos, delayNanos);
+waitingChannels.add(channel);
         }
     }
 
@@ -180,7 +180,7 @@ final class PartitionMonitor {
         boolean probing = false;
         for (Peer peer : peers) {
             long otherDelayNanos = (totalDelayNanos - peer.peakDelayNanos) / Math.max(1, delayedCount - 1);
-            boolean late = peer.peakDelayNanos >= Math.max(MIN_TIMEOUT_NANOS, SLOW_FACTOR * otherDelayNanos);
+            boolean late = peer.peakDelayNanos >= Math.max(MIN_LATE_NANOS, SLOW_FACTOR * otherDelayNanos);
             changed |= statuses.setStatus(Role.PARTITION, peer.partitionId, classifyPeer(peer, late));
             boolean overdue =
                     late || (peer.resultDelayNanos >= TICK_NANOS && peer.frames.getSilenceNanos() >= TICK_NANOS);
@@ -201,27 +201,23 @@ final class PartitionMonitor {
                 || Math.min(peer.pings.getWaitNanos(), peer.resultDelayNanos) >= ONE_WAY_CUT_NANOS) {
             return PeerStatus.UNREACHABLE;
         }
-        if (stallNanos >= MIN_TIMEOUT_NANOS && isUnresponsive(peer, stallNanos)) {
+        if (stallNanos >= MIN_STALL_NANOS && isUnresponsive(peer, stallNanos)) {
             return PeerStatus.UNRESPONSIVE;
         }
-        if (!late) {
-            return PeerStatus.RESPONSIVE;
-        }
-        long slowNanos = Math.max(MIN_SLOW_RESPONSE_NANOS, SLOW_FACTOR * getReferenceNanos());
-        return peer.pings.getMeanResponseTimeNanos() >= slowNanos ? PeerStatus.SLOW : PeerStatus.LATE;
+        return late ? PeerStatus.LATE : PeerStatus.RESPONSIVE;
     }
 
     /** A stall counts once it delays a command, and then until it ends. */
     private boolean isUnresponsive(Peer peer, long stallNanos) {
         return statuses.getStatus(Role.PARTITION, peer.partitionId) == PeerStatus.UNRESPONSIVE
                 || (peer.resultDelayNanos > 0
-                        && stallNanos >= Math.max(timeout.getNanos(), SLOW_FACTOR * getReferenceNanos()));
+                        && stallNanos >= SLOW_FACTOR * getReferenceNanos());
     }
 
     /** The reference is the partition that has responded fastest. It changes only between two pings, or if it stalls too. */
     private void pingReferencePeer() {
         if (referencePeer != null && referencePeer.pings.isWaiting()) {
-            if (referencePeer.pings.getWaitNanos() < MIN_TIMEOUT_NANOS / 2) {
+            if (referencePeer.pings.getWaitNanos() < MIN_STALL_NANOS) {
                 return;
             }
             referenceResponseNanos = getReferenceNanos();
@@ -235,7 +231,7 @@ final class PartitionMonitor {
 
     private long getReferenceNanos() {
         return Math.max(
-                Math.max(referenceResponseNanos, tickDelayNanos),
+                referenceResponseNanos,
                 referencePeer == null ? 0 : referencePeer.pings.getWaitNanos());
     }
 }

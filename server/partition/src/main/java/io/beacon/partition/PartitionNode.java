@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import io.beacon.cluster.ProbeResponder;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
@@ -88,7 +89,16 @@ public final class PartitionNode {
         onTick();
     }
 
-    /** Returns the entries in memory, which is 0 when every pair is idle. */
+    /** Call on a second environment of this process. */
+    public void startProbeResponder(Environment environment, Catalog fileCatalog) {
+        new ProbeResponder(environment, member.index(), context.getIncarnation()).start(fileCatalog);
+    }
+
+    public int getHostedPairCount() {
+return pairs.getPairs().length;
+}
+
+/** Returns the entries in memory, which is 0 when every pair is idle. */
     public long getQueuedEntryCount() {
         long entryCount = 0;
         for (PairLifecycle pair : pairs.getPairs()) {

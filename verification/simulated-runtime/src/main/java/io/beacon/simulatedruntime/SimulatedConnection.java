@@ -315,7 +315,8 @@ final class SimulatedConnection implements Connection {
         receiveView.wrap(frame);
         peer.notifyObservers(network.deliveryObservers, receiveView);
         if (open) {
-            callHandler(() -> opened.onFrame(this, receiveView, PREFIX_LENGTH, frame.length - PREFIX_LENGTH));
+            environment.recordReceivedFrame();
+callHandler(() -> opened.onFrame(this, receiveView, PREFIX_LENGTH, frame.length - PREFIX_LENGTH));
         }
         Arrays.fill(frame, POISON);
     }

@@ -32,6 +32,9 @@ final class SimulatedEnvironment implements Environment {
     private final ArrayDeque<Runnable> deferredCallbacks = new ArrayDeque<>();
     private boolean roundScheduled;
     private long busyNanos;
+private CpuCost cpuCost = CpuCost.NONE;
+private int receivedFrameCount;
+private boolean computing;
 
     SimulatedEnvironment(SimulatedWorld world, SimulatedProcess process) {
         this.world = world;
@@ -141,7 +144,7 @@ final class SimulatedEnvironment implements Environment {
         if (!process.isAlive()) {
             return;
         }
-        if (process.isPaused() || !deferredCallbacks.isEmpty()) {
+        if (process.isPaused() || computing || !deferredCallbacks.isEmpty()) {
             deferredCallbacks.add(callback);
         } else {
             runCallback(callback);
@@ -150,14 +153,22 @@ final class SimulatedEnvironment implements Environment {
 
     void resume() {
         world.schedule(world.random.nextLong(MAX_ROUND_NANOS), () -> {
-            while (process.isAlive() && !process.isPaused() && !deferredCallbacks.isEmpty()) {
+            while (process.isAlive() && !process.isPaused() && !computing && !deferredCallbacks.isEmpty()) {
                 requestRound();
                 runCallback(deferredCallbacks.poll());
             }
         });
     }
 
-    void requestFlush(SimulatedConnection connection) {
+    void setCpuCost(CpuCost cost) {
+cpuCost = cost;
+}
+
+void recordReceivedFrame() {
+receivedFrameCount++;
+}
+
+void requestFlush(SimulatedConnection connection) {
         dirtyConnections.add(connection);
         requestRound();
     }
@@ -188,11 +199,27 @@ final class SimulatedEnvironment implements Environment {
             roundScheduled = true;
             long roundNanos = world.random.nextLong(MIN_ROUND_NANOS, MAX_ROUND_NANOS) + process.getRoundDelayNanos();
             busyNanos += roundNanos;
-            world.schedule(roundNanos, () -> runOrDefer(this::runRound));
+            world.schedule(roundNanos, () -> runOrDefer(this::startRound));
         }
     }
 
-    private void runRound() {
+    private void startRound() {
+ long cpuNanos = cpuCost.computeRoundNanos(receivedFrameCount);
+ receivedFrameCount = 0;
+ if (cpuNanos == 0) {
+   runRound();
+   return;
+ }
+ computing = true;
+ world.schedule(cpuNanos, () -> {
+   computing = false;
+   busyNanos += cpuNanos;
+   deferredCallbacks.addFirst(this::runRound);
+   resume();
+ });
+}
+
+private void runRound() {
         boolean hasMoreWork = pollers.runPollers();
         while (!dirtyPipes.isEmpty()) {
             dirtyPipes.poll().flush();

@@ -54,7 +54,12 @@ public final class SimulatedProcess {
         roundDelayNanos = delayNanos;
     }
 
-    long getRoundDelayNanos() {
+    /** Applies to the first environment. */
+public void setCpuCost(CpuCost cost) {
+environments.get(0).setCpuCost(cost);
+}
+
+long getRoundDelayNanos() {
         return roundDelayNanos;
     }
 

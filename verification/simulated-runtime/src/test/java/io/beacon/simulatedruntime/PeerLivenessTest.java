@@ -75,7 +75,7 @@ class PeerLivenessTest {
 
     @Test
     void shouldRaiseTheTimeoutAfterADelayAndLowerItAgain() {
-        AdaptiveTimeout timeout = new AdaptiveTimeout(clock, 3 * TICK_NANOS, 40 * TICK_NANOS);
+        AdaptiveTimeout timeout = new AdaptiveTimeout(clock, 2.5, 3 * TICK_NANOS, 40 * TICK_NANOS);
         timeout.recordDelay(TICK_NANOS);
         assertThat(timeout.getNanos()).isEqualTo(3 * TICK_NANOS);
         timeout.recordDelay(4 * TICK_NANOS);

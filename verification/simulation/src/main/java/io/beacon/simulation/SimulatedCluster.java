@@ -91,6 +91,9 @@ final class SimulatedCluster {
                     environment -> new CheckpointServer(environment, member, plan.checkpoint()).start());
         } else if (member.role() == Role.GATEWAY) {
             startGatewayShards(process, member);
+        } else if (member.role() == Role.PARTITION) {
+            PartitionNode node = Objects.requireNonNull(partitions.get(member));
+            process.startEnvironment(environment -> node.startProbeResponder(environment, catalog));
         }
     }
 
@@ -136,7 +139,11 @@ final class SimulatedCluster {
         return getProcess(member).isAlive() && !getProcess(member).isPaused();
     }
 
-    boolean isJournalReady(Member member) {
+    int getHostedPairCount(Member partition) {
+return Objects.requireNonNull(partitions.get(partition)).getHostedPairCount();
+}
+
+boolean isJournalReady(Member member) {
         return getProcess(member).isAlive()
                 && Objects.requireNonNull(journals.get(member)).getNotReadyReason() == null;
     }

@@ -29,7 +29,6 @@ class CutoverRecoveryTest {
             new ScriptedRun(1, TestPlans.createPlan("coordinator: {recovery_target_millis: 0}"));
     private Member standby;
 
-    /** The gateways' timeouts start at 100 ms, and reach their minimum within 30 s. */
     private void findStandby(long idleNanos) {
         run.world.runFor(idleNanos);
         run.simulation.workload.startSending(1_000);
@@ -54,7 +53,6 @@ class CutoverRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the gateways' timeout starts at 100 ms", withExceptions = BrokenPromiseException.class)
     void shouldAbandonACutoverSoonAfterTheClusterStarts() {
         findStandby(0);
         long fenceNanos = measureFenceNanos(MigrationPhase.CUTOVER, false);

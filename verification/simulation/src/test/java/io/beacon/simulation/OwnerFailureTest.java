@@ -41,7 +41,6 @@ class OwnerFailureTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the gateways' timeout starts at 100 ms", withExceptions = BrokenPromiseException.class)
     void shouldContinueOnTheStandbySoonAfterTheClusterStarts() {
         long maxAckNanos = 0;
         for (NodeFault fault : List.of(
@@ -209,7 +208,7 @@ class OwnerFailureTest {
         assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.source);
     }
 
-    /** Starts enough traders that both gateways have some, and waits until their timeouts have reached the minimum. */
+    /** Starts enough traders that both gateways have some. */
     private void startRun(String settings) {
         startRun(settings, 30 * SECOND);
     }

@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
@@ -161,9 +162,25 @@ class OwnershipStabilityTest {
         assertThat(countFencesWithSchedulingDelays(10)).isZero();
     }
 
-    @Test
+    /** A run queue delays each thread separately, and a thread that has slept gets the processor first. */
+@ParameterizedTest
+@ValueSource(ints = {25, 50, 200})
+void shouldKeepOwnerWhileAllEventLoopsHaveLongSchedulingDelays(int delayMillis) {
+ ScriptedRun run = startTradingWithStandby();
+ LivenessCheck check = new LivenessCheck(run.simulation);
+
+ for (int delayIndex = 0; delayIndex < 50; delayIndex++) {
+   AtomicLong delayNanos = new AtomicLong(delayMillis * MILLISECOND);
+   run.cluster.getProcess(run.cluster.getMember(Role.PARTITION, delayIndex % 3)).setCpuCost(frameCount -> delayNanos.getAndSet(0));
+   run.world.runFor(100 * MILLISECOND);
+ }
+
+ assertThat(check.getFenceCount()).isZero();
+}
+
+@Test
     @ExpectedToFail(
-            value = "the first stall causes a takeover before contention is known",
+            value = "until it ends, the first pause of a whole process looks like a power loss",
             withExceptions = BrokenPromiseException.class)
     void shouldKeepOwnerWhileAllPartitionsHaveLongSchedulingDelays() {
         long fenceCount = countFencesWithSchedulingDelays(50);

@@ -13,7 +13,10 @@ import java.util.Map;
 
 /** Tells an owner that is cut off from its journal group from one whose group is down or slow. */
 public final class CommitStalls {
-    /** The timeout's multiple while no other partition uses the group, so nothing shows that it works. */
+    /** A shorter stall is never a fault. */
+public static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(50);
+
+/** The timeout's multiple while no other partition uses the group, so nothing shows that it works. */
     private static final int IDLE_GROUP_FACTOR = 4;
     /** The timeout's multiple while other partitions stall too, which points to the group's disks. */
     private static final int SHARED_STALL_FACTOR = 20;
@@ -27,11 +30,17 @@ public final class CommitStalls {
     /** By journal group: when no running partition reached it. Partitions reconnect at different times after that. */
     private final Map<Integer, Long> groupUnreachableNanos = new HashMap<>();
 
+/** The result of {@link #computeTimeoutFactor} in this round. */
+private final Map<Writer, Integer> timeoutFactorsByWriter = new HashMap<>();
+
+private record Writer(PartitionView partition, int group) {}
+
     public CommitStalls(CoordinatorContext context) {
         this.context = context;
     }
 
     public void updateQuorums() {
+timeoutFactorsByWriter.clear();
         for (int group = context.view.getCatalog().getJournalGroupCount() - 1; group >= 0; group--) {
             if (!recordJournalContacts(group)) {
                 groupUnreachableNanos.put(group, context.clock.getNanos());
@@ -79,41 +88,42 @@ public final class CommitStalls {
                 && context.clock.getNanos() - startNanos >= PROBE_SKEW_NANOS << doublingCount;
     }
 
-    boolean isCutOff(PairCopy owner) {
-        long timeoutNanos = MILLISECONDS.toNanos(context.settings.commitStallTimeoutMillis());
-        if (owner.commitStallNanos < Math.min(timeoutNanos, PROBE_SKEW_NANOS)) {
-            return false;
-        }
-        if (isCutOffAlone(owner.partition, owner.pair)
-                && context.clock.hasElapsed(
-                        groupUnreachableNanos.getOrDefault(owner.pair.definition.journalGroup(), RunClock.NEVER),
-                        context.settings.commitStallTimeoutMillis())) {
-            return true;
-        }
-        if (owner.commitStallNanos < timeoutNanos) {
-            return false;
-        }
-        long nowNanos = context.clock.getNanos();
-        long stallNanos = Math.min(owner.commitStallNanos, nowNanos - getQuorumMissingNanos(owner.pair));
-        int othersCommitting = 0;
-        int othersStalling = 0;
-        for (PairView pair : context.view.pairs) {
-            PairCopy other = pair.lastOwner;
-            if (other == null
-                    || other.partition == owner.partition
-                    || other.role != PairRole.OWNER
-                    || pair.definition.journalGroup() != owner.pair.definition.journalGroup()
-                    || !context.failures.isRunning(other.partition)) {
-                continue;
-            }
-            if (other.commitStallNanos >= timeoutNanos / 2) {
-                othersStalling++;
-            } else if (nowNanos - other.progressNanos < timeoutNanos / 2) {
-                othersCommitting++;
-            }
-        }
-        int factor =
-                othersCommitting > othersStalling ? 1 : othersStalling == 0 ? IDLE_GROUP_FACTOR : SHARED_STALL_FACTOR;
-        return stallNanos >= factor * timeoutNanos;
-    }
+/** Returns whether the owner's commits stall because it reaches no quorum, while another partition does. */
+boolean isCutOff(PairCopy owner) {
+ return owner.commitStallNanos >= Math.min(getTimeoutNanos(), PROBE_SKEW_NANOS)
+   && isCutOffAlone(owner.partition, owner.pair)
+   && context.clock.hasElapsed(groupUnreachableNanos.getOrDefault(owner.pair.definition.journalGroup(), RunClock.NEVER), context.settings.commitStallTimeoutMillis());
+}
+
+/** Returns whether the owner's commits stall for longer than the state of its journal group explains. */
+boolean isStalled(PairCopy owner) {
+ long stallNanos = Math.min(owner.commitStallNanos, context.clock.getNanos() - getQuorumMissingNanos(owner.pair));
+ return stallNanos >= getTimeoutNanos() && stallNanos >= getTimeoutNanos() * timeoutFactorsByWriter.computeIfAbsent(new Writer(owner.partition, owner.pair.definition.journalGroup()), this::computeTimeoutFactor);
+}
+
+private int computeTimeoutFactor(Writer writer) {
+ long nowNanos = context.clock.getNanos();
+ long recentNanos = getTimeoutNanos() / 2;
+ int committingCount = 0;
+ int stallingCount = 0;
+ for (PartitionView other : context.view.partitions) {
+   if (other == writer.partition() || !context.failures.isRunning(other)) {
+     continue;
+   }
+   for (PairCopy copy : other.copies) {
+     if (copy == copy.pair.lastOwner && copy.role == PairRole.OWNER && copy.pair.definition.journalGroup() == writer.group()) {
+       if (copy.commitStallNanos >= recentNanos) {
+         stallingCount++;
+       } else if (nowNanos - copy.progressNanos < recentNanos) {
+         committingCount++;
+       }
+     }
+   }
+ }
+ return committingCount > stallingCount ? 1 : stallingCount == 0 ? IDLE_GROUP_FACTOR : SHARED_STALL_FACTOR;
+}
+
+private long getTimeoutNanos() {
+ return Math.max(MIN_STALL_NANOS, MILLISECONDS.toNanos(context.settings.commitStallTimeoutMillis()));
+}
 }

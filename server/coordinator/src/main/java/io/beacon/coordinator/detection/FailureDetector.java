@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
 public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 
+/** The timeout is this multiple of the longest recent gap between two heartbeats. */
+private static final double GAP_FACTOR = 2.5;
+
     private final ClusterView view;
     private final RunClock clock;
 
@@ -51,7 +54,7 @@ public final class FailureDetector {
         maxGraceNanos = MILLISECONDS.toNanos(settings.reconnectGraceMillis());
         timeoutNanos = minTimeoutNanos;
         timeout =
-                new AdaptiveTimeout(clock, minTimeoutNanos, MILLISECONDS.toNanos(settings.maxHeartbeatTimeoutMillis()));
+                new AdaptiveTimeout(clock, GAP_FACTOR, minTimeoutNanos, MILLISECONDS.toNanos(settings.maxHeartbeatTimeoutMillis()));
     }
 
     public void recordHeartbeat(NodeView node, @Nullable String notReadyReason) {
@@ -77,7 +80,7 @@ public final class FailureDetector {
     }
 
     public void recordDisconnect(NodeView node) {
-        node.closedAfterTimeout = !isRunning(node);
+        node.closedAfterTimeout = !isRunning(node) || (node instanceof PartitionView && node.heartbeats.getSilenceNanos() >= timeoutNanos);
         node.connection = null;
         if (view.partitions.stream().noneMatch(partition -> partition.connection != null)) {
             contactNanos = Math.min(contactNanos, clock.getNanos() - minTimeoutNanos);
@@ -130,13 +133,14 @@ public final class FailureDetector {
         return contactNanos;
     }
 
-    public boolean isRunning(NodeView node) {
+    /** A partition whose event loop is busy runs while its process answers probes, until the transport closes its connection. */
+public boolean isRunning(NodeView node) {
         if (node.connection == null) {
             return false;
         }
         long silenceNanos = node.heartbeats.getSilenceNanos();
         return node instanceof PartitionView partition
-                ? partition.reportConnectionNumber == node.connectionNumber && silenceNanos < timeoutNanos
+                ? partition.reportConnectionNumber == node.connectionNumber && Math.min(silenceNanos, partition.process.getSilenceNanos()) < timeoutNanos
                 : silenceNanos < timeoutNanos + CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS;
     }
 

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides from a partition's {@link Verdict} whether a pair should leave it, and which partitions may succeed it. */
 public final class OwnerFaults {
-    /** A takeover takes about this long in any case, so a copy that needs less replay is current. */
+    /** @param optional whether the owner may still serve, so that the takeover needs a move from the budget */
+public record Fault(String description, boolean optional) {}
+
+/** A takeover takes about this long in any case, so a copy that needs less replay is current. */
     private static final long TAKEOVER_MILLIS = 20;
     /** A takeover would also abort the pair's migration, so its mistake costs this much more. */
     private static final long MIGRATION_MILLIS = 100;
@@ -28,20 +31,24 @@ public final class OwnerFaults {
         this.stalls = stalls;
     }
 
-    /** Returns why a running owner should be replaced, or null. */
-    public @Nullable String findFault(PairCopy owner) {
-        if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS
-                && (!context.failures.isLastResort(owner.partition) || hasReadyHost(owner.pair))) {
-            return "most gateways cannot reach it";
-        }
-        if (isReplaceable(owner.partition, owner.pair)) {
-            return "the gateways get no response";
-        }
-        if (isSlow(owner)) {
-            return "it is slow";
-        }
-        return stalls.isCutOff(owner) ? "its commits stalled for " + owner.commitStallNanos / 1_000_000 + " ms" : null;
-    }
+/** Returns why a running owner should be replaced, or null. */
+public @Nullable Fault findFault(PairCopy owner) {
+ if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS && (!context.failures.isLastResort(owner.partition) || hasReadyHost(owner.pair))) {
+   return new Fault("most gateways cannot reach it", false);
+ }
+ boolean cutOff = stalls.isCutOff(owner);
+ if (cutOff || stalls.isStalled(owner)) {
+   return new Fault("its commits stalled for " + owner.commitStallNanos / 1_000_000 + " ms", !cutOff);
+ }
+ if (isReplaceable(owner.partition, owner.pair) && hasWaitingCommands(owner.pair)) {
+   return new Fault("the gateways get no response, so it is slow, stopped or cut off", true);
+ }
+ return isSlow(owner) && hasWaitingCommands(owner.pair) ? new Fault("it is slow", true) : null;
+}
+
+private boolean hasWaitingCommands(PairView pair) {
+ return context.view.nodes.stream().anyMatch(node -> node.waitingPairIds.contains(pair.getId()) && context.failures.isRunning(node));
+}
 
     /** Returns whether a ready partition can serve the pair and has the memory, so that no last resort is needed. */
     public boolean hasReadyHost(PairView pair) {
@@ -53,7 +60,7 @@ public final class OwnerFaults {
 
     /** Returns whether partition has been unresponsive for as long as a needless takeover of the pair would take. */
     public boolean isReplaceable(PartitionView partition, PairView pair) {
-        return partition.verdict == Verdict.UNRESPONSIVE
+        return partition.verdict.isStalled()
                 && pair.copies.stream().anyMatch(copy -> canSucceed(copy.partition, partition, pair));
     }
 
@@ -66,7 +73,7 @@ public final class OwnerFaults {
     /** Returns false for a partition that is probably in the same cut as the owner, or has stalled. */
     public boolean canTakeOver(PartitionView successor, PairView pair) {
         return successor.canServePair(pair)
-                && 2 * successor.heartbeats.getSilenceNanos()
+                && 2 * Math.min(successor.heartbeats.getSilenceNanos(), successor.process.getSilenceNanos())
                         < MILLISECONDS.toNanos(context.settings.heartbeatTimeoutMillis())
                 && !isReplaceable(successor, pair);
     }
@@ -77,23 +84,20 @@ public final class OwnerFaults {
             return false;
         }
         return switch (owner.verdict) {
-            case UNRESPONSIVE -> isHealthy(successor, pair) && isWorthTakeover(pair.findCopy(successor), owner);
+            case PAUSED, UNRESPONSIVE -> isHealthy(successor, pair) && isWorthTakeover(pair.findCopy(successor), owner);
             case SLOW ->
                 isHealthy(successor, pair)
                         && pair.describeMissingMemory(successor) == null
-                        && !isEquallySlow(successor, owner);
-            default -> true;
+                        && isFaster(successor, owner);
+            case CUT_OFF_FROM_GATEWAYS -> true;
+default -> !owner.reachesJournal(pair.definition.journalGroup()) || isHealthy(successor, pair);
         };
     }
 
-    /** An idle partition has no late results, so only pings show that it is slow. A third one rules out this coordinator's delay. */
-    private boolean isEquallySlow(PartitionView successor, PartitionView owner) {
-        return !owner.pingResponses.isSlowerThan(successor.pingResponses, MIN_SLOW_RESPONSE_NANOS)
-                && context.view.partitions.stream()
-                        .anyMatch(other -> other != owner
-                                && context.failures.isRunning(other)
-                                && successor.pingResponses.isSlowerThan(other.pingResponses, MIN_SLOW_RESPONSE_NANOS));
-    }
+/** An idle partition has no late results, so only pings show whether it is slow too. */
+private static boolean isFaster(PartitionView successor, PartitionView owner) {
+ return 2 * successor.pingResponses.getMeanResponseTimeNanos() <= owner.process.getLastPauseNanos();
+}
 
     /** Like the policy's migrations, the replacement of a slow owner is optional. One that has begun comes first. */
     private boolean isSlow(PairCopy owner) {
@@ -106,7 +110,7 @@ public final class OwnerFaults {
 
     private boolean isHealthy(PartitionView partition, PairView pair) {
         return partition.verdict == Verdict.HEALTHY
-                && partition.candidateVerdict == Verdict.HEALTHY
+                && partition.candidateVerdict == Verdict.HEALTHY && !partition.delayed
                 && context.failures.isReady(partition)
                 && partition.canServePair(pair);
     }

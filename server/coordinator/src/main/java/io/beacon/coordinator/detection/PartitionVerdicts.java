@@ -1,5 +1,12 @@
 package io.beacon.coordinator.detection;
 
+import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.AdaptiveTimeout;
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.view.NodeView;
+import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PartitionView;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
@@ -7,10 +14,7 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.detection.ReachabilityMatrix.Column;
 import io.beacon.coordinator.detection.ReachabilityMatrix.Heartbeats;
-import io.beacon.coordinator.detection.ReachabilityMatrix.Load;
-import io.beacon.coordinator.view.NodeView;
-import io.beacon.coordinator.view.PairCopy;
-import io.beacon.coordinator.view.PartitionView;
+import io.beacon.coordinator.detection.ReachabilityMatrix.Execution;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.Environment;
@@ -25,35 +29,31 @@ import org.slf4j.LoggerFactory;
 public final class PartitionVerdicts {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionVerdicts.class);
     private static final long OVERDUE_NANOS = 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS;
-    /** A load is low if a partition replays this multiple of it. */
-    private static final int LOW_LOAD_DIVISOR = 8;
-    /** A new owner may need this long for the commands that have waited for it. */
-    private static final long BACKLOG_MILLIS = 1_000;
-    /** A partition that is slow this soon after another one shares its cause, which no takeover would remove. */
-    private static final long SHARED_SLOWNESS_MILLIS = 3_000;
+    private static final long MIN_PAUSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);
 
-    /** A longer silence was a fault, and not the scheduler's delay. */
-    private static final long MAX_STALL_MILLIS = 1_000;
-    /** Stalls of two partitions within this time show contention, in which a successor would stall too. */
-    private static final long CONTENTION_MILLIS = 15_000;
+/** A partition that is slow this soon after another one shares its cause, which no takeover would remove. */
+    private static final long SHARED_SLOWNESS_MILLIS = 3_000;
 
     private final Environment environment;
     private final CoordinatorContext context;
     private final RunClock clock;
+private final AdaptiveTimeout pauseTimeout;
+private final Runnable onChange;
+private boolean tickScheduled;
     /** The only partition that has been slow since {@link #SHARED_SLOWNESS_MILLIS} without any, or null. */
     private @Nullable PartitionView slowPartition;
 
     private long slowNanos = RunClock.NEVER;
-    private @Nullable PartitionView lastStalledPartition;
-    private long lastStallNanos = RunClock.NEVER;
-    private long contentionNanos = RunClock.NEVER;
     private long sharedUnreachabilityNanos = RunClock.NEVER;
     private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
 
-    public PartitionVerdicts(Environment environment, CoordinatorContext context) {
+    /** onChange runs when a probe has new evidence between two rounds. */
+public PartitionVerdicts(Environment environment, CoordinatorContext context, Runnable onChange) {
+this.onChange = onChange;
         this.environment = environment;
         this.context = context;
         clock = context.clock;
+pauseTimeout = new AdaptiveTimeout(clock, PeerLiveness.SLOW_FACTOR, MIN_PAUSE_TIMEOUT_NANOS, MILLISECONDS.toNanos(context.settings.heartbeatTimeoutMillis()));
     }
 
     /** Call before each round of decisions. */
@@ -66,7 +66,7 @@ public final class PartitionVerdicts {
                 .toList();
         List<PartitionView> partitions = context.view.partitions;
         List<NodeView> indirectGateways = updateIndirectGateways(connectedGateways);
-        partitions.forEach(this::updateProbe);
+        partitions.forEach(this::probePort);
         matrix = new ReachabilityMatrix(partitions.stream()
                 .map(partition -> createColumn(
                         partition,
@@ -78,9 +78,42 @@ public final class PartitionVerdicts {
             sharedUnreachabilityNanos = clock.getNanos();
         }
         for (int index = 0; index < partitions.size(); index++) {
-            confirmVerdict(partitions.get(index), matrix.decideVerdict(index));
-        }
-    }
+            PartitionView partition = partitions.get(index);
+ Column column = matrix.columns().get(index);
+ partition.delayed = column.isDelayed();
+ partition.stalled = column.isStalled();
+ confirmVerdict(partition, matrix.decideVerdict(index));
+ }
+ if (!tickScheduled) {
+   probeProcesses();
+ }
+}
+
+/** Ticks run only while some partition is probed. Returns whether the execution of one has changed. */
+private boolean probeProcesses() {
+ long roundTripNanos = context.view.partitions.stream().filter(context.failures::isRunning)
+    .mapToLong(partition -> partition.pingResponses.getMeanResponseTimeNanos()).min().orElse(0);
+ boolean changed = false;
+ for (PartitionView partition : context.view.partitions) {
+   if (context.failures.isRunning(partition) && (partition.delayed || partition.process.isMeasuringPause())) {
+     Execution previous = classifyExecution(partition);
+     pauseTimeout.recordDelay(partition.process.advanceTick(context.view.respondersByIncarnation.get(partition.incarnation), partition.stalled, roundTripNanos));
+     changed |= classifyExecution(partition) != previous;
+     tickScheduled = true;
+   } else {
+     partition.process.stopMeasuring();
+   }
+ }
+ if (tickScheduled) {
+   environment.schedule(ProcessProbe.TICK_NANOS, () -> {
+     tickScheduled = false;
+     if (probeProcesses()) {
+       onChange.run();
+     }
+   });
+ }
+ return changed;
+}
 
     public boolean hasUnresponsivePartition() {
         return matrix.columns().stream().anyMatch(Column::isUnresponsive);
@@ -110,7 +143,7 @@ public final class PartitionVerdicts {
     }
 
     /** The probe tells a hang from a network cut. It starts early, so that its result precedes the takeover. */
-    private void updateProbe(PartitionView partition) {
+    private void probePort(PartitionView partition) {
         if (2 * partition.heartbeats.getSilenceNanos()
                 < MILLISECONDS.toNanos(context.settings.heartbeatTimeoutMillis())) {
             partition.probeSent = false;
@@ -124,19 +157,10 @@ public final class PartitionVerdicts {
 
     private void confirmVerdict(PartitionView partition, Verdict candidate) {
         if (candidate != partition.candidateVerdict) {
-            if (partition.candidateVerdict == Verdict.UNRESPONSIVE
-                    && candidate.isResponsive()
-                    && !clock.hasElapsed(partition.candidateNanos, MAX_STALL_MILLIS)) {
-                recordEndedStall(partition);
-            }
             partition.candidateVerdict = candidate;
             partition.candidateNanos = clock.getNanos();
         }
-        boolean contended = (candidate == Verdict.UNRESPONSIVE && !clock.hasElapsed(contentionNanos, CONTENTION_MILLIS))
-                || ((candidate == Verdict.UNRESPONSIVE || candidate == Verdict.SLOW)
-                        && haveMostOthersStalled(partition));
-        long confirmationMillis = contended ? context.settings.heartbeatTimeoutMillis() : candidate.confirmationMillis;
-        if (!clock.hasElapsed(partition.candidateNanos, confirmationMillis)) {
+        if (!clock.hasElapsed(partition.candidateNanos, candidate.confirmationMillis)) {
             return;
         }
         // The gateways' links recover from a shared cut or delay at different times.
@@ -152,24 +176,9 @@ public final class PartitionVerdicts {
         }
     }
 
-    /** The gateways do not report a stall that is shorter than their learned timeout, or that delays no command. */
-    private boolean haveMostOthersStalled(PartitionView partition) {
-        List<PartitionView> others = context.view.partitions.stream()
-                .filter(other -> other != partition && context.failures.isRunning(other))
-                .toList();
-        long stalledCount = others.stream()
-                .filter(other -> !clock.hasElapsed(other.skippedReportNanos, CONTENTION_MILLIS))
-                .count();
-        return stalledCount > Math.max(1, others.size() / 2);
-    }
 
-    private void recordEndedStall(PartitionView partition) {
-        if (partition != lastStalledPartition && !clock.hasElapsed(lastStallNanos, CONTENTION_MILLIS)) {
-            contentionNanos = clock.getNanos();
-        }
-        lastStalledPartition = partition;
-        lastStallNanos = clock.getNanos();
-    }
+
+
 
     /** Returns false if other partitions share it. */
     private boolean recordSlowness(PartitionView partition) {
@@ -197,7 +206,7 @@ public final class PartitionVerdicts {
                         .toList(),
                 hearsGateway,
                 partition.notReadyReason == null && hadTimeToConnect(partition),
-                classifyLoad(partition));
+                classifyExecution(partition));
     }
 
     private Heartbeats classifyHeartbeats(PartitionView partition) {
@@ -209,16 +218,10 @@ public final class PartitionVerdicts {
                 : Heartbeats.TIMED_OUT;
     }
 
-    private Load classifyLoad(PartitionView partition) {
-        if (partition.overload.getServedWorkPerSecond() * partition.ownedWorkFraction * LOW_LOAD_DIVISOR
-                > context.settings.replayEntriesPerSecond()) {
-            return Load.HIGH;
-        }
-        for (PairCopy copy : partition.copies) {
-            if (copy.role == PairRole.OWNER && !clock.hasElapsed(copy.roleNanos, BACKLOG_MILLIS)) {
-                return Load.HIGH;
-            }
-        }
-        return partition.overload.isSaturated() ? Load.LOW_BUT_SATURATED : Load.LOW;
-    }
+private Execution classifyExecution(PartitionView partition) {
+ if (partition.process.isPaused(pauseTimeout.getNanos())) {
+  return Execution.PAUSED;
+ }
+ return partition.process.isThrottled() ? Execution.THROTTLED : Execution.RUNNING;
+}
 }

@@ -14,14 +14,12 @@ record ReachabilityMatrix(List<Column> columns) {
         DISCONNECTED
     }
 
-    /** What a partition's load reports show about its late results. */
-    enum Load {
-        /** Its work or a backlog that it has inherited would delay any partition. */
-        HIGH,
-        /** It has little work, and time to spare. */
-        LOW,
-        /** It has little work, but that takes all of its time. */
-        LOW_BUT_SATURATED
+    /** What the {@link ProcessProbe} shows. */
+    enum Execution {
+        /** The process gets CPU time, so its own work causes any delay. */
+        RUNNING,
+        THROTTLED,
+        PAUSED
     }
 
     /**
@@ -40,7 +38,7 @@ record ReachabilityMatrix(List<Column> columns) {
             List<PeerStatus> pingStatuses,
             boolean hearsGateway,
             boolean ready,
-            Load load) {
+            Execution execution) {
 
         private boolean isRunning() {
             return heartbeats == Heartbeats.REGULAR || heartbeats == Heartbeats.OVERDUE;
@@ -69,9 +67,14 @@ record ReachabilityMatrix(List<Column> columns) {
             return hasGatewayMajority(PeerStatus.UNRESPONSIVE);
         }
 
-        private boolean isSlow() {
-            return load != Load.HIGH && hasGatewayMajority(load == Load.LOW ? PeerStatus.SLOW : PeerStatus.LATE);
-        }
+/** One gateway suffices if this coordinator misses a heartbeat too. */
+boolean isStalled() {
+ return isUnresponsive() || (heartbeats == Heartbeats.OVERDUE && countGateways(PeerStatus.UNRESPONSIVE) > 0);
+}
+
+boolean isDelayed() {
+ return heartbeats == Heartbeats.OVERDUE || hasGatewayMajority(PeerStatus.LATE);
+}
     }
 
     /** A running partition is at fault only beside one that does better, because a takeover would not help otherwise. */
@@ -96,14 +99,16 @@ record ReachabilityMatrix(List<Column> columns) {
         if (!column.hearsGateway() || (column.isUnreachable() && column.heartbeats() == Heartbeats.REGULAR)) {
             return Verdict.CUT_OFF_FROM_GATEWAYS;
         }
-        if (column.isUnresponsive()
-                || (column.heartbeats() == Heartbeats.OVERDUE && column.countGateways(PeerStatus.UNRESPONSIVE) > 0)) {
-            return Verdict.UNRESPONSIVE;
-        }
-        return column.isSlow() ? Verdict.SLOW : Verdict.HEALTHY;
-    }
+        if (column.isStalled() && column.execution() == Execution.PAUSED) {
+ return Verdict.PAUSED;
+}
+if (column.hasGatewayMajority(PeerStatus.LATE) && column.execution() == Execution.THROTTLED) {
+ return Verdict.SLOW;
+}
+return column.isUnresponsive() && column.heartbeats() == Heartbeats.REGULAR ? Verdict.UNRESPONSIVE : Verdict.HEALTHY;
+}
 
-    /** Returns whether the gateways reach no partition although several run. */
+/** Returns whether the gateways reach no partition although several run. */
     boolean isUnreachabilityShared() {
         return !hasReachablePartition()
                 && columns.stream()

@@ -3,10 +3,12 @@ package io.beacon.coordinator.detection;
 /** What the {@link ReachabilityMatrix} shows about one partition. */
 public enum Verdict {
     HEALTHY(0),
-    /** Its results are late, and neither its load, its journal nor a fault that others share explains that. */
-    SLOW(40),
-    /** It has stalled for longer than usual. It may continue, so only a pair with a current copy leaves it. */
-    UNRESPONSIVE(0),
+    /** Its results are late, and its process is paused for most of the time. No other partition shares that. */
+    SLOW(0),
+    /** Its process has been paused for longer than usual. It may continue, so only a pair with a current copy leaves it. */
+    PAUSED(0),
+    /** Most gateways get no response, although its heartbeats show that it completes rounds. */
+    UNRESPONSIVE(60),
     /** It runs, but most gateways cannot reach it. They first get time to report that a pause has ended. */
     CUT_OFF_FROM_GATEWAYS(200),
     /** This coordinator does not hear it, but most gateways get its results. */
@@ -25,7 +27,8 @@ public enum Verdict {
         this.confirmationMillis = confirmationMillis;
     }
 
-    boolean isResponsive() {
-        return this == HEALTHY || this == SLOW;
-    }
+/** Returns whether it serves no command now, but may continue at any moment. */
+public boolean isStalled() {
+return this == PAUSED || this == UNRESPONSIVE;
+}
 }

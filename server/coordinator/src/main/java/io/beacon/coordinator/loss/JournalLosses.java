@@ -171,8 +171,13 @@ public final class JournalLosses {
         return evidenceByLogId.keySet().stream().anyMatch(logId -> getGroup(logId) == group);
     }
 
-    /** Returns why the pair must have no owner, or null. */
-    public @Nullable String findStopReason(PairView pair) {
+    public int getEvidenceCount() {
+return evidenceByLogId.size();
+}
+
+/** Returns why the pair must have no owner, or null. */
+    public @Nullable
+    String findStopReason(PairView pair) {
         if (evidenceByLogId.isEmpty()) {
             return null;
         }

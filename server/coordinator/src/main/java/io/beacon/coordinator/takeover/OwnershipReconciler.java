@@ -1,5 +1,7 @@
 package io.beacon.coordinator.takeover;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.DutyCycle;
@@ -53,9 +55,8 @@ public final class OwnershipReconciler {
         long orderedNanos;
         long sentNanos;
         int reassignmentCount;
-        boolean suspect;
-
-        Recovery(long startNanos) {
+        
+Recovery(long startNanos) {
             this.startNanos = startNanos;
         }
 
@@ -75,6 +76,13 @@ public final class OwnershipReconciler {
     private final ClusterStart clusterStart;
     private final DutyCycle dutyCycle;
     private final Map<Integer, Recovery> recoveries = new HashMap<>();
+private final PairSelector selector;
+private final OptionalTakeovers optionalTakeovers;
+
+/** The last recovery of a quarantine's suspect that each partition was ordered to run. */
+private final Map<Integer, Recovery> suspectRecoveriesByPartitionId = new HashMap<>();
+
+private final Set<PartitionView> roundSuspectedPartitions = new HashSet<>();
     /** Created for the first takeover of a round. */
     private @Nullable PlacementPlan plan;
 
@@ -88,6 +96,8 @@ public final class OwnershipReconciler {
         clock = context.clock;
         dutyCycle = new DutyCycle(context.elapsedClock);
         stalls = new CommitStalls(context);
+selector = new PairSelector(context);
+optionalTakeovers = new OptionalTakeovers(context);
         clusterStart = new ClusterStart(context, placements);
         faults = new OwnerFaults(context, control, stalls);
         placementInputs = new PlacementInputs(context, control, placements, this::isRecovering, this::findSuccessor);
@@ -99,50 +109,65 @@ public final class OwnershipReconciler {
 
     public void reconcileOwners(Predicate<PairView> filter) {
         stalls.updateQuorums();
+optionalTakeovers.refundMovesOfFailedOwners();
         clusterStart.updateProgress();
         plan = null;
         lastResortPlan = null;
         roundReservations = null;
+roundSuspectedPartitions.clear();
         if (failures.isViewReliable()) {
-            dutyCycle.runIfDue(() -> context.view.pairs.stream().filter(filter).forEach(this::reconcilePair));
+            dutyCycle.runIfDue(() -> {
+ for (PairView pair : selector.selectPairs()) {
+   if (!filter.test(pair) || !reconcilePair(pair)) {
+     context.view.pendingPairs.addPair(pair);
+   }
+ }
+});
         }
     }
 
-    private void reconcilePair(PairView pair) {
-        if (context.losses.findStopReason(pair) != null) {
-            pair.storedSize = PairSizes.PairSize.UNKNOWN; // It may describe a book with the lost orders.
-            recoveries.remove(pair.getId());
-            pair.copies.forEach(copy -> context.instructions.sendRelease(copy, pair.highestEpoch + 1, clock));
-            return;
-        }
-        PairCopy owner = failures.findOwner(pair);
-        Recovery recovery = recoveries.get(pair.getId());
-        boolean working = owner != null && faults.findFault(owner) == null;
-        // An ordered takeover may already have fenced an owner that has reappeared, so it runs to its end.
-        if (owner != null && working && (recovery == null || !isOrderOpen(pair, recovery, owner))) {
-            if (recovery != null) {
-                finishRecovery(owner, recovery);
-            }
-            releaseRivals(owner);
-            return;
-        }
-        if (recovery == null) {
-            recovery = new Recovery(clock.getNanos());
-            recoveries.put(pair.getId(), recovery);
-        }
-        if (isTakeoverProgressing(pair, recovery) || (owner == null && isOwnerExpected(pair, recovery))) {
-            return;
-        }
-        if (working) {
-            recovery.target = null;
-            return;
-        }
-        // An owner that has only stalled becomes the standby, which must remain the first choice.
-        if (owner != null && owner.partition.verdict != Verdict.UNRESPONSIVE) {
-            suspectPartition(owner.partition);
-        }
-        orderTakeover(pair, recovery, owner);
-    }
+/** Returns whether the pair needs no further action until one of its reports or verdicts changes. */
+private boolean reconcilePair(PairView pair) {
+ if (context.losses.findStopReason(pair) != null) {
+   pair.storedSize = PairSizes.PairSize.UNKNOWN; // It may describe a book with the lost orders.
+   recoveries.remove(pair.getId());
+   pair.copies.forEach(copy -> context.instructions.sendRelease(copy, pair.highestEpoch + 1, clock));
+   return false;
+ }
+ PairCopy owner = failures.findOwner(pair);
+ Recovery recovery = recoveries.get(pair.getId());
+ OwnerFaults.Fault fault = owner == null ? null : faults.findFault(owner);
+ boolean needsMove = fault != null && fault.optional();
+ boolean working = owner != null && (fault == null || (needsMove && !context.moveBudget.hasMove()));
+ // An ordered takeover may already have fenced an owner that has reappeared, so it runs to its end.
+ if (owner != null && working && (recovery == null || !isOrderOpen(pair, recovery, owner))) {
+   if (recovery != null) {
+     finishRecovery(owner, recovery);
+   }
+   releaseRivals(owner);
+   return owner.partition.verdict != Verdict.CUT_OFF_FROM_GATEWAYS && pair.copies.stream().allMatch(copy -> copy == owner || copy.isStandby() || !failures.isRunning(copy.partition));
+ }
+ if (recovery == null) {
+   recovery = new Recovery(clock.getNanos());
+   recoveries.put(pair.getId(), recovery);
+ }
+ if (isTakeoverProgressing(pair, recovery) || (owner == null && isOwnerExpected(pair, recovery))) {
+   return false;
+ }
+ if (working) {
+   recovery.target = null;
+   return false;
+ }
+ // An owner that has only stalled becomes the standby, which must remain the first choice.
+ if (owner != null && !owner.partition.verdict.isStalled()) {
+   suspectPartition(owner.partition);
+ }
+ orderTakeover(pair, recovery, owner);
+ if (owner != null && needsMove && recovery.target != null) {
+   optionalTakeovers.recordTakeover(owner.partition);
+ }
+ return false;
+}
 
     private boolean isOrderOpen(PairView pair, Recovery recovery, PairCopy owner) {
         return recovery.target != null
@@ -158,8 +183,8 @@ public final class OwnershipReconciler {
             if (copy.role == PairRole.TAKING_OVER
                     && failures.isRunning(copy.partition)
                     && (copy.partition == recovery.target || !faults.isReplaceable(copy.partition, pair))) {
-                boolean timedOut = hasTimedOut(pair, recovery, copy.progressNanos)
-                        && hasTimedOut(pair, recovery, findTakeoverProgressNanos(copy.partition));
+                // A takeover may wait for the partition's other ones.
+boolean timedOut = hasTimedOut(pair, recovery, copy.partition.takeoverProgressNanos);
                 if (!timedOut && !stalls.isSuccessorCutOff(copy.partition, pair, recovery.getDoublingCount())) {
                     if (copy.partition == recovery.target
                             && !copy.partition.reachesJournal(pair.definition.journalGroup())) {
@@ -195,14 +220,7 @@ public final class OwnershipReconciler {
         return false;
     }
 
-    /** A takeover may wait for the partition's other ones. */
-    private static long findTakeoverProgressNanos(PartitionView partition) {
-        return partition.copies.stream()
-                .filter(copy -> copy.role == PairRole.TAKING_OVER)
-                .mapToLong(copy -> copy.progressNanos)
-                .max()
-                .orElse(RunClock.NEVER);
-    }
+
 
     /** No takeover can finish without a journal quorum, and a large checkpoint loads without visible progress. */
     private boolean hasTimedOut(PairView pair, Recovery recovery, long progressNanos) {
@@ -254,7 +272,10 @@ public final class OwnershipReconciler {
                 target.getId(),
                 describeCause(pair, stalledOwner));
         recovery.target = target;
-        recovery.suspect = pair.quarantine.isSuspect();
+        suspectRecoveriesByPartitionId.values().remove(recovery);
+if (pair.quarantine.isSuspect()) {
+suspectRecoveriesByPartitionId.put(target.getId(), recovery);
+}
         recovery.observedEpoch = pair.highestEpoch;
         recovery.orderedNanos = clock.getNanos();
         sendOrder(pair, recovery, target);
@@ -296,22 +317,22 @@ public final class OwnershipReconciler {
 
     /** A partition loads one suspect at a time, so that its loss can be attributed. */
     private boolean isLoadingSuspect(int partitionId) {
-        return recoveries.values().stream()
-                .anyMatch(recovery -> recovery.suspect
-                        && recovery.target != null
-                        && recovery.target.getId() == partitionId
-                        && !clock.hasElapsed(recovery.orderedNanos, SUSPECT_INTERVAL_MILLIS));
-    }
+        Recovery recovery = suspectRecoveriesByPartitionId.get(partitionId);
+return recovery != null && recovery.target != null && !clock.hasElapsed(recovery.orderedNanos, SUSPECT_INTERVAL_MILLIS);
+}
 
-    /** Makes a partition that runs but cannot commit or load the last choice for a while. */
+/** Makes a partition that runs but cannot commit or load the last choice for a while. */
     private void suspectPartition(PartitionView partition) {
-        partition.recordSuspicion(clock.getNanos());
-        plan = null;
-        lastResortPlan = null;
+        if (roundSuspectedPartitions.add(partition)) {
+partition.recordSuspicion(clock.getNanos());
+plan = null;
+lastResortPlan = null;
+}
     }
 
     private void repeatOrder(PairView pair, Recovery recovery, PartitionView target) {
-        if (clock.hasElapsed(recovery.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS)) {
+        // A target that has completed no round since the order has not read it yet.
+if (clock.hasElapsed(recovery.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS) && target.heartbeats.getSilenceNanos() < clock.getNanos() - recovery.sentNanos) {
             sendOrder(pair, recovery, target);
         }
     }
@@ -328,8 +349,8 @@ public final class OwnershipReconciler {
     }
 
     private String describeCause(PairView pair, @Nullable PairCopy stalledOwner) {
-        if (stalledOwner != null) {
-            return stalledOwner.partition.member.getName() + ": " + faults.findFault(stalledOwner);
+        OwnerFaults.Fault fault = stalledOwner == null ? null : faults.findFault(stalledOwner);
+if (stalledOwner != null && fault != null) { return stalledOwner.partition.member.getName() + ": " + fault.description();
         }
         PairCopy lastOwner = pair.lastOwner;
         if (lastOwner == null) {
@@ -346,6 +367,7 @@ public final class OwnershipReconciler {
 
     private void finishRecovery(PairCopy owner, Recovery recovery) {
         recoveries.remove(owner.pair.getId());
+suspectRecoveriesByPartitionId.values().remove(recovery);
         if (recovery.target != null) {
             LOG.info(
                     "pair has an owner: pairId={}, epoch={}, partitionId={}, recoveryMillis={}",
@@ -363,7 +385,7 @@ public final class OwnershipReconciler {
             // After a stall, a former owner finds that it is fenced, and keeps its book as a standby.
             if (copy == owner
                     || !failures.isRunning(copy.partition)
-                    || copy.partition.verdict == Verdict.UNRESPONSIVE) {
+                    || copy.partition.verdict.isStalled()) {
                 continue;
             }
             // The delay spares a migration's source whose SEALED report is still on its way.

@@ -136,7 +136,11 @@ public final class PairQuarantine {
         emptyPartitionIds = retryCount < 0 || hasOwner ? List.of() : listEmptyPartitionIds(partitions, detector);
     }
 
-    /** Returns whether the pair's takeover should be kept apart from other pairs, to show whether it causes the failures. */
+    boolean hasFailures() {
+return !failures.isEmpty();
+}
+
+/** Returns whether the pair's takeover should be kept apart from other pairs, to show whether it causes the failures. */
     boolean isSuspect() {
         return failures.size() >= SUSPECT_FAILURE_COUNT;
     }

@@ -19,21 +19,22 @@ public final class PartitionLosses {
             if (failures.isRunning(partition)) {
                 partition.lossRecorded = false;
             } else if (partition.hasProcessFailed()) {
-                recordLoss(partition, partition.verdict == Verdict.CRASHED ? Verdict.CRASHED : Verdict.SILENT);
+                recordLoss(view, partition, partition.verdict == Verdict.CRASHED ? Verdict.CRASHED : Verdict.SILENT);
             }
         }
-        view.pairs.forEach(pair -> pair.quarantine.updateFailures(pair, view.partitions, failures));
+        view.failedPairs.forEach(pair -> pair.quarantine.updateFailures(pair, view.partitions, failures));
+view.failedPairs.removeIf(pair -> !pair.quarantine.hasFailures());
     }
 
     /** Call when a partition has restarted. No pair has caused a restart after a network cut or a power loss. */
-    public static void recordLoss(PartitionView partition) {
+    public static void recordLoss(ClusterView view, PartitionView partition) {
         if (partition.verdict != Verdict.CUT_OFF) {
-            recordLoss(partition, Verdict.CRASHED);
+            recordLoss(view, partition, Verdict.CRASHED);
         }
     }
 
     /** The loss is attributed to the only suspect in a takeover, or else the only one that was not serving, or the only one. */
-    private static void recordLoss(PartitionView partition, Verdict verdict) {
+    private static void recordLoss(ClusterView view, PartitionView partition, Verdict verdict) {
         if (partition.lossRecorded) {
             return;
         }
@@ -50,7 +51,8 @@ public final class PartitionLosses {
                 .filter(copies -> !copies.isEmpty())
                 .findFirst()
                 .orElse(suspects);
-        partition.copies.forEach(
-                copy -> copy.pair.quarantine.recordLoss(copy, verdict, candidates.equals(List.of(copy))));
-    }
+        for (PairCopy copy : partition.copies) {
+ copy.pair.quarantine.recordLoss(copy, verdict, candidates.equals(List.of(copy)));
+ view.failedPairs.add(copy.pair);
+}}
 }

@@ -34,7 +34,7 @@ public final class QuarantineDrain {
 
     /** Call before each round of migrations. */
     public void updateDrain() {
-        List<PartitionView> candidates = context.view.pairs.stream()
+        List<PartitionView> candidates = context.view.failedPairs.stream()
                 .filter(pair -> pair.quarantine.needsEmptyPartition())
                 .map(this::listCandidates)
                 .filter(partitions -> !partitions.isEmpty())

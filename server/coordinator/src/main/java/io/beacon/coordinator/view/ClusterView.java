@@ -1,5 +1,8 @@
 package io.beacon.coordinator.view;
 
+import io.beacon.runtime.Connection;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
@@ -19,6 +22,14 @@ public final class ClusterView {
     public final List<NodeView> nodes = new ArrayList<>();
     public final List<PartitionView> partitions = new ArrayList<>();
     public final List<PairView> pairs = new ArrayList<>();
+    public final PendingPairs pendingPairs = new PendingPairs();
+
+    /** The pairs whose quarantine has recorded a failure. */
+    public final Set<PairView> failedPairs = new LinkedHashSet<>();
+
+/** The connection of each partition process's ProbeResponder. */
+public final Map<Long, Connection> respondersByIncarnation = new HashMap<>();
+
 
     private final PolicySettings settings;
     private final RunClock clock;
@@ -57,8 +68,10 @@ public final class ClusterView {
             PairView pair =
                     pairsById.computeIfAbsent(definition.pairId(), id -> new PairView(definition, settings, clock));
             pair.definition = definition;
-            firstVersionsByPairId.putIfAbsent(definition.pairId(), catalog.version());
-            pair.copies.removeIf(copy -> previousNodes.containsValue(copy.partition));
+            boolean added = firstVersionsByPairId.putIfAbsent(definition.pairId(), catalog.version()) == null;
+            if (pair.copies.removeIf(copy -> previousNodes.containsValue(copy.partition)) || added) {
+pendingPairs.addPair(pair);
+}
             pairs.add(pair);
         }
     }

@@ -1,5 +1,9 @@
 package io.beacon.coordinator.view;
 
+import io.beacon.coordinator.detection.CommitStalls;
+import io.beacon.coordinator.loss.JournalLosses;
+import io.beacon.coordinator.takeover.PartitionLosses;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
@@ -47,7 +51,7 @@ public final class LoadReports {
         boolean first = partition.reportCount++ == 0;
         boolean restarted = first || partition.incarnation != report.incarnation();
         if (restarted) {
-            PartitionLosses.recordLoss(partition);
+            PartitionLosses.recordLoss(view, partition);
         }
         partition.incarnation = report.incarnation();
         partition.availableBytes = Math.max(0, report.availableBytes());
@@ -63,7 +67,11 @@ public final class LoadReports {
             PairView pair = view.findPair(row.pairId());
             if (pair != null) {
                 PairCopy copy = getCopy(pair, partition);
-                changed |= applyRow(copy, row, nowNanos);
+                boolean copyChanged = applyRow(copy, row, nowNanos);
+                if (copyChanged || copy.commitStallNanos >= CommitStalls.MIN_STALL_NANOS) {
+                    view.pendingPairs.addPair(pair);
+                }
+                changed |= copyChanged;
                 pair.detectTakeover(clock);
                 losses.recordReportedEntry(copy, row.entrySequence(), row.entryTimestampNanos());
             }
@@ -73,6 +81,7 @@ public final class LoadReports {
             if (copy.reportCount != partition.reportCount) {
                 partition.copies.remove(index);
                 copy.pair.copies.remove(copy);
+view.pendingPairs.addPair(copy.pair);
                 changed = true;
             }
         }
@@ -81,9 +90,6 @@ public final class LoadReports {
         long intervalNanos = monotonicNanos - partition.sampledMonotonicNanos;
         if (restarted || intervalNanos >= MIN_SAMPLE_NANOS) {
             if (!restarted) {
-                if (intervalNanos >= 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS) {
-                    partition.skippedReportNanos = nowNanos;
-                }
                 changed |= addSamples(partition, intervalNanos, busyNanos - partition.sampledBusyNanos);
             }
             startSample(partition, monotonicNanos, busyNanos);
@@ -140,6 +146,9 @@ public final class LoadReports {
                 || copy.workUnitCount != row.workUnitCount()
                 || copy.requiredBytes != row.requiredBytes()) {
             copy.progressNanos = nowNanos;
+            if (copy.role == PairRole.TAKING_OVER || row.role() == PairRole.TAKING_OVER) {
+                copy.partition.takeoverProgressNanos = nowNanos;
+            }
         }
         copy.sampled &= !changed;
         copy.reportCount = copy.partition.reportCount;
@@ -178,7 +187,6 @@ public final class LoadReports {
         long matchingNanos = 0;
         long offeredWorkCount = 0;
         long servedWorkCount = 0;
-        long replayedWorkCount = 0;
         double excessWorkCount = 0;
         partition.queueDelayNanos = 0;
         for (PairCopy copy : partition.copies) {
@@ -188,11 +196,9 @@ public final class LoadReports {
                 matchingNanos += Math.max(0, copy.busyNanos - copy.sampledBusyNanos);
                 offeredWorkCount += copy.getOfferedWorkCount();
                 servedWorkCount += copy.getServedWorkCount();
-                replayedWorkCount += copy.isStandby() ? copy.getServedWorkCount() : 0;
                 excessWorkCount += computeExcessWorkCount(copy, intervalNanos);
             }
         }
-        partition.ownedWorkFraction = 1 - (double) replayedWorkCount / Math.max(1, servedWorkCount);
         boolean changed = partition.overload.addSample(new OverloadDetector.Sample(
                 intervalNanos,
                 busyNanos,

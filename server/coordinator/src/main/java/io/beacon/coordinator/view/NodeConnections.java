@@ -1,5 +1,12 @@
 package io.beacon.coordinator.view;
 
+import io.beacon.protocol.codec.ProbeResponseDecoder;
+import io.beacon.protocol.codec.WaitingPairsDecoder;
+import io.beacon.coordinator.detection.ProcessProbe;
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.catalog.CatalogDistributor;
+import io.beacon.coordinator.detection.PartitionPings;
+
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
 import io.beacon.cluster.Role;
@@ -87,6 +94,7 @@ public final class NodeConnections {
         private final PartitionPings pings = new PartitionPings(context.elapsedClock);
         private final CatalogFrames.Receiver catalogReceiver = new CatalogFrames.Receiver();
         private @Nullable NodeView node;
+
         private @Nullable Connection openConnection;
 
         private long catalogVersion;
@@ -131,6 +139,7 @@ public final class NodeConnections {
                     PairView pair = context.view.findPair(failure.pairId());
                     if (partition != null && pair != null) {
                         pair.quarantine.recordException(partition, failure.cause());
+context.view.failedPairs.add(pair);
                         onChange.run();
                     }
                 }
@@ -150,7 +159,9 @@ public final class NodeConnections {
                 }
                 case PeerReportDecoder.TEMPLATE_ID -> onPeerReport(Messages.wrapMessage(peerReport, buffer, offset));
 
-                case LeaderStatusDecoder.TEMPLATE_ID ->
+                case WaitingPairsDecoder.TEMPLATE_ID -> onWaitingPairs(Messages.wrapMessage(new WaitingPairsDecoder(), buffer, offset));
+case ProbeResponseDecoder.TEMPLATE_ID -> onProbeResponse(connection, Messages.wrapMessage(new ProbeResponseDecoder(), buffer, offset));
+case LeaderStatusDecoder.TEMPLATE_ID ->
                     onLeaderStatus(Messages.wrapMessage(new LeaderStatusDecoder(), buffer, offset));
                 case LossEvidenceDecoder.TEMPLATE_ID,
                         LossAcceptedDecoder.TEMPLATE_ID,
@@ -170,6 +181,7 @@ public final class NodeConnections {
         public void onClose(Connection connection) {
             coordinatorAddresses.removeConnection(connection);
             context.losses.removeReporter(connection);
+context.view.respondersByIncarnation.values().remove(connection);
             if (node == null) {
                 return;
             }
@@ -200,6 +212,25 @@ public final class NodeConnections {
                 }
             }
         }
+
+        private void onWaitingPairs(WaitingPairsDecoder report) {
+            if (node != null) {
+                node.waitingPairIds.clear();
+                for (WaitingPairsDecoder.PairsDecoder row : report.pairs()) {
+                    node.waitingPairIds.add(row.pairId());
+                }
+                onChange.run();
+            }
+        }
+
+/** The first response on a connection only identifies it. */
+private void onProbeResponse(Connection connection, ProbeResponseDecoder response) {
+ boolean first = context.view.respondersByIncarnation.put(response.incarnation(), connection) != connection;
+ PartitionView partition = context.view.findPartition(response.partitionId());
+ if (!first && partition != null && partition.incarnation == response.incarnation()) {
+   partition.process.recordResponse();
+ }
+}
 
         private void onLeaderStatus(LeaderStatusDecoder status) {
             LeaderContact contact = status.contact();

@@ -1,5 +1,6 @@
 package io.beacon.coordinator.view;
 
+import org.agrona.collections.IntHashSet;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.protocol.codec.LeaderContact;
@@ -17,6 +18,9 @@ public class NodeView {
     public final PeerStatuses peers = new PeerStatuses();
 
     public boolean hasReportedPeers;
+
+    /** The pairs on which a gateway's commands wait for a partition that it does not report as RESPONSIVE. */
+    public final IntHashSet waitingPairIds = new IntHashSet();
     /** Whether its last connection was already silent when it closed. */
     public boolean closedAfterTimeout;
 

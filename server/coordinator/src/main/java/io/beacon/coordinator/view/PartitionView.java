@@ -1,5 +1,8 @@
 package io.beacon.coordinator.view;
 
+import io.beacon.coordinator.detection.ProcessProbe;
+import io.beacon.coordinator.detection.Verdict;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.beacon.cluster.Member;
@@ -24,6 +27,7 @@ public final class PartitionView extends NodeView {
     public final List<PairCopy> copies = new ArrayList<>();
     public final OverloadDetector overload;
     public final PeerLiveness pingResponses;
+    public final ProcessProbe process;
     /** When it last reached each journal group. Set by {@link CommitStalls}. */
     public final Map<Integer, Long> journalContactNanosByGroup = new HashMap<>();
 
@@ -38,8 +42,9 @@ public final class PartitionView extends NodeView {
     public long ownerAvailableBytes;
     /** Its memory for books, or 0 until a report has shown it. */
     public long budgetBytes;
-    /** The part of the last sample's work that was not a replay. */
-    public double ownedWorkFraction;
+    /** When any of its takeovers last made progress. */
+    public long takeoverProgressNanos = RunClock.NEVER;
+
     /** When it last ran but could not serve or load a pair, and for how long it then receives none. */
     private long suspectedNanos = RunClock.NEVER;
 
@@ -64,13 +69,17 @@ public final class PartitionView extends NodeView {
     public long sampledMonotonicNanos;
 
     long sampledBusyNanos;
-    /** When its own clock last showed that it had skipped a periodic report. */
-    public long skippedReportNanos = RunClock.NEVER;
+    /** Whether its heartbeat is overdue, or most gateways report that it delays their commands. */
+    public boolean delayed;
+
+/** Whether the gateways get no response from it. */
+public boolean stalled;
 
     PartitionView(Member member, PolicySettings settings, RunClock clock) {
         super(member, clock);
         overload = new OverloadDetector(settings);
         pingResponses = new PeerLiveness(clock);
+        process = new ProcessProbe(clock);
     }
 
     /** Only a pair shows whether a partition is still slow, so the time until the next trial doubles. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.coordinator.detection.ReachabilityMatrix.Column;
 import io.beacon.coordinator.detection.ReachabilityMatrix.Heartbeats;
-import io.beacon.coordinator.detection.ReachabilityMatrix.Load;
+import io.beacon.coordinator.detection.ReachabilityMatrix.Execution;
 import io.beacon.protocol.codec.PeerStatus;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,30 +13,32 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReachabilityMatrixTest {
-    private static final Column HEALTHY = createColumn(Heartbeats.REGULAR, "RESPONSIVE RESPONSIVE", true, Load.LOW);
+    private static final Column HEALTHY = createColumn(Heartbeats.REGULAR, "RESPONSIVE RESPONSIVE", true, Execution.RUNNING);
 
     @ParameterizedTest
     @CsvSource(textBlock = """
-            DISCONNECTED, RESPONSIVE RESPONSIVE,     true,  LOW,               CRASHED
-            TIMED_OUT,    UNREACHABLE UNRESPONSIVE,  true,  LOW,               SILENT
-            TIMED_OUT,    UNREACHABLE RESPONSIVE,    true,  LOW,               CUT_OFF
-            TIMED_OUT,    RESPONSIVE RESPONSIVE,     true,  LOW,               CUT_OFF_FROM_COORDINATOR
-            REGULAR,      UNREACHABLE UNREACHABLE,   true,  LOW,               CUT_OFF_FROM_GATEWAYS
-            REGULAR,      ,                          false, LOW,               CUT_OFF_FROM_GATEWAYS
-            OVERDUE,      ,                          false, LOW,               CUT_OFF_FROM_GATEWAYS
-            REGULAR,      UNREACHABLE RESPONSIVE,    true,  LOW,               HEALTHY
-            OVERDUE,      UNREACHABLE UNREACHABLE,   true,  LOW,               UNRESPONSIVE
-            REGULAR,      UNRESPONSIVE UNRESPONSIVE, true,  HIGH,              UNRESPONSIVE
-            OVERDUE,      UNRESPONSIVE RESPONSIVE,   true,  LOW,               UNRESPONSIVE
-            OVERDUE,      RESPONSIVE RESPONSIVE,     true,  LOW,               HEALTHY
-            REGULAR,      SLOW SLOW,                 true,  LOW,               SLOW
-            REGULAR,      SLOW SLOW,                 true,  HIGH,              HEALTHY
-            REGULAR,      LATE LATE,                 true,  LOW,               HEALTHY
-            REGULAR,      LATE LATE,                 true,  LOW_BUT_SATURATED, SLOW
+            DISCONNECTED, RESPONSIVE RESPONSIVE,     true,  RUNNING,   CRASHED
+            TIMED_OUT,    UNREACHABLE UNRESPONSIVE,  true,  RUNNING,   SILENT
+            TIMED_OUT,    UNREACHABLE RESPONSIVE,    true,  RUNNING,   CUT_OFF
+            TIMED_OUT,    RESPONSIVE RESPONSIVE,     true,  RUNNING,   CUT_OFF_FROM_COORDINATOR
+            REGULAR,      UNREACHABLE UNREACHABLE,   true,  RUNNING,   CUT_OFF_FROM_GATEWAYS
+            REGULAR,      ,                          false, RUNNING,   CUT_OFF_FROM_GATEWAYS
+            OVERDUE,      ,                          false, RUNNING,   CUT_OFF_FROM_GATEWAYS
+            REGULAR,      UNREACHABLE RESPONSIVE,    true,  RUNNING,   HEALTHY
+            OVERDUE,      UNREACHABLE UNREACHABLE,   true,  PAUSED,    PAUSED
+            OVERDUE,      UNREACHABLE UNREACHABLE,   true,  RUNNING,   HEALTHY
+            REGULAR,      UNRESPONSIVE UNRESPONSIVE, true,  PAUSED,    PAUSED
+            REGULAR,      UNRESPONSIVE UNRESPONSIVE, true,  RUNNING,   UNRESPONSIVE
+            OVERDUE,      UNRESPONSIVE RESPONSIVE,   true,  PAUSED,    PAUSED
+            OVERDUE,      RESPONSIVE RESPONSIVE,     true,  PAUSED,    HEALTHY
+            REGULAR,      LATE LATE,                 true,  RUNNING,   HEALTHY
+            REGULAR,      LATE LATE,                 true,  THROTTLED, SLOW
+            REGULAR,      LATE UNRESPONSIVE,         true,  THROTTLED, SLOW
+            REGULAR,      LATE RESPONSIVE,           true,  THROTTLED, HEALTHY
             """)
     void shouldDecideBesideAHealthyPartition(
-            Heartbeats heartbeats, String gatewayStatuses, boolean hearsGateway, Load load, Verdict expected) {
-        Column column = createColumn(heartbeats, gatewayStatuses, hearsGateway, load);
+            Heartbeats heartbeats, String gatewayStatuses, boolean hearsGateway, Execution execution, Verdict expected) {
+        Column column = createColumn(heartbeats, gatewayStatuses, hearsGateway, execution);
 
         assertThat(new ReachabilityMatrix(List.of(column, HEALTHY)).decideVerdict(0))
                 .isEqualTo(expected);
@@ -44,9 +46,9 @@ class ReachabilityMatrixTest {
 
     @Test
     void shouldTellACutFromAHangWhenPartitionsFallSilentTogether() {
-        Column hung = createColumn(Heartbeats.TIMED_OUT, "UNREACHABLE UNREACHABLE", true, Load.LOW);
+        Column hung = createColumn(Heartbeats.TIMED_OUT, "UNREACHABLE UNREACHABLE", true, Execution.RUNNING);
         Column cutOff =
-                new Column(Heartbeats.TIMED_OUT, false, hung.gatewayStatuses(), List.of(), true, true, Load.LOW);
+                new Column(Heartbeats.TIMED_OUT, false, hung.gatewayStatuses(), List.of(), true, true, Execution.RUNNING);
         ReachabilityMatrix matrix = new ReachabilityMatrix(List.of(hung, cutOff, HEALTHY));
 
         assertThat(matrix.decideVerdict(0)).isEqualTo(Verdict.SILENT);
@@ -55,13 +57,13 @@ class ReachabilityMatrixTest {
 
     @Test
     void shouldFindNoFaultWhenTheGatewaysReachNoPartition() {
-        Column unreachable = createColumn(Heartbeats.REGULAR, "UNREACHABLE UNREACHABLE", false, Load.LOW);
+        Column unreachable = createColumn(Heartbeats.REGULAR, "UNREACHABLE UNREACHABLE", false, Execution.RUNNING);
 
         assertThat(new ReachabilityMatrix(List.of(unreachable, unreachable)).decideVerdict(0))
                 .isEqualTo(Verdict.HEALTHY);
     }
 
-    private static Column createColumn(Heartbeats heartbeats, String gatewayStatuses, boolean hearsGateway, Load load) {
+    private static Column createColumn(Heartbeats heartbeats, String gatewayStatuses, boolean hearsGateway, Execution execution) {
         return new Column(
                 heartbeats,
                 heartbeats == Heartbeats.TIMED_OUT,
@@ -73,6 +75,6 @@ class ReachabilityMatrixTest {
                 List.of(),
                 hearsGateway,
                 true,
-                load);
+                execution);
     }
 }

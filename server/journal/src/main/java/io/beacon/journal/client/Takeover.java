@@ -22,6 +22,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     private static final int MIN_COMMIT_TIMEOUT_TICKS = 10;
     private static final int MAX_COMMIT_TIMEOUT_TICKS = 320;
     private static final int MAX_BACKOFF_SHIFT = 5;
+private static final int MAX_FENCE_INTERVAL_TICKS = 8;
 
     private final WriterChannel channel;
     private final int pairId;
@@ -34,6 +35,8 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     private long highestEpoch;
     private @Nullable EpochWriter writer;
     private int conflictCount;
+private int fenceTickCount;
+
     private int commitTimeoutTicks = MIN_COMMIT_TIMEOUT_TICKS;
     private boolean preVoted;
     private boolean started;
@@ -63,6 +66,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
         requiredEntry = channel.requiredEntry;
         channel.addEndpoint(promise.ownerId(), this);
         preVoted = false;
+fenceTickCount = 0;
         channel.requestPreVote();
     }
 
@@ -120,17 +124,21 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     }
 
     @Override
-    public void onLinkChange(int replicaIndex) {
-        onTimer();
-    }
+    public void onLinkChange(int replicaIndex) { if (preVoted && !closed) { sendFences(); } }
 
-    /** A repeated fence reaches a former learner, and renews a grant whose vector is outdated. */
-    @Override
-    public void onTimer() {
-        if (preVoted && !closed) {
-            sendFences();
-        }
-    }
+/**
+ * A repeated fence reaches a former learner, and renews a grant whose vector is outdated. The interval doubles, because
+ * the repetitions of thousands of takeovers would delay the grants further.
+ */
+@Override
+public void onTimer() {
+ if (preVoted && !closed) {
+  fenceTickCount++;
+  if (Integer.bitCount(fenceTickCount) == 1 || fenceTickCount % MAX_FENCE_INTERVAL_TICKS == 0) {
+    sendFences();
+  }
+ }
+}
 
     @Override
     public void onConflict(int replicaIndex, long promisedEpoch, int promisedPartitionId) {
@@ -197,9 +205,11 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
         scheduleNextTerm(channel.getEnvironment().getRandom().nextInt(maxTicks));
     }
 
-    private void scheduleNextTerm(int tickCount) {
-        retryTimer = channel.getEnvironment().schedule(tickCount * WriterChannel.TIMER_NANOS, this::startTerm);
-    }
+/** A long round of this thread counts as one tick, so it never abandons a term whose acks are unread. */
+private void scheduleNextTerm(int tickCount) {
+ retryTimer = tickCount <= 1 ? channel.getEnvironment().schedule(tickCount * WriterChannel.TIMER_NANOS, this::startTerm)
+   : channel.getEnvironment().schedule(WriterChannel.TIMER_NANOS, () -> scheduleNextTerm(tickCount - 1));
+}
 
     private void cancelNextTerm() {
         if (retryTimer != null) {
