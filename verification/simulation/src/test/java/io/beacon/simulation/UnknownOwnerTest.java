@@ -12,13 +12,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinators restart and none can become the leader. The owner pauses before or after its first report to them. */
 class UnknownOwnerTest {
-    private static final String FAILURE_REASON = "an acting leader skips a pair whose lastOwner is null";
     private static final long FAULT_DURATION_NANOS = 60 * SECOND;
 
     private final ScriptedRun run = new ScriptedRun(1);
 
     @Test
-    @ExpectedToFail(value = FAILURE_REASON, withExceptions = BrokenPromiseException.class)
     void shouldReplaceAnUnknownOwnerWithoutTheCatalogLog() {
         cutCoordinatorsFromJournal();
         restartCoordinators();
@@ -36,7 +34,6 @@ class UnknownOwnerTest {
     }
 
     @Test
-    @ExpectedToFail(value = FAILURE_REASON, withExceptions = BrokenPromiseException.class)
     void shouldReplaceAnUnknownOwnerWithoutZooKeeper() {
         run.cluster.ensemble.setAvailable(false);
         restartCoordinators();

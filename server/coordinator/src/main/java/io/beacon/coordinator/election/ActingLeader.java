@@ -1,5 +1,13 @@
 package io.beacon.coordinator.election;
 
+import java.util.HashMap;
+import io.beacon.coordinator.ControlState;
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.detection.PartitionVerdicts;
+import io.beacon.coordinator.migration.Placements;
+import io.beacon.coordinator.takeover.OwnershipReconciler;
+import io.beacon.coordinator.view.NodeView;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
@@ -76,11 +84,19 @@ public final class ActingLeader {
                     new ControlState(store, Map.of()),
                     new Placements(context, store, Map.of(), store, Map.of()));
         }
-        // The first placement of a pair needs the stored records.
-        ownership.reconcileOwners(pair -> pair.lastOwner != null);
-    }
+        Map<Integer, Boolean> inUseByGroup = new HashMap<>();
+ownership.reconcileOwners(pair -> pair.lastOwner != null || inUseByGroup.computeIfAbsent(pair.definition.journalGroup(), this::isGroupInUse));
+}
 
-    private boolean isLeaderMissing() {
+/**
+ * A start must compare each journal group with the stored records before anything is appended to it. A partition holds a
+ * copy of one of the group's pairs only after a leader has done so, and every order carries the newest entry of those copies.
+ */
+private boolean isGroupInUse(int group) {
+ return context.view.partitions.stream().filter(context.failures::isRunning).anyMatch(partition -> partition.copies.stream().anyMatch(copy -> copy.pair.definition.journalGroup() == group && copy.appliedSequence > 0));
+}
+
+private boolean isLeaderMissing() {
         if (verdicts.hasUnresponsivePartition()) {
             return Math.min(
                             context.leaderHeartbeats.getSilenceNanos(),
