@@ -250,9 +250,6 @@ class QuarantineTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no partition is drained after a failed retry",
-            withExceptions = BrokenPromiseException.class)
     void shouldRetryAHealthyPairWhoseFirstRetryIsKilled() {
         occupySevenPartitions();
         cluster.getLog(1).onApply = partition -> {
@@ -287,7 +284,38 @@ class QuarantineTest {
         assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1);
     }
 
-    private void occupySpares() {
+    @Test
+void shouldLeaveTwoPartitionsToTheOtherPairsHoweverLongAPairCrashesEachOne() {
+ occupySevenPartitions();
+ cluster.getLog(1).onApply = partition -> {
+   recordStop(partition);
+   partition.crashProcess();
+ };
+
+ cluster.runMillis(1_000_000);
+
+ assertThat(emptyByStoppedPartition.values()).containsExactly(false, false, false, true, true);
+ assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1);
+}
+
+@Test
+void shouldNotQuarantineAPairWhoseThreeCopiesPauseTogether() {
+ cluster.getLog(1).sizeBytes = 200_000_000;
+ occupySpares();
+ int targetId = IntStream.range(0, 5).filter(id -> cluster.getPartition(id).getRole(1) == null).findFirst().orElseThrow();
+ cluster.snapshotMillis = 5_000;
+ cluster.callAdmin(admin -> admin.migratePair(1, targetId));
+ cluster.runMillis(100);
+ List<Integer> pausedIds = IntStream.range(0, 5).filter(id -> cluster.getPartition(id).getRole(1) != null).boxed().toList();
+ assertThat(pausedIds).hasSize(3);
+
+ pausedIds.forEach(id -> cluster.getProcess("partition-" + id).pause());
+ cluster.runMillis(1_000);
+
+ assertThat(cluster.getOwnerId(1)).isNotNegative().isNotIn(pausedIds);
+}
+
+private void occupySpares() {
         cluster.callAdmin(admin -> admin.migratePair(4, 3));
         cluster.callAdmin(admin -> admin.migratePair(7, 4));
         cluster.runMillis(3_000);

@@ -34,8 +34,9 @@ public final class QuarantineDrain {
 
     /** Call before each round of migrations. */
     public void updateDrain() {
-        List<PartitionView> candidates = context.view.failedPairs.stream()
-                .filter(pair -> pair.quarantine.needsEmptyPartition())
+        long readyCount = context.view.partitions.stream().filter(context.failures::isReady).count();
+List<PartitionView> candidates = context.view.failedPairs.stream()
+                .filter(pair -> pair.quarantine.needsEmptyPartition(readyCount))
                 .map(this::listCandidates)
                 .filter(partitions -> !partitions.isEmpty())
                 .findFirst()
@@ -54,15 +55,9 @@ public final class QuarantineDrain {
         }
     }
 
-    /** Never returns the last ready partition, whose pairs have no target. */
-    private List<PartitionView> listCandidates(PairView pair) {
-        List<PartitionView> readyPartitions = context.view.partitions.stream()
-                .filter(context.failures::isReady)
-                .toList();
-        return readyPartitions.stream()
-                .filter(partition -> readyPartitions.size() > 1 && partition.canServePair(pair))
-                .toList();
-    }
+private List<PartitionView> listCandidates(PairView pair) {
+return context.view.partitions.stream().filter(partition -> context.failures.isReady(partition) && partition.canServePair(pair)).toList();
+}
 
     /** An idle pair counts as 1. */
     private static long computeOwnedDemand(PartitionView partition) {
