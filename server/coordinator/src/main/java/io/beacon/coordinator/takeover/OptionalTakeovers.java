@@ -1,5 +1,6 @@
 package io.beacon.coordinator.takeover;
 
+import io.beacon.coordinator.policy.MoveBudget;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.detection.Verdict;
 import io.beacon.coordinator.view.PartitionView;
@@ -20,8 +21,12 @@ final class OptionalTakeovers {
         this.context = context;
     }
 
-    void recordTakeover(PartitionView owner) {
-        if (context.moveBudget.tryAcquireMove()) {
+    boolean hasMove() {
+return context.moveBudget.countAvailableMoves(MoveBudget.Priority.RELIEF) > 0;
+}
+
+void recordTakeover(PartitionView owner) {
+        if (context.moveBudget.tryAcquireMove(MoveBudget.Priority.RELIEF)) {
             replacedOwners.add(owner);
         }
     }

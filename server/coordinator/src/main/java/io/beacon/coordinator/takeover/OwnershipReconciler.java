@@ -1,5 +1,7 @@
 package io.beacon.coordinator.takeover;
 
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.HashSet;
 import java.util.Set;
 import io.beacon.coordinator.ControlState;
@@ -75,7 +77,7 @@ Recovery(long startNanos) {
     private final OwnerFaults faults;
     private final ClusterStart clusterStart;
     private final DutyCycle dutyCycle;
-    private final Map<Integer, Recovery> recoveries = new HashMap<>();
+    private final Map<PairView, Recovery> recoveries = new LinkedHashMap<>();
 private final PairSelector selector;
 private final OptionalTakeovers optionalTakeovers;
 
@@ -103,8 +105,12 @@ optionalTakeovers = new OptionalTakeovers(context);
         placementInputs = new PlacementInputs(context, control, placements, this::isRecovering, this::findSuccessor);
     }
 
-    public boolean isRecovering(PairView pair) {
-        return recoveries.containsKey(pair.getId());
+    public Collection<PairView> getRecoveringPairs() {
+return recoveries.keySet();
+}
+
+public boolean isRecovering(PairView pair) {
+        return recoveries.containsKey(pair);
     }
 
     public void reconcileOwners(Predicate<PairView> filter) {
@@ -117,7 +123,7 @@ optionalTakeovers.refundMovesOfFailedOwners();
 roundSuspectedPartitions.clear();
         if (failures.isViewReliable()) {
             dutyCycle.runIfDue(() -> {
- for (PairView pair : selector.selectPairs()) {
+ for (PairView pair : selector.selectPairs(optionalTakeovers.hasMove())) {
    if (!filter.test(pair) || !reconcilePair(pair)) {
      context.view.pendingPairs.addPair(pair);
    }
@@ -130,15 +136,15 @@ roundSuspectedPartitions.clear();
 private boolean reconcilePair(PairView pair) {
  if (context.losses.findStopReason(pair) != null) {
    pair.storedSize = PairSizes.PairSize.UNKNOWN; // It may describe a book with the lost orders.
-   recoveries.remove(pair.getId());
+   recoveries.remove(pair);
    pair.copies.forEach(copy -> context.instructions.sendRelease(copy, pair.highestEpoch + 1, clock));
    return false;
  }
  PairCopy owner = failures.findOwner(pair);
- Recovery recovery = recoveries.get(pair.getId());
+ Recovery recovery = recoveries.get(pair);
  OwnerFaults.Fault fault = owner == null ? null : faults.findFault(owner);
  boolean needsMove = fault != null && fault.optional();
- boolean working = owner != null && (fault == null || (needsMove && !context.moveBudget.hasMove()));
+ boolean working = owner != null && (fault == null || (needsMove && !optionalTakeovers.hasMove()));
  // An ordered takeover may already have fenced an owner that has reappeared, so it runs to its end.
  if (owner != null && working && (recovery == null || !isOrderOpen(pair, recovery, owner))) {
    if (recovery != null) {
@@ -149,7 +155,7 @@ private boolean reconcilePair(PairView pair) {
  }
  if (recovery == null) {
    recovery = new Recovery(clock.getNanos());
-   recoveries.put(pair.getId(), recovery);
+   recoveries.put(pair, recovery);
  }
  if (isTakeoverProgressing(pair, recovery) || (owner == null && isOwnerExpected(pair, recovery))) {
    return false;
@@ -361,12 +367,12 @@ if (stalledOwner != null && fault != null) { return stalledOwner.partition.membe
     }
 
     private @Nullable PartitionView findSuccessor(PairView pair) {
-        Recovery recovery = recoveries.get(pair.getId());
+        Recovery recovery = recoveries.get(pair);
         return recovery == null ? null : recovery.target;
     }
 
     private void finishRecovery(PairCopy owner, Recovery recovery) {
-        recoveries.remove(owner.pair.getId());
+        recoveries.remove(owner.pair);
 suspectRecoveriesByPartitionId.values().remove(recovery);
         if (recovery.target != null) {
             LOG.info(

@@ -26,8 +26,8 @@ final class PairSelector {
         view = context.view;
     }
 
-    /** Returns the busiest pair first. */
-    List<PairView> selectPairs() {
+    /** Returns the busiest pair first. hasMove is whether the budget allows an optional takeover. */
+    List<PairView> selectPairs(boolean hasMove) {
         if (lossEvidenceCount != context.losses.getEvidenceCount()) {
             lossEvidenceCount = context.losses.getEvidenceCount();
             view.pairs.forEach(view.pendingPairs::addPair);
@@ -41,7 +41,7 @@ final class PairSelector {
             }
             hasDoubtfulVerdict |= partition.verdict == Verdict.SLOW || partition.verdict.isStalled();
         }
-        if (hasDoubtfulVerdict && context.moveBudget.hasMove()) {
+        if (hasDoubtfulVerdict && hasMove) {
             view.nodes.forEach(this::addWaitingPairs);
         }
         return view.pendingPairs.takeBusiestFirst();
