@@ -1,8 +1,8 @@
 package io.beacon.cluster;
 
-import io.beacon.protocol.codec.CoordinatorAddressDecoder;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CoordinatorAddressDecoder;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ProbeResponseEncoder;
 import io.beacon.runtime.Connection;
@@ -19,7 +19,9 @@ public final class ProbeResponder implements ConnectionHandler {
     private final CoordinatorLinks links;
 
     public ProbeResponder(Environment environment, int partitionId, long incarnation) {
-        response.beginMessage(new ProbeResponseEncoder()).partitionId(partitionId).incarnation(incarnation);
+        response.beginMessage(new ProbeResponseEncoder())
+                .partitionId(partitionId)
+                .incarnation(incarnation);
         links = new CoordinatorLinks(environment, () -> this);
     }
 

@@ -5,15 +5,15 @@ public final class AdaptiveTimeout {
     private static final double DECAY_NANOS = 15e9;
 
     private final RunClock clock;
-private final double delayFactor;
+    private final double delayFactor;
     private final long minNanos;
     private final long maxNanos;
     private double raisedNanos;
     private long raiseTimeNanos;
 
     /** The timeout is delayFactor times the longest recent delay. */
-public AdaptiveTimeout(RunClock clock, double delayFactor, long minNanos, long maxNanos) {
-this.delayFactor = delayFactor;
+    public AdaptiveTimeout(RunClock clock, double delayFactor, long minNanos, long maxNanos) {
+        this.delayFactor = delayFactor;
         this.clock = clock;
         this.minNanos = minNanos;
         this.maxNanos = maxNanos;

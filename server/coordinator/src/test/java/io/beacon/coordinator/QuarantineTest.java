@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.protocol.codec.PairRole;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair that crashes its partitions, and healthy pairs whose partitions are killed. All durations are simulated time. */
 class QuarantineTest {
@@ -285,37 +283,43 @@ class QuarantineTest {
     }
 
     @Test
-void shouldLeaveTwoPartitionsToTheOtherPairsHoweverLongAPairCrashesEachOne() {
- occupySevenPartitions();
- cluster.getLog(1).onApply = partition -> {
-   recordStop(partition);
-   partition.crashProcess();
- };
+    void shouldLeaveTwoPartitionsToTheOtherPairsHoweverLongAPairCrashesEachOne() {
+        occupySevenPartitions();
+        cluster.getLog(1).onApply = partition -> {
+            recordStop(partition);
+            partition.crashProcess();
+        };
 
- cluster.runMillis(1_000_000);
+        cluster.runMillis(1_000_000);
 
- assertThat(emptyByStoppedPartition.values()).containsExactly(false, false, false, true, true);
- assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1);
-}
+        assertThat(emptyByStoppedPartition.values()).containsExactly(false, false, false, true, true);
+        assertThat(cluster.getOwnerIds(HEALTHY_PAIR_IDS)).doesNotContain(-1);
+    }
 
-@Test
-void shouldNotQuarantineAPairWhoseThreeCopiesPauseTogether() {
- cluster.getLog(1).sizeBytes = 200_000_000;
- occupySpares();
- int targetId = IntStream.range(0, 5).filter(id -> cluster.getPartition(id).getRole(1) == null).findFirst().orElseThrow();
- cluster.snapshotMillis = 5_000;
- cluster.callAdmin(admin -> admin.migratePair(1, targetId));
- cluster.runMillis(100);
- List<Integer> pausedIds = IntStream.range(0, 5).filter(id -> cluster.getPartition(id).getRole(1) != null).boxed().toList();
- assertThat(pausedIds).hasSize(3);
+    @Test
+    void shouldNotQuarantineAPairWhoseThreeCopiesPauseTogether() {
+        cluster.getLog(1).sizeBytes = 200_000_000;
+        occupySpares();
+        int targetId = IntStream.range(0, 5)
+                .filter(id -> cluster.getPartition(id).getRole(1) == null)
+                .findFirst()
+                .orElseThrow();
+        cluster.snapshotMillis = 5_000;
+        cluster.callAdmin(admin -> admin.migratePair(1, targetId));
+        cluster.runMillis(100);
+        List<Integer> pausedIds = IntStream.range(0, 5)
+                .filter(id -> cluster.getPartition(id).getRole(1) != null)
+                .boxed()
+                .toList();
+        assertThat(pausedIds).hasSize(3);
 
- pausedIds.forEach(id -> cluster.getProcess("partition-" + id).pause());
- cluster.runMillis(1_000);
+        pausedIds.forEach(id -> cluster.getProcess("partition-" + id).pause());
+        cluster.runMillis(1_000);
 
- assertThat(cluster.getOwnerId(1)).isNotNegative().isNotIn(pausedIds);
-}
+        assertThat(cluster.getOwnerId(1)).isNotNegative().isNotIn(pausedIds);
+    }
 
-private void occupySpares() {
+    private void occupySpares() {
         cluster.callAdmin(admin -> admin.migratePair(4, 3));
         cluster.callAdmin(admin -> admin.migratePair(7, 4));
         cluster.runMillis(3_000);

@@ -1,7 +1,5 @@
 package io.beacon.gateway;
 
-import io.beacon.protocol.codec.WaitingPairsEncoder;
-import io.beacon.protocol.MessageBuffer;
 import static io.beacon.runtime.PeerLiveness.SLOW_FACTOR;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -10,8 +8,9 @@ import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
+import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.PeerStatus;
-import io.beacon.runtime.AdaptiveTimeout;
+import io.beacon.protocol.codec.WaitingPairsEncoder;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
@@ -64,14 +63,14 @@ final class PartitionMonitor {
     private final ShardPipe pipe;
     private final RunClock clock;
     private final MessageBuffer message = new MessageBuffer();
-private final List<PairChannel> waitingChannels = new ArrayList<>();
+    private final List<PairChannel> waitingChannels = new ArrayList<>();
     private final PeerStatuses statuses = new PeerStatuses();
     private final List<Peer> peers = new ArrayList<>();
     private final Int2ObjectHashMap<Peer> peersByPartitionId = new Int2ObjectHashMap<>();
     private final Runnable tickTask = this::onTick;
     private boolean tickScheduled;
     private int reportedPairCount;
-private @Nullable Peer referencePeer;
+    private @Nullable Peer referencePeer;
     private long referenceResponseNanos;
 
     PartitionMonitor(ShardResources resources, Router router, Supplier<Catalog> catalogSource, ShardPipe pipe) {
@@ -81,7 +80,7 @@ private @Nullable Peer referencePeer;
         this.catalogSource = catalogSource;
         this.pipe = pipe;
         clock = new RunClock(environment, 2 * TICK_NANOS);
-        }
+    }
 
     void start() {
         router.getPartitionLinks().addFrameListener(this::onFrame);
@@ -116,7 +115,7 @@ private @Nullable Peer referencePeer;
         }
         peers.forEach(this::sendPing);
         statuses.broadcastReport(pipe::sendReport);
-reportedPairCount = 0; // The next tick renews the list.
+        reportedPairCount = 0; // The next tick renews the list.
     }
 
     private void sendPing(Peer peer) {
@@ -136,7 +135,7 @@ reportedPairCount = 0; // The next tick renews the list.
     private void onTick() {
         tickScheduled = false;
         waitingChannels.clear();
-peers.forEach(peer -> peer.resultDelayNanos = 0);
+        peers.forEach(peer -> peer.resultDelayNanos = 0);
         recordResultDelay(router.getRegistryChannel());
         router.getTradingChannels().forEach(this::recordResultDelay);
         boolean changed = !peers.isEmpty() && updateStatuses();
@@ -148,10 +147,12 @@ peers.forEach(peer -> peer.resultDelayNanos = 0);
 
     /** The list precedes each new status, and is sent again when it has grown by a quarter. */
     private void reportWaitingPairs(boolean statusChanged) {
-        waitingChannels.removeIf(channel -> statuses.getStatus(Role.PARTITION, channel.getOwnerPartitionId()) == PeerStatus.RESPONSIVE);
+        waitingChannels.removeIf(
+                channel -> statuses.getStatus(Role.PARTITION, channel.getOwnerPartitionId()) == PeerStatus.RESPONSIVE);
         if (statusChanged || 4 * waitingChannels.size() > 5 * reportedPairCount) {
             reportedPairCount = waitingChannels.size();
-            WaitingPairsEncoder.PairsEncoder rows = message.beginMessage(new WaitingPairsEncoder()).pairsCount(reportedPairCount);
+            WaitingPairsEncoder.PairsEncoder rows =
+                    message.beginMessage(new WaitingPairsEncoder()).pairsCount(reportedPairCount);
             waitingChannels.forEach(channel -> rows.next().pairId(channel.getPairId()));
             pipe.sendReport(message.getBuffer(), message.getLength());
         }
@@ -162,7 +163,7 @@ peers.forEach(peer -> peer.resultDelayNanos = 0);
         Peer peer = delayNanos == 0 ? null : peersByPartitionId.get(channel.getOwnerPartitionId());
         if (peer != null) {
             peer.resultDelayNanos = Math.max(peer.resultDelayNanos, delayNanos);
-waitingChannels.add(channel);
+            waitingChannels.add(channel);
         }
     }
 
@@ -210,8 +211,7 @@ waitingChannels.add(channel);
     /** A stall counts once it delays a command, and then until it ends. */
     private boolean isUnresponsive(Peer peer, long stallNanos) {
         return statuses.getStatus(Role.PARTITION, peer.partitionId) == PeerStatus.UNRESPONSIVE
-                || (peer.resultDelayNanos > 0
-                        && stallNanos >= SLOW_FACTOR * getReferenceNanos());
+                || (peer.resultDelayNanos > 0 && stallNanos >= SLOW_FACTOR * getReferenceNanos());
     }
 
     /** The reference is the partition that has responded fastest. It changes only between two pings, or if it stalls too. */
@@ -230,8 +230,6 @@ waitingChannels.add(channel);
     }
 
     private long getReferenceNanos() {
-        return Math.max(
-                referenceResponseNanos,
-                referencePeer == null ? 0 : referencePeer.pings.getWaitNanos());
+        return Math.max(referenceResponseNanos, referencePeer == null ? 0 : referencePeer.pings.getWaitNanos());
     }
 }

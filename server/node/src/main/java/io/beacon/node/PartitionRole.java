@@ -29,7 +29,7 @@ final class PartitionRole implements NodeRole {
                     context.getMigrationObserver());
             node.setStoredCatalog(context.getCatalog(), context.getLiveCatalog().createWriter(environment));
             node.start();
-context.startEnvironment("probe", probe -> node.startProbeResponder(probe, context.getFileCatalog()));
+            context.startEnvironment("probe", probe -> node.startProbeResponder(probe, context.getFileCatalog()));
         });
     }
 }

@@ -1,10 +1,10 @@
 package io.beacon.partition;
 
-import io.beacon.cluster.ProbeResponder;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.ProbeResponder;
 import io.beacon.cluster.link.StreamAcceptor;
 import io.beacon.journal.client.JournalClientSettings;
 import io.beacon.partition.context.PartitionContext;
@@ -95,10 +95,10 @@ public final class PartitionNode {
     }
 
     public int getHostedPairCount() {
-return pairs.getPairs().length;
-}
+        return pairs.getPairs().length;
+    }
 
-/** Returns the entries in memory, which is 0 when every pair is idle. */
+    /** Returns the entries in memory, which is 0 when every pair is idle. */
     public long getQueuedEntryCount() {
         long entryCount = 0;
         for (PairLifecycle pair : pairs.getPairs()) {

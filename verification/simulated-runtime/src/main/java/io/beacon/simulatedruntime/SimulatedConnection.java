@@ -316,7 +316,7 @@ final class SimulatedConnection implements Connection {
         peer.notifyObservers(network.deliveryObservers, receiveView);
         if (open) {
             environment.recordReceivedFrame();
-callHandler(() -> opened.onFrame(this, receiveView, PREFIX_LENGTH, frame.length - PREFIX_LENGTH));
+            callHandler(() -> opened.onFrame(this, receiveView, PREFIX_LENGTH, frame.length - PREFIX_LENGTH));
         }
         Arrays.fill(frame, POISON);
     }

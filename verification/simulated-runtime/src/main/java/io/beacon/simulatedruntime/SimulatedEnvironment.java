@@ -32,9 +32,9 @@ final class SimulatedEnvironment implements Environment {
     private final ArrayDeque<Runnable> deferredCallbacks = new ArrayDeque<>();
     private boolean roundScheduled;
     private long busyNanos;
-private CpuCost cpuCost = CpuCost.NONE;
-private int receivedFrameCount;
-private boolean computing;
+    private CpuCost cpuCost = CpuCost.NONE;
+    private int receivedFrameCount;
+    private boolean computing;
 
     SimulatedEnvironment(SimulatedWorld world, SimulatedProcess process) {
         this.world = world;
@@ -161,14 +161,14 @@ private boolean computing;
     }
 
     void setCpuCost(CpuCost cost) {
-cpuCost = cost;
-}
+        cpuCost = cost;
+    }
 
-void recordReceivedFrame() {
-receivedFrameCount++;
-}
+    void recordReceivedFrame() {
+        receivedFrameCount++;
+    }
 
-void requestFlush(SimulatedConnection connection) {
+    void requestFlush(SimulatedConnection connection) {
         dirtyConnections.add(connection);
         requestRound();
     }
@@ -204,22 +204,22 @@ void requestFlush(SimulatedConnection connection) {
     }
 
     private void startRound() {
- long cpuNanos = cpuCost.computeRoundNanos(receivedFrameCount);
- receivedFrameCount = 0;
- if (cpuNanos == 0) {
-   runRound();
-   return;
- }
- computing = true;
- world.schedule(cpuNanos, () -> {
-   computing = false;
-   busyNanos += cpuNanos;
-   deferredCallbacks.addFirst(this::runRound);
-   resume();
- });
-}
+        long cpuNanos = cpuCost.computeRoundNanos(receivedFrameCount);
+        receivedFrameCount = 0;
+        if (cpuNanos == 0) {
+            runRound();
+            return;
+        }
+        computing = true;
+        world.schedule(cpuNanos, () -> {
+            computing = false;
+            busyNanos += cpuNanos;
+            deferredCallbacks.addFirst(this::runRound);
+            resume();
+        });
+    }
 
-private void runRound() {
+    private void runRound() {
         boolean hasMoreWork = pollers.runPollers();
         while (!dirtyPipes.isEmpty()) {
             dirtyPipes.poll().flush();

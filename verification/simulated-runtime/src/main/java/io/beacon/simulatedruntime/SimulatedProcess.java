@@ -55,11 +55,11 @@ public final class SimulatedProcess {
     }
 
     /** Applies to the first environment. */
-public void setCpuCost(CpuCost cost) {
-environments.get(0).setCpuCost(cost);
-}
+    public void setCpuCost(CpuCost cost) {
+        environments.get(0).setCpuCost(cost);
+    }
 
-long getRoundDelayNanos() {
+    long getRoundDelayNanos() {
         return roundDelayNanos;
     }
 

@@ -140,10 +140,10 @@ final class SimulatedCluster {
     }
 
     int getHostedPairCount(Member partition) {
-return Objects.requireNonNull(partitions.get(partition)).getHostedPairCount();
-}
+        return Objects.requireNonNull(partitions.get(partition)).getHostedPairCount();
+    }
 
-boolean isJournalReady(Member member) {
+    boolean isJournalReady(Member member) {
         return getProcess(member).isAlive()
                 && Objects.requireNonNull(journals.get(member)).getNotReadyReason() == null;
     }

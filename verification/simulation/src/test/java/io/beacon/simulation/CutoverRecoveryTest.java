@@ -14,14 +14,12 @@ import io.beacon.protocol.codec.JournalFenceDecoder;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.LoadCheckpointDecoder;
 import io.beacon.protocol.codec.MigrationPhase;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults around a cutover onto the pair's standby. All times are simulated. */
 class CutoverRecoveryTest {

@@ -36,7 +36,7 @@ class OverloadRecoveryTest {
 
         verifyRecoveryFromOverload(List.of(run.source), slowdownFactor);
 
-assertThat(listTakenOverPairIds()).isSubsetOf(1, 4, 7);
+        assertThat(listTakenOverPairIds()).isSubsetOf(1, 4, 7);
     }
 
     @ParameterizedTest
@@ -46,7 +46,7 @@ assertThat(listTakenOverPairIds()).isSubsetOf(1, 4, 7);
 
         verifyRecoveryFromOverload(run.cluster.catalog.getMembers(Role.PARTITION), slowdownFactor);
 
-assertThat(listTakenOverPairIds()).isEmpty();
+        assertThat(listTakenOverPairIds()).isEmpty();
     }
 
     @Test
@@ -96,10 +96,10 @@ assertThat(listTakenOverPairIds()).isEmpty();
         partitions.forEach(partition -> setCpuCost(run.cluster, partition, 1));
         run.world.runFor(3 * SECOND);
 
-        
         assertThat(flow.measureMaxLatencyMillis(SECOND)).isLessThanOrEqualTo(2 * normalLatencyMillis);
         assertThat(run.simulation.findClusterProblem()).isNull();
-        assertThat(run.cluster.callAdmin(AdminService::getMigrations)).hasSizeLessThanOrEqualTo(MAX_OVERLOAD_MOVE_COUNT);
+        assertThat(run.cluster.callAdmin(AdminService::getMigrations))
+                .hasSizeLessThanOrEqualTo(MAX_OVERLOAD_MOVE_COUNT);
     }
 
     private void startTrading(int activePairCount) {
@@ -126,8 +126,9 @@ assertThat(listTakenOverPairIds()).isEmpty();
     }
 
     private static void setCpuCost(SimulatedCluster cluster, Member partition, int slowdownFactor) {
-        cluster.getProcess(partition).setCpuCost(frameCount ->
-                slowdownFactor * (cluster.getHostedPairCount(partition) * PAIR_NANOS + frameCount * FRAME_NANOS));
+        cluster.getProcess(partition)
+                .setCpuCost(frameCount -> slowdownFactor
+                        * (cluster.getHostedPairCount(partition) * PAIR_NANOS + frameCount * FRAME_NANOS));
     }
 
     /** Partition 0 owns the pairs 1, 4, 7 and so on. */

@@ -14,13 +14,11 @@ import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Owners that stall or become slow without closing a connection. All times are simulated. */
 class OwnerFailureTest {

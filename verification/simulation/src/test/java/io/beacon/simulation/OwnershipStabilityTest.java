@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
@@ -12,6 +11,7 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -163,22 +163,24 @@ class OwnershipStabilityTest {
     }
 
     /** A run queue delays each thread separately, and a thread that has slept gets the processor first. */
-@ParameterizedTest
-@ValueSource(ints = {25, 50, 200})
-void shouldKeepOwnerWhileAllEventLoopsHaveLongSchedulingDelays(int delayMillis) {
- ScriptedRun run = startTradingWithStandby();
- LivenessCheck check = new LivenessCheck(run.simulation);
+    @ParameterizedTest
+    @ValueSource(ints = {25, 50, 200})
+    void shouldKeepOwnerWhileAllEventLoopsHaveLongSchedulingDelays(int delayMillis) {
+        ScriptedRun run = startTradingWithStandby();
+        LivenessCheck check = new LivenessCheck(run.simulation);
 
- for (int delayIndex = 0; delayIndex < 50; delayIndex++) {
-   AtomicLong delayNanos = new AtomicLong(delayMillis * MILLISECOND);
-   run.cluster.getProcess(run.cluster.getMember(Role.PARTITION, delayIndex % 3)).setCpuCost(frameCount -> delayNanos.getAndSet(0));
-   run.world.runFor(100 * MILLISECOND);
- }
+        for (int delayIndex = 0; delayIndex < 50; delayIndex++) {
+            AtomicLong delayNanos = new AtomicLong(delayMillis * MILLISECOND);
+            run.cluster
+                    .getProcess(run.cluster.getMember(Role.PARTITION, delayIndex % 3))
+                    .setCpuCost(frameCount -> delayNanos.getAndSet(0));
+            run.world.runFor(100 * MILLISECOND);
+        }
 
- assertThat(check.getFenceCount()).isZero();
-}
+        assertThat(check.getFenceCount()).isZero();
+    }
 
-@Test
+    @Test
     @ExpectedToFail(
             value = "until it ends, the first pause of a whole process looks like a power loss",
             withExceptions = BrokenPromiseException.class)

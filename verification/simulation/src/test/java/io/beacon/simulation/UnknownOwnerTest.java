@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinators restart and none can become the leader. The owner pauses before or after its first report to them. */
 class UnknownOwnerTest {

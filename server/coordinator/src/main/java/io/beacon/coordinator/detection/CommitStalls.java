@@ -14,9 +14,9 @@ import java.util.Map;
 /** Tells an owner that is cut off from its journal group from one whose group is down or slow. */
 public final class CommitStalls {
     /** A shorter stall is never a fault. */
-public static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(50);
+    public static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(50);
 
-/** The timeout's multiple while no other partition uses the group, so nothing shows that it works. */
+    /** The timeout's multiple while no other partition uses the group, so nothing shows that it works. */
     private static final int IDLE_GROUP_FACTOR = 4;
     /** The timeout's multiple while other partitions stall too, which points to the group's disks. */
     private static final int SHARED_STALL_FACTOR = 20;
@@ -30,17 +30,17 @@ public static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(50);
     /** By journal group: when no running partition reached it. Partitions reconnect at different times after that. */
     private final Map<Integer, Long> groupUnreachableNanos = new HashMap<>();
 
-/** The result of {@link #computeTimeoutFactor} in this round. */
-private final Map<Writer, Integer> timeoutFactorsByWriter = new HashMap<>();
+    /** The result of {@link #computeTimeoutFactor} in this round. */
+    private final Map<Writer, Integer> timeoutFactorsByWriter = new HashMap<>();
 
-private record Writer(PartitionView partition, int group) {}
+    private record Writer(PartitionView partition, int group) {}
 
     public CommitStalls(CoordinatorContext context) {
         this.context = context;
     }
 
     public void updateQuorums() {
-timeoutFactorsByWriter.clear();
+        timeoutFactorsByWriter.clear();
         for (int group = context.view.getCatalog().getJournalGroupCount() - 1; group >= 0; group--) {
             if (!recordJournalContacts(group)) {
                 groupUnreachableNanos.put(group, context.clock.getNanos());
@@ -88,42 +88,52 @@ timeoutFactorsByWriter.clear();
                 && context.clock.getNanos() - startNanos >= PROBE_SKEW_NANOS << doublingCount;
     }
 
-/** Returns whether the owner's commits stall because it reaches no quorum, while another partition does. */
-boolean isCutOff(PairCopy owner) {
- return owner.commitStallNanos >= Math.min(getTimeoutNanos(), PROBE_SKEW_NANOS)
-   && isCutOffAlone(owner.partition, owner.pair)
-   && context.clock.hasElapsed(groupUnreachableNanos.getOrDefault(owner.pair.definition.journalGroup(), RunClock.NEVER), context.settings.commitStallTimeoutMillis());
-}
+    /** Returns whether the owner's commits stall because it reaches no quorum, while another partition does. */
+    boolean isCutOff(PairCopy owner) {
+        return owner.commitStallNanos >= Math.min(getTimeoutNanos(), PROBE_SKEW_NANOS)
+                && isCutOffAlone(owner.partition, owner.pair)
+                && context.clock.hasElapsed(
+                        groupUnreachableNanos.getOrDefault(owner.pair.definition.journalGroup(), RunClock.NEVER),
+                        context.settings.commitStallTimeoutMillis());
+    }
 
-/** Returns whether the owner's commits stall for longer than the state of its journal group explains. */
-boolean isStalled(PairCopy owner) {
- long stallNanos = Math.min(owner.commitStallNanos, context.clock.getNanos() - getQuorumMissingNanos(owner.pair));
- return stallNanos >= getTimeoutNanos() && stallNanos >= getTimeoutNanos() * timeoutFactorsByWriter.computeIfAbsent(new Writer(owner.partition, owner.pair.definition.journalGroup()), this::computeTimeoutFactor);
-}
+    /** Returns whether the owner's commits stall for longer than the state of its journal group explains. */
+    boolean isStalled(PairCopy owner) {
+        long stallNanos =
+                Math.min(owner.commitStallNanos, context.clock.getNanos() - getQuorumMissingNanos(owner.pair));
+        return stallNanos >= getTimeoutNanos()
+                && stallNanos
+                        >= getTimeoutNanos()
+                                * timeoutFactorsByWriter.computeIfAbsent(
+                                        new Writer(owner.partition, owner.pair.definition.journalGroup()),
+                                        this::computeTimeoutFactor);
+    }
 
-private int computeTimeoutFactor(Writer writer) {
- long nowNanos = context.clock.getNanos();
- long recentNanos = getTimeoutNanos() / 2;
- int committingCount = 0;
- int stallingCount = 0;
- for (PartitionView other : context.view.partitions) {
-   if (other == writer.partition() || !context.failures.isRunning(other)) {
-     continue;
-   }
-   for (PairCopy copy : other.copies) {
-     if (copy == copy.pair.lastOwner && copy.role == PairRole.OWNER && copy.pair.definition.journalGroup() == writer.group()) {
-       if (copy.commitStallNanos >= recentNanos) {
-         stallingCount++;
-       } else if (nowNanos - copy.progressNanos < recentNanos) {
-         committingCount++;
-       }
-     }
-   }
- }
- return committingCount > stallingCount ? 1 : stallingCount == 0 ? IDLE_GROUP_FACTOR : SHARED_STALL_FACTOR;
-}
+    private int computeTimeoutFactor(Writer writer) {
+        long nowNanos = context.clock.getNanos();
+        long recentNanos = getTimeoutNanos() / 2;
+        int committingCount = 0;
+        int stallingCount = 0;
+        for (PartitionView other : context.view.partitions) {
+            if (other == writer.partition() || !context.failures.isRunning(other)) {
+                continue;
+            }
+            for (PairCopy copy : other.copies) {
+                if (copy == copy.pair.lastOwner
+                        && copy.role == PairRole.OWNER
+                        && copy.pair.definition.journalGroup() == writer.group()) {
+                    if (copy.commitStallNanos >= recentNanos) {
+                        stallingCount++;
+                    } else if (nowNanos - copy.progressNanos < recentNanos) {
+                        committingCount++;
+                    }
+                }
+            }
+        }
+        return committingCount > stallingCount ? 1 : stallingCount == 0 ? IDLE_GROUP_FACTOR : SHARED_STALL_FACTOR;
+    }
 
-private long getTimeoutNanos() {
- return Math.max(MIN_STALL_NANOS, MILLISECONDS.toNanos(context.settings.commitStallTimeoutMillis()));
-}
+    private long getTimeoutNanos() {
+        return Math.max(MIN_STALL_NANOS, MILLISECONDS.toNanos(context.settings.commitStallTimeoutMillis()));
+    }
 }

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 public final class FailureDetector {
     private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
 
-/** The timeout is this multiple of the longest recent gap between two heartbeats. */
-private static final double GAP_FACTOR = 2.5;
+    /** The timeout is this multiple of the longest recent gap between two heartbeats. */
+    private static final double GAP_FACTOR = 2.5;
 
     private final ClusterView view;
     private final RunClock clock;
@@ -53,8 +53,8 @@ private static final double GAP_FACTOR = 2.5;
         minTimeoutNanos = MILLISECONDS.toNanos(settings.heartbeatTimeoutMillis());
         maxGraceNanos = MILLISECONDS.toNanos(settings.reconnectGraceMillis());
         timeoutNanos = minTimeoutNanos;
-        timeout =
-                new AdaptiveTimeout(clock, GAP_FACTOR, minTimeoutNanos, MILLISECONDS.toNanos(settings.maxHeartbeatTimeoutMillis()));
+        timeout = new AdaptiveTimeout(
+                clock, GAP_FACTOR, minTimeoutNanos, MILLISECONDS.toNanos(settings.maxHeartbeatTimeoutMillis()));
     }
 
     public void recordHeartbeat(NodeView node, @Nullable String notReadyReason) {
@@ -80,7 +80,8 @@ private static final double GAP_FACTOR = 2.5;
     }
 
     public void recordDisconnect(NodeView node) {
-        node.closedAfterTimeout = !isRunning(node) || (node instanceof PartitionView && node.heartbeats.getSilenceNanos() >= timeoutNanos);
+        node.closedAfterTimeout = !isRunning(node)
+                || (node instanceof PartitionView && node.heartbeats.getSilenceNanos() >= timeoutNanos);
         node.connection = null;
         if (view.partitions.stream().noneMatch(partition -> partition.connection != null)) {
             contactNanos = Math.min(contactNanos, clock.getNanos() - minTimeoutNanos);
@@ -134,13 +135,14 @@ private static final double GAP_FACTOR = 2.5;
     }
 
     /** A partition whose event loop is busy runs while its process answers probes, until the transport closes its connection. */
-public boolean isRunning(NodeView node) {
+    public boolean isRunning(NodeView node) {
         if (node.connection == null) {
             return false;
         }
         long silenceNanos = node.heartbeats.getSilenceNanos();
         return node instanceof PartitionView partition
-                ? partition.reportConnectionNumber == node.connectionNumber && Math.min(silenceNanos, partition.process.getSilenceNanos()) < timeoutNanos
+                ? partition.reportConnectionNumber == node.connectionNumber
+                        && Math.min(silenceNanos, partition.process.getSilenceNanos()) < timeoutNanos
                 : silenceNanos < timeoutNanos + CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS;
     }
 

@@ -1,6 +1,5 @@
 package io.beacon.coordinator.detection;
 
-import static io.beacon.coordinator.policy.PartitionLoad.MIN_SLOW_RESPONSE_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.coordinator.ControlState;
@@ -13,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides from a partition's {@link Verdict} whether a pair should leave it, and which partitions may succeed it. */
 public final class OwnerFaults {
-    /** @param optional whether the owner may still serve, so that the takeover needs a move from the budget */
-public record Fault(String description, boolean optional) {}
+    /** A takeover is optional if the owner may still serve. It then needs a move from the budget. */
+    public record Fault(String description, boolean optional) {}
 
-/** A takeover takes about this long in any case, so a copy that needs less replay is current. */
+    /** A takeover takes about this long in any case, so a copy that needs less replay is current. */
     private static final long TAKEOVER_MILLIS = 20;
     /** A takeover would also abort the pair's migration, so its mistake costs this much more. */
     private static final long MIGRATION_MILLIS = 100;
@@ -31,24 +30,26 @@ public record Fault(String description, boolean optional) {}
         this.stalls = stalls;
     }
 
-/** Returns why a running owner should be replaced, or null. */
-public @Nullable Fault findFault(PairCopy owner) {
- if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS && (!context.failures.isLastResort(owner.partition) || hasReadyHost(owner.pair))) {
-   return new Fault("most gateways cannot reach it", false);
- }
- boolean cutOff = stalls.isCutOff(owner);
- if (cutOff || stalls.isStalled(owner)) {
-   return new Fault("its commits stalled for " + owner.commitStallNanos / 1_000_000 + " ms", !cutOff);
- }
- if (isReplaceable(owner.partition, owner.pair) && hasWaitingCommands(owner.pair)) {
-   return new Fault("the gateways get no response, so it is slow, stopped or cut off", true);
- }
- return isSlow(owner) && hasWaitingCommands(owner.pair) ? new Fault("it is slow", true) : null;
-}
+    /** Returns why a running owner should be replaced, or null. */
+    public @Nullable Fault findFault(PairCopy owner) {
+        if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS
+                && (!context.failures.isLastResort(owner.partition) || hasReadyHost(owner.pair))) {
+            return new Fault("most gateways cannot reach it", false);
+        }
+        boolean cutOff = stalls.isCutOff(owner);
+        if (cutOff || stalls.isStalled(owner)) {
+            return new Fault("its commits stalled for " + owner.commitStallNanos / 1_000_000 + " ms", !cutOff);
+        }
+        if (isReplaceable(owner.partition, owner.pair) && hasWaitingCommands(owner.pair)) {
+            return new Fault("the gateways get no response, so it is slow, stopped or cut off", true);
+        }
+        return isSlow(owner) && hasWaitingCommands(owner.pair) ? new Fault("it is slow", true) : null;
+    }
 
-private boolean hasWaitingCommands(PairView pair) {
- return context.view.nodes.stream().anyMatch(node -> node.waitingPairIds.contains(pair.getId()) && context.failures.isRunning(node));
-}
+    private boolean hasWaitingCommands(PairView pair) {
+        return context.view.nodes.stream()
+                .anyMatch(node -> node.waitingPairIds.contains(pair.getId()) && context.failures.isRunning(node));
+    }
 
     /** Returns whether a ready partition can serve the pair and has the memory, so that no last resort is needed. */
     public boolean hasReadyHost(PairView pair) {
@@ -90,14 +91,14 @@ private boolean hasWaitingCommands(PairView pair) {
                         && pair.describeMissingMemory(successor) == null
                         && isFaster(successor, owner);
             case CUT_OFF_FROM_GATEWAYS -> true;
-default -> !owner.reachesJournal(pair.definition.journalGroup()) || isHealthy(successor, pair);
+            default -> !owner.reachesJournal(pair.definition.journalGroup()) || isHealthy(successor, pair);
         };
     }
 
-/** An idle partition has no late results, so only pings show whether it is slow too. */
-private static boolean isFaster(PartitionView successor, PartitionView owner) {
- return 2 * successor.pingResponses.getMeanResponseTimeNanos() <= owner.process.getLastPauseNanos();
-}
+    /** An idle partition has no late results, so only pings show whether it is slow too. */
+    private static boolean isFaster(PartitionView successor, PartitionView owner) {
+        return 2 * successor.pingResponses.getMeanResponseTimeNanos() <= owner.process.getLastPauseNanos();
+    }
 
     /** Like the policy's migrations, the replacement of a slow owner is optional. One that has begun comes first. */
     private boolean isSlow(PairCopy owner) {
@@ -110,7 +111,8 @@ private static boolean isFaster(PartitionView successor, PartitionView owner) {
 
     private boolean isHealthy(PartitionView partition, PairView pair) {
         return partition.verdict == Verdict.HEALTHY
-                && partition.candidateVerdict == Verdict.HEALTHY && !partition.delayed
+                && partition.candidateVerdict == Verdict.HEALTHY
+                && !partition.delayed
                 && context.failures.isReady(partition)
                 && partition.canServePair(pair);
     }

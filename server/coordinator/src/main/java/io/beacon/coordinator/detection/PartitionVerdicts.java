@@ -1,23 +1,19 @@
 package io.beacon.coordinator.detection;
 
-import io.beacon.runtime.PeerLiveness;
-import io.beacon.runtime.AdaptiveTimeout;
-import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.view.NodeView;
-import io.beacon.coordinator.view.PairCopy;
-import io.beacon.coordinator.view.PartitionView;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.detection.ReachabilityMatrix.Column;
-import io.beacon.coordinator.detection.ReachabilityMatrix.Heartbeats;
 import io.beacon.coordinator.detection.ReachabilityMatrix.Execution;
-import io.beacon.protocol.codec.PairRole;
+import io.beacon.coordinator.detection.ReachabilityMatrix.Heartbeats;
+import io.beacon.coordinator.view.NodeView;
+import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.PeerStatus;
+import io.beacon.runtime.AdaptiveTimeout;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,15 +27,15 @@ public final class PartitionVerdicts {
     private static final long OVERDUE_NANOS = 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS;
     private static final long MIN_PAUSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);
 
-/** A partition that is slow this soon after another one shares its cause, which no takeover would remove. */
+    /** A partition that is slow this soon after another one shares its cause, which no takeover would remove. */
     private static final long SHARED_SLOWNESS_MILLIS = 3_000;
 
     private final Environment environment;
     private final CoordinatorContext context;
     private final RunClock clock;
-private final AdaptiveTimeout pauseTimeout;
-private final Runnable onChange;
-private boolean tickScheduled;
+    private final AdaptiveTimeout pauseTimeout;
+    private final Runnable onChange;
+    private boolean tickScheduled;
     /** The only partition that has been slow since {@link #SHARED_SLOWNESS_MILLIS} without any, or null. */
     private @Nullable PartitionView slowPartition;
 
@@ -48,12 +44,16 @@ private boolean tickScheduled;
     private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
 
     /** onChange runs when a probe has new evidence between two rounds. */
-public PartitionVerdicts(Environment environment, CoordinatorContext context, Runnable onChange) {
-this.onChange = onChange;
+    public PartitionVerdicts(Environment environment, CoordinatorContext context, Runnable onChange) {
+        this.onChange = onChange;
         this.environment = environment;
         this.context = context;
         clock = context.clock;
-pauseTimeout = new AdaptiveTimeout(clock, PeerLiveness.SLOW_FACTOR, MIN_PAUSE_TIMEOUT_NANOS, MILLISECONDS.toNanos(context.settings.heartbeatTimeoutMillis()));
+        pauseTimeout = new AdaptiveTimeout(
+                clock,
+                PeerLiveness.SLOW_FACTOR,
+                MIN_PAUSE_TIMEOUT_NANOS,
+                MILLISECONDS.toNanos(context.settings.heartbeatTimeoutMillis()));
     }
 
     /** Call before each round of decisions. */
@@ -79,41 +79,47 @@ pauseTimeout = new AdaptiveTimeout(clock, PeerLiveness.SLOW_FACTOR, MIN_PAUSE_TI
         }
         for (int index = 0; index < partitions.size(); index++) {
             PartitionView partition = partitions.get(index);
- Column column = matrix.columns().get(index);
- partition.delayed = column.isDelayed();
- partition.stalled = column.isStalled();
- confirmVerdict(partition, matrix.decideVerdict(index));
- }
- if (!tickScheduled) {
-   probeProcesses();
- }
-}
+            Column column = matrix.columns().get(index);
+            partition.delayed = column.isDelayed();
+            partition.stalled = column.isStalled();
+            confirmVerdict(partition, matrix.decideVerdict(index));
+        }
+        if (!tickScheduled) {
+            probeProcesses();
+        }
+    }
 
-/** Ticks run only while some partition is probed. Returns whether the execution of one has changed. */
-private boolean probeProcesses() {
- long roundTripNanos = context.view.partitions.stream().filter(context.failures::isRunning)
-    .mapToLong(partition -> partition.pingResponses.getMeanResponseTimeNanos()).min().orElse(0);
- boolean changed = false;
- for (PartitionView partition : context.view.partitions) {
-   if (context.failures.isRunning(partition) && (partition.delayed || partition.process.isMeasuringPause())) {
-     Execution previous = classifyExecution(partition);
-     pauseTimeout.recordDelay(partition.process.advanceTick(context.view.respondersByIncarnation.get(partition.incarnation), partition.stalled, roundTripNanos));
-     changed |= classifyExecution(partition) != previous;
-     tickScheduled = true;
-   } else {
-     partition.process.stopMeasuring();
-   }
- }
- if (tickScheduled) {
-   environment.schedule(ProcessProbe.TICK_NANOS, () -> {
-     tickScheduled = false;
-     if (probeProcesses()) {
-       onChange.run();
-     }
-   });
- }
- return changed;
-}
+    /** Ticks run only while some partition is probed. Returns whether the execution of one has changed. */
+    private boolean probeProcesses() {
+        long roundTripNanos = context.view.partitions.stream()
+                .filter(context.failures::isRunning)
+                .mapToLong(partition -> partition.pingResponses.getMeanResponseTimeNanos())
+                .min()
+                .orElse(0);
+        boolean changed = false;
+        for (PartitionView partition : context.view.partitions) {
+            if (context.failures.isRunning(partition) && (partition.delayed || partition.process.isMeasuringPause())) {
+                Execution previous = classifyExecution(partition);
+                pauseTimeout.recordDelay(partition.process.advanceTick(
+                        context.view.respondersByIncarnation.get(partition.incarnation),
+                        partition.stalled,
+                        roundTripNanos));
+                changed |= classifyExecution(partition) != previous;
+                tickScheduled = true;
+            } else {
+                partition.process.stopMeasuring();
+            }
+        }
+        if (tickScheduled) {
+            environment.schedule(ProcessProbe.TICK_NANOS, () -> {
+                tickScheduled = false;
+                if (probeProcesses()) {
+                    onChange.run();
+                }
+            });
+        }
+        return changed;
+    }
 
     public boolean hasUnresponsivePartition() {
         return matrix.columns().stream().anyMatch(Column::isUnresponsive);
@@ -176,10 +182,6 @@ private boolean probeProcesses() {
         }
     }
 
-
-
-
-
     /** Returns false if other partitions share it. */
     private boolean recordSlowness(PartitionView partition) {
         boolean alone = partition == slowPartition || clock.hasElapsed(slowNanos, SHARED_SLOWNESS_MILLIS);
@@ -218,10 +220,10 @@ private boolean probeProcesses() {
                 : Heartbeats.TIMED_OUT;
     }
 
-private Execution classifyExecution(PartitionView partition) {
- if (partition.process.isPaused(pauseTimeout.getNanos())) {
-  return Execution.PAUSED;
- }
- return partition.process.isThrottled() ? Execution.THROTTLED : Execution.RUNNING;
-}
+    private Execution classifyExecution(PartitionView partition) {
+        if (partition.process.isPaused(pauseTimeout.getNanos())) {
+            return Execution.PAUSED;
+        }
+        return partition.process.isThrottled() ? Execution.THROTTLED : Execution.RUNNING;
+    }
 }

@@ -20,9 +20,9 @@ public final class ProcessProbe {
 
     private final RunClock clock;
     private final MessageBuffer ping = new MessageBuffer();
-    
-/** The connection of the last ping. */
-private @Nullable Connection connection;
+
+    /** The connection of the last ping. */
+    private @Nullable Connection connection;
 
     private long responseNanos = RunClock.NEVER;
     private boolean pingOutstanding;
@@ -43,12 +43,10 @@ private @Nullable Connection connection;
         ping.beginMessage(new PingEncoder());
     }
 
-public void recordResponse() {
-responseNanos = clock.getNanos();
-pingOutstanding = false;
-}
-
-
+    public void recordResponse() {
+        responseNanos = clock.getNanos();
+        pingOutstanding = false;
+    }
 
     /**
      * Advances by one tick, and returns the duration of a pause that has ended, or 0.
@@ -71,8 +69,10 @@ pingOutstanding = false;
             runningNanos += TICK_NANOS;
             pauseCount = runningNanos > lastPauseNanos ? 0 : pauseCount;
         }
-        if (responder != null && (!pingOutstanding || responder != connection)) { responder.send(ping.getBuffer(), ping.getLength()); }
-connection = responder;
+        if (responder != null && (!pingOutstanding || responder != connection)) {
+            responder.send(ping.getBuffer(), ping.getLength());
+        }
+        connection = responder;
         measuring = true;
         pingOutstanding = true;
         waitNanos = -roundTripNanos / TICK_NANOS * TICK_NANOS;

@@ -67,14 +67,14 @@ record ReachabilityMatrix(List<Column> columns) {
             return hasGatewayMajority(PeerStatus.UNRESPONSIVE);
         }
 
-/** One gateway suffices if this coordinator misses a heartbeat too. */
-boolean isStalled() {
- return isUnresponsive() || (heartbeats == Heartbeats.OVERDUE && countGateways(PeerStatus.UNRESPONSIVE) > 0);
-}
+        /** One gateway suffices if this coordinator misses a heartbeat too. */
+        boolean isStalled() {
+            return isUnresponsive() || (heartbeats == Heartbeats.OVERDUE && countGateways(PeerStatus.UNRESPONSIVE) > 0);
+        }
 
-boolean isDelayed() {
- return heartbeats == Heartbeats.OVERDUE || hasGatewayMajority(PeerStatus.LATE);
-}
+        boolean isDelayed() {
+            return heartbeats == Heartbeats.OVERDUE || hasGatewayMajority(PeerStatus.LATE);
+        }
     }
 
     /** A running partition is at fault only beside one that does better, because a takeover would not help otherwise. */
@@ -100,15 +100,17 @@ boolean isDelayed() {
             return Verdict.CUT_OFF_FROM_GATEWAYS;
         }
         if (column.isStalled() && column.execution() == Execution.PAUSED) {
- return Verdict.PAUSED;
-}
-if (column.hasGatewayMajority(PeerStatus.LATE) && column.execution() == Execution.THROTTLED) {
- return Verdict.SLOW;
-}
-return column.isUnresponsive() && column.heartbeats() == Heartbeats.REGULAR ? Verdict.UNRESPONSIVE : Verdict.HEALTHY;
-}
+            return Verdict.PAUSED;
+        }
+        if (column.hasGatewayMajority(PeerStatus.LATE) && column.execution() == Execution.THROTTLED) {
+            return Verdict.SLOW;
+        }
+        return column.isUnresponsive() && column.heartbeats() == Heartbeats.REGULAR
+                ? Verdict.UNRESPONSIVE
+                : Verdict.HEALTHY;
+    }
 
-/** Returns whether the gateways reach no partition although several run. */
+    /** Returns whether the gateways reach no partition although several run. */
     boolean isUnreachabilityShared() {
         return !hasReachablePartition()
                 && columns.stream()

@@ -27,8 +27,8 @@ public enum Verdict {
         this.confirmationMillis = confirmationMillis;
     }
 
-/** Returns whether it serves no command now, but may continue at any moment. */
-public boolean isStalled() {
-return this == PAUSED || this == UNRESPONSIVE;
-}
+    /** Returns whether it serves no command now, but may continue at any moment. */
+    public boolean isStalled() {
+        return this == PAUSED || this == UNRESPONSIVE;
+    }
 }

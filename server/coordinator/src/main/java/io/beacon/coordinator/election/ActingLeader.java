@@ -1,13 +1,5 @@
 package io.beacon.coordinator.election;
 
-import java.util.HashMap;
-import io.beacon.coordinator.ControlState;
-import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.detection.PartitionVerdicts;
-import io.beacon.coordinator.migration.Placements;
-import io.beacon.coordinator.takeover.OwnershipReconciler;
-import io.beacon.coordinator.view.NodeView;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
@@ -23,6 +15,7 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.protocol.codec.LeaderStatusEncoder;
 import io.beacon.runtime.CoordinatorStore;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -85,18 +78,22 @@ public final class ActingLeader {
                     new Placements(context, store, Map.of(), store, Map.of()));
         }
         Map<Integer, Boolean> inUseByGroup = new HashMap<>();
-ownership.reconcileOwners(pair -> pair.lastOwner != null || inUseByGroup.computeIfAbsent(pair.definition.journalGroup(), this::isGroupInUse));
-}
+        ownership.reconcileOwners(pair -> pair.lastOwner != null
+                || inUseByGroup.computeIfAbsent(pair.definition.journalGroup(), this::isGroupInUse));
+    }
 
-/**
- * A start must compare each journal group with the stored records before anything is appended to it. A partition holds a
- * copy of one of the group's pairs only after a leader has done so, and every order carries the newest entry of those copies.
- */
-private boolean isGroupInUse(int group) {
- return context.view.partitions.stream().filter(context.failures::isRunning).anyMatch(partition -> partition.copies.stream().anyMatch(copy -> copy.pair.definition.journalGroup() == group && copy.appliedSequence > 0));
-}
+    /**
+     * A start must compare each journal group with the stored records before anything is appended to it. A partition holds a
+     * copy of one of the group's pairs only after a leader has done so, and every order carries the newest entry of those copies.
+     */
+    private boolean isGroupInUse(int group) {
+        return context.view.partitions.stream()
+                .filter(context.failures::isRunning)
+                .anyMatch(partition -> partition.copies.stream()
+                        .anyMatch(copy -> copy.pair.definition.journalGroup() == group && copy.appliedSequence > 0));
+    }
 
-private boolean isLeaderMissing() {
+    private boolean isLeaderMissing() {
         if (verdicts.hasUnresponsivePartition()) {
             return Math.min(
                             context.leaderHeartbeats.getSilenceNanos(),

@@ -172,12 +172,11 @@ public final class JournalLosses {
     }
 
     public int getEvidenceCount() {
-return evidenceByLogId.size();
-}
+        return evidenceByLogId.size();
+    }
 
-/** Returns why the pair must have no owner, or null. */
-    public @Nullable
-    String findStopReason(PairView pair) {
+    /** Returns why the pair must have no owner, or null. */
+    public @Nullable String findStopReason(PairView pair) {
         if (evidenceByLogId.isEmpty()) {
             return null;
         }

@@ -1,8 +1,8 @@
 package io.beacon.coordinator.takeover;
 
-import io.beacon.coordinator.policy.MoveBudget;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.detection.Verdict;
+import io.beacon.coordinator.policy.MoveBudget;
 import io.beacon.coordinator.view.PartitionView;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,10 +22,10 @@ final class OptionalTakeovers {
     }
 
     boolean hasMove() {
-return context.moveBudget.countAvailableMoves(MoveBudget.Priority.RELIEF) > 0;
-}
+        return context.moveBudget.countAvailableMoves(MoveBudget.Priority.RELIEF) > 0;
+    }
 
-void recordTakeover(PartitionView owner) {
+    void recordTakeover(PartitionView owner) {
         if (context.moveBudget.tryAcquireMove(MoveBudget.Priority.RELIEF)) {
             replacedOwners.add(owner);
         }

@@ -1,9 +1,5 @@
 package io.beacon.coordinator.takeover;
 
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.HashSet;
-import java.util.Set;
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.DutyCycle;
@@ -23,9 +19,13 @@ import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.RunClock;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +57,8 @@ public final class OwnershipReconciler {
         long orderedNanos;
         long sentNanos;
         int reassignmentCount;
-        
-Recovery(long startNanos) {
+
+        Recovery(long startNanos) {
             this.startNanos = startNanos;
         }
 
@@ -78,13 +78,13 @@ Recovery(long startNanos) {
     private final ClusterStart clusterStart;
     private final DutyCycle dutyCycle;
     private final Map<PairView, Recovery> recoveries = new LinkedHashMap<>();
-private final PairSelector selector;
-private final OptionalTakeovers optionalTakeovers;
+    private final PairSelector selector;
+    private final OptionalTakeovers optionalTakeovers;
 
-/** The last recovery of a quarantine's suspect that each partition was ordered to run. */
-private final Map<Integer, Recovery> suspectRecoveriesByPartitionId = new HashMap<>();
+    /** The last recovery of a quarantine's suspect that each partition was ordered to run. */
+    private final Map<Integer, Recovery> suspectRecoveriesByPartitionId = new HashMap<>();
 
-private final Set<PartitionView> roundSuspectedPartitions = new HashSet<>();
+    private final Set<PartitionView> roundSuspectedPartitions = new HashSet<>();
     /** Created for the first takeover of a round. */
     private @Nullable PlacementPlan plan;
 
@@ -98,82 +98,84 @@ private final Set<PartitionView> roundSuspectedPartitions = new HashSet<>();
         clock = context.clock;
         dutyCycle = new DutyCycle(context.elapsedClock);
         stalls = new CommitStalls(context);
-selector = new PairSelector(context);
-optionalTakeovers = new OptionalTakeovers(context);
+        selector = new PairSelector(context);
+        optionalTakeovers = new OptionalTakeovers(context);
         clusterStart = new ClusterStart(context, placements);
         faults = new OwnerFaults(context, control, stalls);
         placementInputs = new PlacementInputs(context, control, placements, this::isRecovering, this::findSuccessor);
     }
 
     public Collection<PairView> getRecoveringPairs() {
-return recoveries.keySet();
-}
+        return recoveries.keySet();
+    }
 
-public boolean isRecovering(PairView pair) {
+    public boolean isRecovering(PairView pair) {
         return recoveries.containsKey(pair);
     }
 
     public void reconcileOwners(Predicate<PairView> filter) {
         stalls.updateQuorums();
-optionalTakeovers.refundMovesOfFailedOwners();
+        optionalTakeovers.refundMovesOfFailedOwners();
         clusterStart.updateProgress();
         plan = null;
         lastResortPlan = null;
         roundReservations = null;
-roundSuspectedPartitions.clear();
+        roundSuspectedPartitions.clear();
         if (failures.isViewReliable()) {
             dutyCycle.runIfDue(() -> {
- for (PairView pair : selector.selectPairs(optionalTakeovers.hasMove())) {
-   if (!filter.test(pair) || !reconcilePair(pair)) {
-     context.view.pendingPairs.addPair(pair);
-   }
- }
-});
+                for (PairView pair : selector.selectPairs(optionalTakeovers.hasMove())) {
+                    if (!filter.test(pair) || !reconcilePair(pair)) {
+                        context.view.pendingPairs.addPair(pair);
+                    }
+                }
+            });
         }
     }
 
-/** Returns whether the pair needs no further action until one of its reports or verdicts changes. */
-private boolean reconcilePair(PairView pair) {
- if (context.losses.findStopReason(pair) != null) {
-   pair.storedSize = PairSizes.PairSize.UNKNOWN; // It may describe a book with the lost orders.
-   recoveries.remove(pair);
-   pair.copies.forEach(copy -> context.instructions.sendRelease(copy, pair.highestEpoch + 1, clock));
-   return false;
- }
- PairCopy owner = failures.findOwner(pair);
- Recovery recovery = recoveries.get(pair);
- OwnerFaults.Fault fault = owner == null ? null : faults.findFault(owner);
- boolean needsMove = fault != null && fault.optional();
- boolean working = owner != null && (fault == null || (needsMove && !optionalTakeovers.hasMove()));
- // An ordered takeover may already have fenced an owner that has reappeared, so it runs to its end.
- if (owner != null && working && (recovery == null || !isOrderOpen(pair, recovery, owner))) {
-   if (recovery != null) {
-     finishRecovery(owner, recovery);
-   }
-   releaseRivals(owner);
-   return owner.partition.verdict != Verdict.CUT_OFF_FROM_GATEWAYS && pair.copies.stream().allMatch(copy -> copy == owner || copy.isStandby() || !failures.isRunning(copy.partition));
- }
- if (recovery == null) {
-   recovery = new Recovery(clock.getNanos());
-   recoveries.put(pair, recovery);
- }
- if (isTakeoverProgressing(pair, recovery) || (owner == null && isOwnerExpected(pair, recovery))) {
-   return false;
- }
- if (working) {
-   recovery.target = null;
-   return false;
- }
- // An owner that has only stalled becomes the standby, which must remain the first choice.
- if (owner != null && !owner.partition.verdict.isStalled()) {
-   suspectPartition(owner.partition);
- }
- orderTakeover(pair, recovery, owner);
- if (owner != null && needsMove && recovery.target != null) {
-   optionalTakeovers.recordTakeover(owner.partition);
- }
- return false;
-}
+    /** Returns whether the pair needs no further action until one of its reports or verdicts changes. */
+    private boolean reconcilePair(PairView pair) {
+        if (context.losses.findStopReason(pair) != null) {
+            pair.storedSize = PairSizes.PairSize.UNKNOWN; // It may describe a book with the lost orders.
+            recoveries.remove(pair);
+            pair.copies.forEach(copy -> context.instructions.sendRelease(copy, pair.highestEpoch + 1, clock));
+            return false;
+        }
+        PairCopy owner = failures.findOwner(pair);
+        Recovery recovery = recoveries.get(pair);
+        OwnerFaults.Fault fault = owner == null ? null : faults.findFault(owner);
+        boolean needsMove = fault != null && fault.optional();
+        boolean working = owner != null && (fault == null || (needsMove && !optionalTakeovers.hasMove()));
+        // An ordered takeover may already have fenced an owner that has reappeared, so it runs to its end.
+        if (owner != null && working && (recovery == null || !isOrderOpen(pair, recovery, owner))) {
+            if (recovery != null) {
+                finishRecovery(owner, recovery);
+            }
+            releaseRivals(owner);
+            return owner.partition.verdict != Verdict.CUT_OFF_FROM_GATEWAYS
+                    && pair.copies.stream()
+                            .allMatch(copy -> copy == owner || copy.isStandby() || !failures.isRunning(copy.partition));
+        }
+        if (recovery == null) {
+            recovery = new Recovery(clock.getNanos());
+            recoveries.put(pair, recovery);
+        }
+        if (isTakeoverProgressing(pair, recovery) || (owner == null && isOwnerExpected(pair, recovery))) {
+            return false;
+        }
+        if (working) {
+            recovery.target = null;
+            return false;
+        }
+        // An owner that has only stalled becomes the standby, which must remain the first choice.
+        if (owner != null && !owner.partition.verdict.isStalled()) {
+            suspectPartition(owner.partition);
+        }
+        orderTakeover(pair, recovery, owner);
+        if (owner != null && needsMove && recovery.target != null) {
+            optionalTakeovers.recordTakeover(owner.partition);
+        }
+        return false;
+    }
 
     private boolean isOrderOpen(PairView pair, Recovery recovery, PairCopy owner) {
         return recovery.target != null
@@ -190,7 +192,7 @@ private boolean reconcilePair(PairView pair) {
                     && failures.isRunning(copy.partition)
                     && (copy.partition == recovery.target || !faults.isReplaceable(copy.partition, pair))) {
                 // A takeover may wait for the partition's other ones.
-boolean timedOut = hasTimedOut(pair, recovery, copy.partition.takeoverProgressNanos);
+                boolean timedOut = hasTimedOut(pair, recovery, copy.partition.takeoverProgressNanos);
                 if (!timedOut && !stalls.isSuccessorCutOff(copy.partition, pair, recovery.getDoublingCount())) {
                     if (copy.partition == recovery.target
                             && !copy.partition.reachesJournal(pair.definition.journalGroup())) {
@@ -225,8 +227,6 @@ boolean timedOut = hasTimedOut(pair, recovery, copy.partition.takeoverProgressNa
         }
         return false;
     }
-
-
 
     /** No takeover can finish without a journal quorum, and a large checkpoint loads without visible progress. */
     private boolean hasTimedOut(PairView pair, Recovery recovery, long progressNanos) {
@@ -279,9 +279,9 @@ boolean timedOut = hasTimedOut(pair, recovery, copy.partition.takeoverProgressNa
                 describeCause(pair, stalledOwner));
         recovery.target = target;
         suspectRecoveriesByPartitionId.values().remove(recovery);
-if (pair.quarantine.isSuspect()) {
-suspectRecoveriesByPartitionId.put(target.getId(), recovery);
-}
+        if (pair.quarantine.isSuspect()) {
+            suspectRecoveriesByPartitionId.put(target.getId(), recovery);
+        }
         recovery.observedEpoch = pair.highestEpoch;
         recovery.orderedNanos = clock.getNanos();
         sendOrder(pair, recovery, target);
@@ -324,21 +324,24 @@ suspectRecoveriesByPartitionId.put(target.getId(), recovery);
     /** A partition loads one suspect at a time, so that its loss can be attributed. */
     private boolean isLoadingSuspect(int partitionId) {
         Recovery recovery = suspectRecoveriesByPartitionId.get(partitionId);
-return recovery != null && recovery.target != null && !clock.hasElapsed(recovery.orderedNanos, SUSPECT_INTERVAL_MILLIS);
-}
+        return recovery != null
+                && recovery.target != null
+                && !clock.hasElapsed(recovery.orderedNanos, SUSPECT_INTERVAL_MILLIS);
+    }
 
-/** Makes a partition that runs but cannot commit or load the last choice for a while. */
+    /** Makes a partition that runs but cannot commit or load the last choice for a while. */
     private void suspectPartition(PartitionView partition) {
         if (roundSuspectedPartitions.add(partition)) {
-partition.recordSuspicion(clock.getNanos());
-plan = null;
-lastResortPlan = null;
-}
+            partition.recordSuspicion(clock.getNanos());
+            plan = null;
+            lastResortPlan = null;
+        }
     }
 
     private void repeatOrder(PairView pair, Recovery recovery, PartitionView target) {
         // A target that has completed no round since the order has not read it yet.
-if (clock.hasElapsed(recovery.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS) && target.heartbeats.getSilenceNanos() < clock.getNanos() - recovery.sentNanos) {
+        if (clock.hasElapsed(recovery.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS)
+                && target.heartbeats.getSilenceNanos() < clock.getNanos() - recovery.sentNanos) {
             sendOrder(pair, recovery, target);
         }
     }
@@ -356,7 +359,8 @@ if (clock.hasElapsed(recovery.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS) &&
 
     private String describeCause(PairView pair, @Nullable PairCopy stalledOwner) {
         OwnerFaults.Fault fault = stalledOwner == null ? null : faults.findFault(stalledOwner);
-if (stalledOwner != null && fault != null) { return stalledOwner.partition.member.getName() + ": " + fault.description();
+        if (stalledOwner != null && fault != null) {
+            return stalledOwner.partition.member.getName() + ": " + fault.description();
         }
         PairCopy lastOwner = pair.lastOwner;
         if (lastOwner == null) {
@@ -373,7 +377,7 @@ if (stalledOwner != null && fault != null) { return stalledOwner.partition.membe
 
     private void finishRecovery(PairCopy owner, Recovery recovery) {
         recoveries.remove(owner.pair);
-suspectRecoveriesByPartitionId.values().remove(recovery);
+        suspectRecoveriesByPartitionId.values().remove(recovery);
         if (recovery.target != null) {
             LOG.info(
                     "pair has an owner: pairId={}, epoch={}, partitionId={}, recoveryMillis={}",
@@ -389,9 +393,7 @@ suspectRecoveriesByPartitionId.values().remove(recovery);
         for (int index = 0; index < owner.pair.copies.size(); index++) {
             PairCopy copy = owner.pair.copies.get(index);
             // After a stall, a former owner finds that it is fenced, and keeps its book as a standby.
-            if (copy == owner
-                    || !failures.isRunning(copy.partition)
-                    || copy.partition.verdict.isStalled()) {
+            if (copy == owner || !failures.isRunning(copy.partition) || copy.partition.verdict.isStalled()) {
                 continue;
             }
             // The delay spares a migration's source whose SEALED report is still on its way.

@@ -29,8 +29,8 @@ public final class PairQuarantine {
 
     private static final long EXPIRY_MILLIS = 60_000;
 
-/** After a failed retry, an operator has this long to restart a partition before another one is drained. */
-private static final long REPEATED_DRAIN_DELAY_MILLIS = 180_000;
+    /** After a failed retry, an operator has this long to restart a partition before another one is drained. */
+    private static final long REPEATED_DRAIN_DELAY_MILLIS = 180_000;
 
     private static final int SUSPECT_FAILURE_COUNT = 2;
     /** Reached by an owner and two copies that never served, or by five owners. */
@@ -67,7 +67,7 @@ private static final long REPEATED_DRAIN_DELAY_MILLIS = 180_000;
     private final List<Failure> failures = new ArrayList<>();
     private long firstLossNanos = RunClock.NEVER;
 
-/** The failed retries since the quarantine began, or -1 outside a quarantine. */
+    /** The failed retries since the quarantine began, or -1 outside a quarantine. */
     private int retryCount = -1;
     /** Whether a network cut, and not the pair, keeps the stopped partitions from serving it. */
     private boolean stoppedPartitionsCutOff;
@@ -107,12 +107,20 @@ private static final long REPEATED_DRAIN_DELAY_MILLIS = 180_000;
         }
 
         // Copies that fail together may share a machine or a zone, so only one that replaced a failed copy is evidence.
-// A hang is detected long after it began, and by each coordinator at a different time.
-if (failures.isEmpty()) {
- firstLossNanos = clock.getNanos() - copy.partition.heartbeats.getSilenceNanos() / (verdict == Verdict.SILENT ? 2 : 1);
-}
-boolean replacement = copy.roleNanos > firstLossNanos;
-addFailure(new Failure(copy.partition, copy.partition.incarnation, copy.role, null, attributed && replacement, verdict, clock.getNanos()));
+        // A hang is detected long after it began, and by each coordinator at a different time.
+        if (failures.isEmpty()) {
+            firstLossNanos = clock.getNanos()
+                    - copy.partition.heartbeats.getSilenceNanos() / (verdict == Verdict.SILENT ? 2 : 1);
+        }
+        boolean replacement = copy.roleNanos > firstLossNanos;
+        addFailure(new Failure(
+                copy.partition,
+                copy.partition.incarnation,
+                copy.role,
+                null,
+                attributed && replacement,
+                verdict,
+                clock.getNanos()));
     }
 
     /** Call in each round. Forgets the losses of processes that were only paused or cut off, and disproved failures. */
@@ -148,26 +156,30 @@ addFailure(new Failure(copy.partition, copy.partition.incarnation, copy.role, nu
     }
 
     boolean hasFailures() {
-return !failures.isEmpty();
-}
+        return !failures.isEmpty();
+    }
 
-/** Returns whether the pair's takeover should be kept apart from other pairs, to show whether it causes the failures. */
+    /** Returns whether the pair's takeover should be kept apart from other pairs, to show whether it causes the failures. */
     boolean isSuspect() {
         return failures.size() >= SUSPECT_FAILURE_COUNT;
     }
 
     /**
- * Returns whether one of readyPartitionCount partitions should be drained for the pair's retry. A supervisor first gets
- * {@link #STABLE_MILLIS} to restart a stopped one. The first drain leaves the other pairs one partition, and later ones two.
- */
-boolean needsEmptyPartition(long readyPartitionCount) {
- boolean first = retryCount == 0;
- return retryCount >= 0 && awaitingRestart && getLastFailure().exception() == null && getStoppedPartitions().size() <= QUARANTINE_WEIGHT
-   && readyPartitionCount > (first ? 1 : 2)
-   && clock.hasElapsed(getLastFailure().failedNanos(), first ? STABLE_MILLIS : REPEATED_DRAIN_DELAY_MILLIS);
-}
+     * Returns whether one of readyPartitionCount partitions should be drained for the pair's retry. A supervisor first gets
+     * {@link #STABLE_MILLIS} to restart a stopped one. The first drain leaves the other pairs one partition, and later ones two.
+     */
+    boolean needsEmptyPartition(long readyPartitionCount) {
+        boolean first = retryCount == 0;
+        return retryCount >= 0
+                && awaitingRestart
+                && getLastFailure().exception() == null
+                && getStoppedPartitions().size() <= QUARANTINE_WEIGHT
+                && readyPartitionCount > (first ? 1 : 2)
+                && clock.hasElapsed(
+                        getLastFailure().failedNanos(), first ? STABLE_MILLIS : REPEATED_DRAIN_DELAY_MILLIS);
+    }
 
-boolean hasFailedOn(int partitionId, long sinceNanos) {
+    boolean hasFailedOn(int partitionId, long sinceNanos) {
         return failures.stream()
                 .anyMatch(failure -> failure.partition().getId() == partitionId && failure.failedNanos() > sinceNanos);
     }

@@ -23,7 +23,7 @@ public final class PartitionLosses {
             }
         }
         view.failedPairs.forEach(pair -> pair.quarantine.updateFailures(pair, view.partitions, failures));
-view.failedPairs.removeIf(pair -> !pair.quarantine.hasFailures());
+        view.failedPairs.removeIf(pair -> !pair.quarantine.hasFailures());
     }
 
     /** Call when a partition has restarted. No pair has caused a restart after a network cut or a power loss. */
@@ -52,7 +52,8 @@ view.failedPairs.removeIf(pair -> !pair.quarantine.hasFailures());
                 .findFirst()
                 .orElse(suspects);
         for (PairCopy copy : partition.copies) {
- copy.pair.quarantine.recordLoss(copy, verdict, candidates.equals(List.of(copy)));
- view.failedPairs.add(copy.pair);
-}}
+            copy.pair.quarantine.recordLoss(copy, verdict, candidates.equals(List.of(copy)));
+            view.failedPairs.add(copy.pair);
+        }
+    }
 }

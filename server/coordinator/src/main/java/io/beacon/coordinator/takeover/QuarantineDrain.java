@@ -34,8 +34,10 @@ public final class QuarantineDrain {
 
     /** Call before each round of migrations. */
     public void updateDrain() {
-        long readyCount = context.view.partitions.stream().filter(context.failures::isReady).count();
-List<PartitionView> candidates = context.view.failedPairs.stream()
+        long readyCount = context.view.partitions.stream()
+                .filter(context.failures::isReady)
+                .count();
+        List<PartitionView> candidates = context.view.failedPairs.stream()
                 .filter(pair -> pair.quarantine.needsEmptyPartition(readyCount))
                 .map(this::listCandidates)
                 .filter(partitions -> !partitions.isEmpty())
@@ -55,9 +57,11 @@ List<PartitionView> candidates = context.view.failedPairs.stream()
         }
     }
 
-private List<PartitionView> listCandidates(PairView pair) {
-return context.view.partitions.stream().filter(partition -> context.failures.isReady(partition) && partition.canServePair(pair)).toList();
-}
+    private List<PartitionView> listCandidates(PairView pair) {
+        return context.view.partitions.stream()
+                .filter(partition -> context.failures.isReady(partition) && partition.canServePair(pair))
+                .toList();
+    }
 
     /** An idle pair counts as 1. */
     private static long computeOwnedDemand(PartitionView partition) {

@@ -1,19 +1,19 @@
 package io.beacon.coordinator.view;
 
-import io.beacon.runtime.Connection;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.protocol.Records;
+import io.beacon.runtime.Connection;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +27,8 @@ public final class ClusterView {
     /** The pairs whose quarantine has recorded a failure. */
     public final Set<PairView> failedPairs = new LinkedHashSet<>();
 
-/** The connection of each partition process's ProbeResponder. */
-public final Map<Long, Connection> respondersByIncarnation = new HashMap<>();
-
+    /** The connection of each partition process's ProbeResponder. */
+    public final Map<Long, Connection> respondersByIncarnation = new HashMap<>();
 
     private final PolicySettings settings;
     private final RunClock clock;
@@ -70,8 +69,8 @@ public final Map<Long, Connection> respondersByIncarnation = new HashMap<>();
             pair.definition = definition;
             boolean added = firstVersionsByPairId.putIfAbsent(definition.pairId(), catalog.version()) == null;
             if (pair.copies.removeIf(copy -> previousNodes.containsValue(copy.partition)) || added) {
-pendingPairs.addPair(pair);
-}
+                pendingPairs.addPair(pair);
+            }
             pairs.add(pair);
         }
     }

@@ -1,12 +1,8 @@
 package io.beacon.coordinator.view;
 
-import io.beacon.coordinator.detection.CommitStalls;
-import io.beacon.coordinator.loss.JournalLosses;
-import io.beacon.coordinator.takeover.PartitionLosses;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.beacon.cluster.CoordinatorClient;
+import io.beacon.coordinator.detection.CommitStalls;
 import io.beacon.coordinator.loss.JournalLosses;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.SurgeDetector;
@@ -81,7 +77,7 @@ public final class LoadReports {
             if (copy.reportCount != partition.reportCount) {
                 partition.copies.remove(index);
                 copy.pair.copies.remove(copy);
-view.pendingPairs.addPair(copy.pair);
+                view.pendingPairs.addPair(copy.pair);
                 changed = true;
             }
         }

@@ -1,12 +1,5 @@
 package io.beacon.coordinator.view;
 
-import io.beacon.protocol.codec.ProbeResponseDecoder;
-import io.beacon.protocol.codec.WaitingPairsDecoder;
-import io.beacon.coordinator.detection.ProcessProbe;
-import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.catalog.CatalogDistributor;
-import io.beacon.coordinator.detection.PartitionPings;
-
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
 import io.beacon.cluster.Role;
@@ -31,7 +24,9 @@ import io.beacon.protocol.codec.PairFailureDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.PeerReportDecoder;
 import io.beacon.protocol.codec.PingEncoder;
+import io.beacon.protocol.codec.ProbeResponseDecoder;
 import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
+import io.beacon.protocol.codec.WaitingPairsDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.RunClock;
@@ -139,7 +134,7 @@ public final class NodeConnections {
                     PairView pair = context.view.findPair(failure.pairId());
                     if (partition != null && pair != null) {
                         pair.quarantine.recordException(partition, failure.cause());
-context.view.failedPairs.add(pair);
+                        context.view.failedPairs.add(pair);
                         onChange.run();
                     }
                 }
@@ -159,9 +154,11 @@ context.view.failedPairs.add(pair);
                 }
                 case PeerReportDecoder.TEMPLATE_ID -> onPeerReport(Messages.wrapMessage(peerReport, buffer, offset));
 
-                case WaitingPairsDecoder.TEMPLATE_ID -> onWaitingPairs(Messages.wrapMessage(new WaitingPairsDecoder(), buffer, offset));
-case ProbeResponseDecoder.TEMPLATE_ID -> onProbeResponse(connection, Messages.wrapMessage(new ProbeResponseDecoder(), buffer, offset));
-case LeaderStatusDecoder.TEMPLATE_ID ->
+                case WaitingPairsDecoder.TEMPLATE_ID ->
+                    onWaitingPairs(Messages.wrapMessage(new WaitingPairsDecoder(), buffer, offset));
+                case ProbeResponseDecoder.TEMPLATE_ID ->
+                    onProbeResponse(connection, Messages.wrapMessage(new ProbeResponseDecoder(), buffer, offset));
+                case LeaderStatusDecoder.TEMPLATE_ID ->
                     onLeaderStatus(Messages.wrapMessage(new LeaderStatusDecoder(), buffer, offset));
                 case LossEvidenceDecoder.TEMPLATE_ID,
                         LossAcceptedDecoder.TEMPLATE_ID,
@@ -181,7 +178,7 @@ case LeaderStatusDecoder.TEMPLATE_ID ->
         public void onClose(Connection connection) {
             coordinatorAddresses.removeConnection(connection);
             context.losses.removeReporter(connection);
-context.view.respondersByIncarnation.values().remove(connection);
+            context.view.respondersByIncarnation.values().remove(connection);
             if (node == null) {
                 return;
             }
@@ -223,14 +220,14 @@ context.view.respondersByIncarnation.values().remove(connection);
             }
         }
 
-/** The first response on a connection only identifies it. */
-private void onProbeResponse(Connection connection, ProbeResponseDecoder response) {
- boolean first = context.view.respondersByIncarnation.put(response.incarnation(), connection) != connection;
- PartitionView partition = context.view.findPartition(response.partitionId());
- if (!first && partition != null && partition.incarnation == response.incarnation()) {
-   partition.process.recordResponse();
- }
-}
+        /** The first response on a connection only identifies it. */
+        private void onProbeResponse(Connection connection, ProbeResponseDecoder response) {
+            boolean first = context.view.respondersByIncarnation.put(response.incarnation(), connection) != connection;
+            PartitionView partition = context.view.findPartition(response.partitionId());
+            if (!first && partition != null && partition.incarnation == response.incarnation()) {
+                partition.process.recordResponse();
+            }
+        }
 
         private void onLeaderStatus(LeaderStatusDecoder status) {
             LeaderContact contact = status.contact();

@@ -1,12 +1,12 @@
 package io.beacon.coordinator.view;
 
-import org.agrona.collections.IntHashSet;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** What a coordinator has heard from one member. Times are those of {@link RunClock}. */

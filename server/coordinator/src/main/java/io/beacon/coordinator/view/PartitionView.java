@@ -1,13 +1,11 @@
 package io.beacon.coordinator.view;
 
-import io.beacon.coordinator.detection.ProcessProbe;
-import io.beacon.coordinator.detection.Verdict;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.detection.ProcessProbe;
 import io.beacon.coordinator.detection.Verdict;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.PolicySettings;
@@ -72,8 +70,8 @@ public final class PartitionView extends NodeView {
     /** Whether its heartbeat is overdue, or most gateways report that it delays their commands. */
     public boolean delayed;
 
-/** Whether the gateways get no response from it. */
-public boolean stalled;
+    /** Whether the gateways get no response from it. */
+    public boolean stalled;
 
     PartitionView(Member member, PolicySettings settings, RunClock clock) {
         super(member, clock);

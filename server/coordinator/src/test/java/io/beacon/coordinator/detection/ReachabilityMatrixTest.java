@@ -3,8 +3,8 @@ package io.beacon.coordinator.detection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.coordinator.detection.ReachabilityMatrix.Column;
-import io.beacon.coordinator.detection.ReachabilityMatrix.Heartbeats;
 import io.beacon.coordinator.detection.ReachabilityMatrix.Execution;
+import io.beacon.coordinator.detection.ReachabilityMatrix.Heartbeats;
 import io.beacon.protocol.codec.PeerStatus;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,7 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ReachabilityMatrixTest {
-    private static final Column HEALTHY = createColumn(Heartbeats.REGULAR, "RESPONSIVE RESPONSIVE", true, Execution.RUNNING);
+    private static final Column HEALTHY =
+            createColumn(Heartbeats.REGULAR, "RESPONSIVE RESPONSIVE", true, Execution.RUNNING);
 
     @ParameterizedTest
     @CsvSource(textBlock = """
@@ -37,7 +38,11 @@ class ReachabilityMatrixTest {
             REGULAR,      LATE RESPONSIVE,           true,  THROTTLED, HEALTHY
             """)
     void shouldDecideBesideAHealthyPartition(
-            Heartbeats heartbeats, String gatewayStatuses, boolean hearsGateway, Execution execution, Verdict expected) {
+            Heartbeats heartbeats,
+            String gatewayStatuses,
+            boolean hearsGateway,
+            Execution execution,
+            Verdict expected) {
         Column column = createColumn(heartbeats, gatewayStatuses, hearsGateway, execution);
 
         assertThat(new ReachabilityMatrix(List.of(column, HEALTHY)).decideVerdict(0))
@@ -47,8 +52,8 @@ class ReachabilityMatrixTest {
     @Test
     void shouldTellACutFromAHangWhenPartitionsFallSilentTogether() {
         Column hung = createColumn(Heartbeats.TIMED_OUT, "UNREACHABLE UNREACHABLE", true, Execution.RUNNING);
-        Column cutOff =
-                new Column(Heartbeats.TIMED_OUT, false, hung.gatewayStatuses(), List.of(), true, true, Execution.RUNNING);
+        Column cutOff = new Column(
+                Heartbeats.TIMED_OUT, false, hung.gatewayStatuses(), List.of(), true, true, Execution.RUNNING);
         ReachabilityMatrix matrix = new ReachabilityMatrix(List.of(hung, cutOff, HEALTHY));
 
         assertThat(matrix.decideVerdict(0)).isEqualTo(Verdict.SILENT);
@@ -63,7 +68,8 @@ class ReachabilityMatrixTest {
                 .isEqualTo(Verdict.HEALTHY);
     }
 
-    private static Column createColumn(Heartbeats heartbeats, String gatewayStatuses, boolean hearsGateway, Execution execution) {
+    private static Column createColumn(
+            Heartbeats heartbeats, String gatewayStatuses, boolean hearsGateway, Execution execution) {
         return new Column(
                 heartbeats,
                 heartbeats == Heartbeats.TIMED_OUT,

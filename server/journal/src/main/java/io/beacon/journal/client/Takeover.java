@@ -22,7 +22,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     private static final int MIN_COMMIT_TIMEOUT_TICKS = 10;
     private static final int MAX_COMMIT_TIMEOUT_TICKS = 320;
     private static final int MAX_BACKOFF_SHIFT = 5;
-private static final int MAX_FENCE_INTERVAL_TICKS = 8;
+    private static final int MAX_FENCE_INTERVAL_TICKS = 8;
 
     private final WriterChannel channel;
     private final int pairId;
@@ -35,7 +35,7 @@ private static final int MAX_FENCE_INTERVAL_TICKS = 8;
     private long highestEpoch;
     private @Nullable EpochWriter writer;
     private int conflictCount;
-private int fenceTickCount;
+    private int fenceTickCount;
 
     private int commitTimeoutTicks = MIN_COMMIT_TIMEOUT_TICKS;
     private boolean preVoted;
@@ -66,7 +66,7 @@ private int fenceTickCount;
         requiredEntry = channel.requiredEntry;
         channel.addEndpoint(promise.ownerId(), this);
         preVoted = false;
-fenceTickCount = 0;
+        fenceTickCount = 0;
         channel.requestPreVote();
     }
 
@@ -124,21 +124,25 @@ fenceTickCount = 0;
     }
 
     @Override
-    public void onLinkChange(int replicaIndex) { if (preVoted && !closed) { sendFences(); } }
+    public void onLinkChange(int replicaIndex) {
+        if (preVoted && !closed) {
+            sendFences();
+        }
+    }
 
-/**
- * A repeated fence reaches a former learner, and renews a grant whose vector is outdated. The interval doubles, because
- * the repetitions of thousands of takeovers would delay the grants further.
- */
-@Override
-public void onTimer() {
- if (preVoted && !closed) {
-  fenceTickCount++;
-  if (Integer.bitCount(fenceTickCount) == 1 || fenceTickCount % MAX_FENCE_INTERVAL_TICKS == 0) {
-    sendFences();
-  }
- }
-}
+    /**
+     * A repeated fence reaches a former learner, and renews a grant whose vector is outdated. The interval doubles, because
+     * the repetitions of thousands of takeovers would delay the grants further.
+     */
+    @Override
+    public void onTimer() {
+        if (preVoted && !closed) {
+            fenceTickCount++;
+            if (Integer.bitCount(fenceTickCount) == 1 || fenceTickCount % MAX_FENCE_INTERVAL_TICKS == 0) {
+                sendFences();
+            }
+        }
+    }
 
     @Override
     public void onConflict(int replicaIndex, long promisedEpoch, int promisedPartitionId) {
@@ -205,11 +209,12 @@ public void onTimer() {
         scheduleNextTerm(channel.getEnvironment().getRandom().nextInt(maxTicks));
     }
 
-/** A long round of this thread counts as one tick, so it never abandons a term whose acks are unread. */
-private void scheduleNextTerm(int tickCount) {
- retryTimer = tickCount <= 1 ? channel.getEnvironment().schedule(tickCount * WriterChannel.TIMER_NANOS, this::startTerm)
-   : channel.getEnvironment().schedule(WriterChannel.TIMER_NANOS, () -> scheduleNextTerm(tickCount - 1));
-}
+    /** A long round of this thread counts as one tick, so it never abandons a term whose acks are unread. */
+    private void scheduleNextTerm(int tickCount) {
+        retryTimer = tickCount <= 1
+                ? channel.getEnvironment().schedule(tickCount * WriterChannel.TIMER_NANOS, this::startTerm)
+                : channel.getEnvironment().schedule(WriterChannel.TIMER_NANOS, () -> scheduleNextTerm(tickCount - 1));
+    }
 
     private void cancelNextTerm() {
         if (retryTimer != null) {
