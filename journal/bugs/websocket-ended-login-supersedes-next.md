@@ -13,8 +13,4 @@
 - **Replaced tests:** Three tests described the conditional login, and so required the late login to take effect. That of `SupersededClientTest` now
   requires generation 1 instead of 3 in the same scenario. That of `ClientSessionTest` checks the numbers, and `LateLoginTest` replaces that of `TraderFeaturesTest`.
 - **Cost:** Two optional fields in a login, and one rule for `SESSION_LOGIN`, whose `relatedId` is 0 in all released journals.
-- **Why no fix exists for logins without numbers, or without state from two processes:** Nothing in such logins gives their order. A late login and a new login
-  of a replacement process are the same message, and the protocol promises that the new one ends the working one. The gateway cannot wait for the
-  close of the abandoned connection, which a cut delays just as it does the login. Its timestamps would not help either: a paused gateway reads the
-  login late. A confirmation by the client would separate the cases, but released clients send none.
-  `LateLoginTest.shouldNotLetAnAbandonedLoginWithoutANumberEndTheNextOne` is expected to fail.
+- **Logins without numbers:** This note once concluded that no fix exists for them. [Login order](../login-order.md) has one.

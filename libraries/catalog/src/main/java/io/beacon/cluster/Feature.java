@@ -14,6 +14,12 @@ public enum Feature {
     /** Matching rules version 4, and with them snapshot version 9. */
     MATCHING_RULES_4(2),
 
+    /** The connection position in SESSION_LOGIN, which release 0.3.0 would ignore in a replay. */
+    LOGIN_POSITIONS(2),
+
+    /** The record of a FIX checkpoint for the orders that the session does not store. */
+    FIX_SESSION_LOG_5(2),
+
     /** Version 4 of the file .catalog, on which release 0.3.0 does not start. */
     STORED_CATALOG_4(2);
 

@@ -23,6 +23,7 @@ final class EntryProcessor {
     private final PrecedingReports precedingReports;
     private final ReferenceQuotes quotes;
     private final SessionProcessor sessionProcessor;
+    private final SessionRegistry registry;
     private final NewOrderHandler newOrderHandler;
     private final CancelHandler cancelHandler;
     /** By entry type. Type 0 is not a command. */
@@ -47,6 +48,7 @@ final class EntryProcessor {
         quotes = new ReferenceQuotes(controls, book, scans);
         incomingOrder = new IncomingOrder(controls, book, scans, quotes, precedingReports, outcomes);
         sessionProcessor = new SessionProcessor(controls, sessions, scans, outcomes);
+        registry = new SessionRegistry(sessions, outcomes);
         newOrderHandler = new NewOrderHandler(controls, sessions, book, outcomes, incomingOrder);
         cancelHandler = new CancelHandler(controls, sessions, book, outcomes);
         handlers[NEW_ORDER] = newOrderHandler;
@@ -169,7 +171,7 @@ final class EntryProcessor {
         }
         outcomes.beginEntry(entry);
         switch (type) {
-            case SESSION_LOGIN -> sessionProcessor.applyLogin(entry);
+            case SESSION_LOGIN -> registry.applyLogin(entry);
             case SESSION_FENCE -> sessionProcessor.applyFence(entry);
             case SESSION_END -> sessionProcessor.applyEnd(entry);
             case GATEWAY_LOST -> sessionProcessor.applyGatewayLost(entry);

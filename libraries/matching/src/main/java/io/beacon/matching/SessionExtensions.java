@@ -19,6 +19,9 @@ final class SessionExtensions extends PageTable {
     static final int NEXT_QUEUED_ACCOUNT = 40;
     static final int LISTING_SESSION = 44;
 
+    /** The outcome sequence of the last successful SESSION_LOGIN that had a connection position, or 0. */
+    static final int LOGIN_SEQUENCE = 48;
+
     private static final int SIDE_CANCELLATIONS = 8;
 
     SessionExtensions(PageStore store) {

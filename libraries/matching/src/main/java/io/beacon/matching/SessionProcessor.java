@@ -52,37 +52,6 @@ final class SessionProcessor {
         }
     }
 
-    void applyLogin(long entry) {
-        long session = sessions.getAddress(findOrAddSession(entry));
-        long nonce = EntryRecord.getClientOrderId(entry);
-        // The client selects a numbered login's nonce, so a repetition can be another connection's, which needs a
-        // result.
-        boolean numbered = EntryRecord.getRelatedId(entry) > 0;
-        if (!numbered && SessionTable.hasLoginNonce(session, nonce)) {
-            return;
-        }
-        if (SessionTable.getAccountId(session) != EntryRecord.getAccountId(entry)) {
-            outcomes.appendControl(entry, OutcomeReason.ACCOUNT_MISMATCH);
-            return;
-        }
-        if (SessionTable.hasLaterLogin(session, nonce) || (numbered && isStaleNumberedLogin(entry, session))) {
-            outcomes.appendControl(entry, OutcomeReason.DISCONNECTED);
-            return;
-        }
-        int previousGeneration = getGeneration(SessionTable.getRequestSequence(session));
-        int previousGatewayId = SessionTable.getGatewayId(session);
-        long requestSequence = createRequestSequence(previousGeneration + 1, 0);
-        sessions.prepareWrite(session);
-        sessions.setLoginNonce(session, nonce, EntryRecord.getRelatedId(entry) != 0);
-        sessions.setRequestSequence(session, requestSequence);
-        sessions.setConnection(session, EntryRecord.getGatewayId(entry), SessionTable.hasCancelOnDisconnect(session));
-        OutcomeWriter.setRequestSequence(outcomes.appendControl(entry, OutcomeReason.NONE), requestSequence);
-        if (previousGeneration > 0) {
-            outcomes.appendSuperseded(
-                    SessionTable.getSessionId(session), previousGatewayId, requestSequence, OutcomeReason.NONE);
-        }
-    }
-
     void startRevocation(long entry) {
         int index = findOrAddSession(entry);
         sessions.setRevoked(sessions.getWritableAddress(index));
@@ -143,20 +112,6 @@ final class SessionProcessor {
                     OutcomeReason.DISCONNECTED);
         }
         return false;
-    }
-
-    /** relatedId is the client's previous generation plus 1. A resume must not end the login that has superseded its client. */
-    private static boolean isStaleNumberedLogin(long entry, long session) {
-        long nonce = EntryRecord.getClientOrderId(entry);
-        long lastNonce = SessionTable.getLastNonce(session);
-        if (nonce >>> Integer.SIZE == lastNonce >>> Integer.SIZE) {
-            return nonce <= lastNonce; // The upper half identifies a client instance, and the lower half counts its
-            // attempts.
-        }
-        long nextGeneration = EntryRecord.getRelatedId(entry);
-        return SessionTable.isInstanceKnown(session)
-                && nextGeneration > 1
-                && getGeneration(SessionTable.getRequestSequence(session)) >= nextGeneration;
     }
 
     /** A session whose chain is empty has no order here, so its login continues. */

@@ -54,6 +54,7 @@ final class SessionTable extends RecordPool {
     private static final long REQUEST_SEQUENCE_FACTOR = 0xC2B2AE3D27D4EB4FL;
     private static final long CHAIN_END_FACTOR = 0x165667B19E3779F9L;
     private static final long LOGIN_NONCE_FACTOR = 0x85EBCA77C2B2AE63L;
+    private static final long LOGIN_SEQUENCE_FACTOR = 0x9FB21C651E98DF25L;
     private static final long GATEWAY_ID_FACTOR = 0x27D4EB2F165667C5L;
     private static final long FLAGS_FACTOR = 0xFF51AFD7ED558CCDL;
 
@@ -239,6 +240,17 @@ final class SessionTable extends RecordPool {
         replaceLong(session, LOGIN_NONCE, LOGIN_NONCE_FACTOR, nonce);
         int otherFlags = (getInt(session + FLAGS) & ~FLAG_INSTANCE_KNOWN) | FLAG_HAS_NONCE;
         replaceInt(session, FLAGS, FLAGS_FACTOR, otherFlags | (instanceKnown ? FLAG_INSTANCE_KNOWN : 0));
+    }
+
+    long getLoginSequence(int index) {
+        return getLong(extensions.getAddress(index) + SessionExtensions.LOGIN_SEQUENCE);
+    }
+
+    void setLoginSequence(int index, long outcomeSequence) {
+        stateHash += getLong(getAddress(index) + HASH_WEIGHT)
+                * LOGIN_SEQUENCE_FACTOR
+                * (outcomeSequence - getLoginSequence(index));
+        putLong(extensions.getWritableAddress(index) + SessionExtensions.LOGIN_SEQUENCE, outcomeSequence);
     }
 
     void setConnection(long session, int gatewayId, boolean cancelOnDisconnect) {

@@ -246,7 +246,9 @@ final class EntryGenerator {
                 long nonce = ((combination % 4 - 1L) << Integer.SIZE) | (combination % 3);
                 yield entry.entryType(EntryType.SESSION_LOGIN)
                         .clientOrderId(nonce)
-                        .relatedId(combination % 5 - 1L);
+                        .relatedId(combination % 5 - 1L)
+                        .price(combination % 7 == 0 ? 0 : 1L << (3 * (combination % 7)))
+                        .quantity(combination % 11);
             }
             case 7 -> entry.entryType(random.nextBoolean() ? EntryType.EPOCH_START : EntryType.SEAL);
             case 8, 9 -> {

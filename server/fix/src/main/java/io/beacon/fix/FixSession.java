@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.cluster.Feature;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.journal.client.JournalClient;
@@ -112,6 +113,10 @@ final class FixSession {
 
     FixConnection getConnection() {
         return connection;
+    }
+
+    boolean isEnabled(Feature feature) {
+        return application.isEnabled(feature);
     }
 
     TradingState getTradingState() {

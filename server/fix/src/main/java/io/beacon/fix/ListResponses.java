@@ -43,6 +43,10 @@ final class ListResponses {
 
     private static final int MAX_QUEUED_BYTES = 16 << 10;
     private static final int FRAGMENT_PAIR_COUNT = 10;
+    private static final Failure STATUS_INCOMPLETE = new Failure(
+            "STATUS_INCOMPLETE",
+            false,
+            "the key has more open orders from other protocols than the session stores; list them there, or send a mass cancel");
 
     private final FixSession session;
     private final PairIndex pairs;
@@ -125,6 +129,11 @@ final class ListResponses {
     }
 
     private Response createOrderStatuses(Request request) {
+        if (state.unstoredOrders.mayHaveOpenOrder(request.pairId)) {
+            Message rejection = createRejection(request, STATUS_INCOMPLETE);
+            rejection.setString(Text.FIELD, STATUS_INCOMPLETE.formatText());
+            return new Response(1, index -> rejection);
+        }
         List<Order> orders = state.orders.listOpenOrders(order -> selectsPair(request, order.pairId)
                 && (request.side == Side.NONE || order.side == request.side)
                 && !state.massCancels.coversOrder(order));

@@ -21,7 +21,7 @@ final class LogEntries {
     static final int PAYLOAD_OFFSET = 10;
     private static final int MAX_PAYLOAD_LENGTH = ENTRY_LENGTH - PAYLOAD_OFFSET;
     private static final byte VERSION_1_MARKER = 0x40;
-    private static final byte MARKER = 0x43;
+    private static final int MAX_VERSION = 5;
     private static final int LAST_ENTRY_FLAG = 0x80;
     private static final int CHECKPOINT_OFFSET = 2;
 
@@ -42,7 +42,7 @@ final class LogEntries {
         int length = Math.min(MAX_PAYLOAD_LENGTH, transaction.position - payloadStart);
         boolean last = payloadStart + length == transaction.position;
         entries.setMemory(offset, ENTRY_LENGTH, (byte) 0);
-        entries.putByte(offset, MARKER);
+        entries.putByte(offset, (byte) (VERSION_1_MARKER + transaction.formatVersion - 1));
         entries.putByte(offset + 1, (byte) (last ? length | LAST_ENTRY_FLAG : length));
         entries.putLong(offset + CHECKPOINT_OFFSET, checkpointSequence, LITTLE_ENDIAN);
         entries.putBytes(offset + PAYLOAD_OFFSET, transaction.bytes, payloadStart, length);
@@ -51,9 +51,10 @@ final class LogEntries {
     /** Throws IllegalStateException for a later format version, whose entries must not be skipped. */
     static boolean hasPayload(DirectBuffer entries, int offset) {
         byte marker = entries.getByte(offset);
-        if (marker > MARKER) {
+        int version = marker - VERSION_1_MARKER + 1;
+        if (version > MAX_VERSION) {
             throw new IllegalStateException(
-                    "session log has another format: maxVersion=4, version=" + (marker - VERSION_1_MARKER + 1));
+                    "session log has another format: maxVersion=" + MAX_VERSION + ", version=" + version);
         }
         return marker >= VERSION_1_MARKER;
     }

@@ -13,6 +13,10 @@ final class RecordBuffer {
 
     final ExpandableArrayBuffer bytes;
     int position;
+
+    /** The highest format version of the records so far. */
+    int formatVersion = RecordType.SEQUENCE_NUMBERS.getFormatVersion();
+
     private int recordFieldsStart;
 
     RecordBuffer() {
@@ -26,6 +30,7 @@ final class RecordBuffer {
     /** Starts a record of a transaction, and finishes the previous one. */
     RecordBuffer beginRecord(RecordType type) {
         finishRecord();
+        formatVersion = Math.max(formatVersion, type.getFormatVersion());
         recordFieldsStart = writeByte(type.code).writeInt(0).position;
         return this;
     }

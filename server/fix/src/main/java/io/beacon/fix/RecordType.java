@@ -25,7 +25,9 @@ enum RecordType {
     /** A full chunk of retired ClOrdIDs with their details, to which later checkpoints refer. */
     RETIRED_ID_CHUNK(14),
     /** A request, and the closed order that it names, which a replay may not have in memory. */
-    REQUEST_FOR_CLOSED_ORDER(15);
+    REQUEST_FOR_CLOSED_ORDER(15),
+    /** Follows TRADING_CHECKPOINT if {@link UnstoredOrders} is not empty. */
+    UNSTORED_ORDERS(16);
 
     private static final List<RecordType> TYPES = List.of(values());
 
@@ -33,6 +35,11 @@ enum RecordType {
 
     RecordType(int code) {
         this.code = code;
+    }
+
+    /** Returns the format version with which this release marks a transaction that has this record. */
+    int getFormatVersion() {
+        return this == UNSTORED_ORDERS ? 5 : 4;
     }
 
     /** Returns whether this type is the first record of a checkpoint's transaction. */

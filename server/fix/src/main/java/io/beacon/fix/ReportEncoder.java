@@ -280,7 +280,12 @@ final class ReportEncoder implements TradingState.Listener {
         report.setString(
                 LeavesQty.FIELD, pair.lot().formatCount(order.isClosed() ? 0 : order.quantity - order.filledQuantity));
         report.setString(CumQty.FIELD, pair.lot().formatCount(order.filledQuantity));
-        report.setString(AvgPx.FIELD, pair.tick().formatAverage(order.observedNotional, order.observedQuantity));
+        // The average of only some fills would be a plausible but wrong price.
+        report.setString(
+                AvgPx.FIELD,
+                order.observedQuantity < order.filledQuantity
+                        ? "0"
+                        : pair.tick().formatAverage(order.observedNotional, order.observedQuantity));
         return report;
     }
 

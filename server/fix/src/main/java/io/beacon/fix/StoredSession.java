@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.cluster.Feature;
 import io.beacon.journal.client.JournalClient;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -174,7 +175,8 @@ final class StoredSession implements SessionLog.Owner {
                     && (checkpointRequested || log.isCheckpointDue())
                     && cache.tryStartCheckpoint()) {
                 checkpointRequested = false;
-                checkpointWriter = new CheckpointWriter(log, store, state);
+                checkpointWriter = new CheckpointWriter(
+                        log, store, state, session != null && session.isEnabled(Feature.FIX_SESSION_LOG_5));
             }
         }
         if (checkpointWriter != null && checkpointWriter.advanceCheckpoint()) {

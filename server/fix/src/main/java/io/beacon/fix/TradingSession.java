@@ -3,6 +3,7 @@ package io.beacon.fix;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.util.Objects.requireNonNull;
 
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.PairIndex;
 import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.InboundMessage;
@@ -113,6 +114,11 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
+    public boolean isEnabled(Feature feature) {
+        return node.getCatalog().isEnabled(feature);
+    }
+
+    @Override
     public void start() {
         cursorCheck.startLogin();
         pairListCheck.cancelCheck();
@@ -210,6 +216,11 @@ final class TradingSession implements FixApplication, SessionTransport {
         if (core != null) {
             core.close();
         }
+    }
+
+    @Override
+    public boolean ordersLogins() {
+        return true;
     }
 
     @Override

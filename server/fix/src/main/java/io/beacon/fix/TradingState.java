@@ -10,6 +10,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedList;
@@ -52,6 +53,7 @@ final class TradingState {
 
     final OrderTable orders;
     final MassCancels massCancels = new MassCancels();
+    final UnstoredOrders unstoredOrders = new UnstoredOrders();
 
     @SuppressWarnings("JdkObsolete") // An ArrayDeque would keep the capacity of the largest burst.
     private final Deque<Request> requests = new LinkedList<>();
@@ -113,6 +115,7 @@ final class TradingState {
     long getHeapBytes() {
         return orders.getHeapBytes()
                 + massCancels.getHeapBytes()
+                + unstoredOrders.getHeapBytes()
                 + getRequestBytes()
                 + (long) SessionCache.MAP_ENTRY_BYTES * cursorsByPairId.size();
     }
@@ -121,6 +124,7 @@ final class TradingState {
     void applyRecord(RecordType type, RecordBuffer record) {
         switch (type) {
             case TRADING_CHECKPOINT, TRADING_CHECKPOINT_V2, TRADING_CHECKPOINT_V1 -> decodeState(type, record);
+            case UNSTORED_ORDERS -> unstoredOrders.decodeState(record);
             case ORDER_CORRECTION -> correctOrder(Order.decodeOrder(record));
             case CURSOR_CORRECTION ->
                 correctCursor(record.readInt(), record.readLong(), record.readLong(), record.readLong());
@@ -231,6 +235,11 @@ final class TradingState {
         } else if (changesOrder(outcome)) {
             updateOrder(pairId, request, outcome, listener);
         }
+        if (type == OutcomeType.ACCEPTED
+                && outcome.entryType() == EntryType.MASS_CANCEL
+                && outcome.side() == Side.NONE) {
+            unstoredOrders.removePair(pairId);
+        }
         massCancels.removeFinishedMassCancels(orders);
         answerLocalRequests(listener);
     }
@@ -296,6 +305,7 @@ final class TradingState {
         }
         timestampsByPairId.clear();
         massCancels.clearState();
+        unstoredOrders.clearState();
         if (type == RecordType.TRADING_CHECKPOINT) {
             cursorsByPairId.keySet().forEach(pairId -> setTimestamp(pairId, record.readLong()));
             orders.retiredIds.decodeFirstIds(references, record);
@@ -369,6 +379,7 @@ final class TradingState {
                 || (orders.canStoreForeignOrder()
                         && (outcome.outcomeType() != OutcomeType.ACCEPTED
                                 || outcome.entryType() == EntryType.NEW_ORDER));
+        boolean unknown = order == null;
         if (order == null) {
             // The key placed the order through another protocol.
             order = new Order(++orderCount, pairId, Long.toString(outcome.clientOrderId()));
@@ -379,6 +390,9 @@ final class TradingState {
         }
         if (stored) {
             orders.updateOrder(order);
+        }
+        if (unknown) {
+            unstoredOrders.recordOutcome(order, outcome, stored);
         }
         listener.onOrderEvent(order, request, outcome);
     }

@@ -37,9 +37,15 @@ final class CoreClient implements SessionTransport {
     }
 
     void placeBid(long clientOrderId) {
+        placeBid(clientOrderId, 100, UNIT_LOT_COUNT);
+    }
+
+    void placeBid(long clientOrderId, long price, long quantity) {
         CommandFields fields = createCommand(EntryType.NEW_ORDER, clientOrderId);
         fields.side = Side.BUY.value();
         fields.orderType = OrderType.GOOD_TILL_CANCELLED.value();
+        fields.price = price;
+        fields.quantity = quantity;
         submitCommand(fields);
     }
 

@@ -34,12 +34,12 @@ class TransactionDecoderTest {
     void shouldRejectALaterFormatVersion() {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
         LogEntries.encodeEntry(createTransaction("a"), 0, 1, entry, 0);
-        entry.putByte(0, (byte) 0x44);
+        entry.putByte(0, (byte) 0x45);
         TransactionDecoder decoder = new TransactionDecoder((type, record, sequence) -> {});
 
         assertThatIllegalStateException()
                 .isThrownBy(() -> decoder.onEntry(1, entry, 0))
-                .withMessageContaining("maxVersion=4, version=5");
+                .withMessageContaining("maxVersion=5, version=6");
     }
 
     private static RecordBuffer createTransaction(String value) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the missed chains of a resuming session into one ordered stream: each unresolved command gets its original ack
@@ -19,12 +20,15 @@ final class ResumeReplay {
     enum Result {
         COMPLETE,
         WAITING_FOR_FEED,
+        /** See {@link SessionTransport#needsEveryPair(org.agrona.DirectBuffer)}. */
+        WAITING_FOR_CATALOG,
         /** The next command is in no chain so far, and {@link #searchUnnamedPairs} has not been called. */
         NEEDS_UNNAMED_PAIRS,
         /** The message budget is used up; more messages may be ready. */
         BUDGET_EXHAUSTED
     }
 
+    private final Session session;
     private final SessionTransport transport;
     private final List<MissedOutcomes> chains = new ArrayList<>();
     /** The elements of chains that the client has not named, until one reaches an unresolved command. */
@@ -43,6 +47,7 @@ final class ResumeReplay {
             LoginRequest request,
             List<MissedOutcomes.Range> ranges,
             Runnable progressListener) {
+        this.session = session;
         transport = session.getTransport();
         hasEveryChain = request.completeCursors() || transport.hasCompleteCursors();
         nextRequestSequence = request.unresolvedCount() == 0 ? 1 : request.firstUnresolvedRequestSequence();
@@ -104,7 +109,9 @@ final class ResumeReplay {
                 return Result.COMPLETE;
             }
             if (messageBudget == previousBudget) {
-                return Result.WAITING_FOR_FEED;
+                return chains.stream().map(MissedOutcomes::peekOutcome).anyMatch(this::needsNewerCatalog)
+                        ? Result.WAITING_FOR_CATALOG
+                        : Result.WAITING_FOR_FEED;
             }
         }
         return Result.BUDGET_EXHAUSTED;
@@ -118,6 +125,9 @@ final class ResumeReplay {
     /** Sends outcomes up to the first ack that has to wait for the result of an earlier command. */
     private void sendReadyOutcomes(MissedOutcomes chain) {
         for (Slot outcome = chain.peekOutcome(); outcome != null && messageBudget > 0; outcome = chain.peekOutcome()) {
+            if (needsNewerCatalog(outcome)) {
+                return;
+            }
             if (nextRequestSequence < endRequestSequence) {
                 if (outcome.requestSequence > nextRequestSequence) {
                     return;
@@ -135,6 +145,10 @@ final class ResumeReplay {
             chain.removeOutcome();
             messageBudget--;
         }
+    }
+
+    private boolean needsNewerCatalog(@Nullable Slot outcome) {
+        return outcome != null && transport.needsEveryPair(outcome.record) && !session.hasEveryPair();
     }
 
     private long findLowestPossibleAck() {

@@ -1,6 +1,7 @@
 package io.beacon.gateway;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
@@ -67,6 +68,10 @@ final class Router {
     /** Returns whether the catalog may be from before a restore. {@link #hasEveryPair} is then false. */
     boolean isCatalogOutdated() {
         return partitionLinks.getAnnouncements().predatesConnection(appliedCatalog);
+    }
+
+    boolean isEnabled(Feature feature) {
+        return appliedCatalog.isEnabled(feature);
     }
 
     void confirmPairs(Consumer<Boolean> listener) {

@@ -46,6 +46,10 @@ public final class Session {
     private final SessionManager manager;
     private final ShardResources resources;
     private final SessionTransport transport;
+
+    /** Null if the transport orders its logins. */
+    private final RegistryPositions.@Nullable Position registryPosition;
+
     private final ReorderBuffer reorderBuffer;
     private final RateLimiter rateLimiter;
     private final Int2ObjectHashMap<SessionPair> pairsById = new Int2ObjectHashMap<>(8, 0.65f, false);
@@ -66,8 +70,9 @@ public final class Session {
 
     private int deferredTickCount;
 
-    Session(SessionManager manager, SessionTransport transport) {
+    Session(SessionManager manager, SessionTransport transport, RegistryPositions.@Nullable Position registryPosition) {
         this.manager = manager;
+        this.registryPosition = registryPosition;
         this.transport = transport;
         resources = manager.getResources();
         reorderBuffer = new ReorderBuffer(resources.slotPool(), transport, resources.traffic());
@@ -173,7 +178,7 @@ public final class Session {
         if (!isClosed()) {
             recordLoginProgress();
             login = new SessionLogin(manager, this, request);
-            login.requestGeneration();
+            login.requestGeneration(registryPosition);
             manager.getBudget().recordGrowth((long) request.cursors().size() * SessionPair.SIZE_BYTES);
             manager.getBudget().checkHeapUsage();
         }

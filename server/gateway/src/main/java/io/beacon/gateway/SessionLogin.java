@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.cluster.Feature;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
@@ -19,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SessionLogin {
     private static final long NO_CURSOR = -1;
-    /** The relatedId of a login without an instanceId. Releases that ignored instanceId wrote 0. */
-    private static final long NO_INSTANCE = -1;
+
+    /** The connection position of a login that its nonce or its previous generation orders. */
+    private static final long NEWEST_POSITION = Long.MAX_VALUE;
+
     /** An upper estimate of one message in any client protocol. */
     private static final int MESSAGE_BYTES = 512;
 
@@ -64,22 +67,38 @@ final class SessionLogin {
         return session.isClosed();
     }
 
-    void requestGeneration() {
+    void requestGeneration(RegistryPositions.@Nullable Position position) {
+        if (position == null || (request.instanceId() > 0 && request.previousGeneration() > 0)) {
+            submitLoginEntry(NEWEST_POSITION);
+        } else {
+            position.awaitSequence(sequence -> submitLoginEntry(sequence + 1));
+        }
+    }
+
+    private void submitLoginEntry(long connectionPosition) {
+        if (isAbandoned()) {
+            return;
+        }
         PairChannel registry = manager.getRouter().getRegistryChannel();
         CommandFields fields = manager.getControlFields().reset(EntryType.SESSION_LOGIN, 0, registry.getPairId());
         long nonce = resources.environment().getRandom().nextLong(1, Long.MAX_VALUE);
-        fields.relatedId = NO_INSTANCE;
         if (request.instanceId() > 0) {
             nonce = ((long) request.instanceId() << Integer.SIZE) | request.attemptNumber();
-            fields.relatedId = request.previousGeneration() + 1L;
         }
-        fields.clientOrderId = session.getTransport().selectLoginNonce(nonce);
+        RegistryEntries.setLoginNonce(fields, session.getTransport().selectLoginNonce(nonce), request);
+        if (manager.getRouter().isEnabled(Feature.LOGIN_POSITIONS)) {
+            RegistryEntries.setConnectionPosition(fields, connectionPosition, request);
+        }
         session.submitControlEntry(registry, fields);
     }
 
     void onRegistryOutcome(OutcomeDecoder outcome) {
         int generation = RequestSequences.getGeneration(outcome.requestSequence());
-        if (outcome.reason() == OutcomeReason.DISCONNECTED) {
+        if (RegistryEntries.isOvertakenLogin(outcome)) {
+            session.disconnect(
+                    DisconnectReason.UNAVAILABLE,
+                    "the session may have logged in since this connection was opened; connect again");
+        } else if (outcome.reason() == OutcomeReason.DISCONNECTED) {
             session.disconnect(DisconnectReason.SUPERSEDED, "the registry has a later login");
         } else if (outcome.reason() != OutcomeReason.NONE) {
             session.disconnect(
@@ -196,6 +215,8 @@ final class SessionLogin {
         if (result == ResumeReplay.Result.COMPLETE) {
             unnamedCursors.removeIf(replay::hasReplayedChain);
             acceptLogin();
+        } else if (result == ResumeReplay.Result.WAITING_FOR_CATALOG) {
+            session.runWithEveryPair(() -> manager.getLoginScheduler().scheduleReplay(this));
         } else if (result == ResumeReplay.Result.NEEDS_UNNAMED_PAIRS && !searchingCommand) {
             searchingCommand = true;
             if (everyPairFenced) {

@@ -14,6 +14,7 @@ final class SessionManager {
     private final AccessControl accessControl;
     private final LoginScheduler loginScheduler;
     private final IsolationDetector isolation;
+    private final RegistryPositions registryPositions;
 
     private final CommandFields controlFields = new CommandFields();
     private final SessionSweep sweep;
@@ -25,6 +26,7 @@ final class SessionManager {
 
         isolation = new IsolationDetector(router.getPartitionLinks(), router.getTickClock());
         this.router = router;
+        registryPositions = new RegistryPositions(resources.environment(), router);
         budget = new BufferBudget(resources, router);
         sweep = new SessionSweep(resources.environment(), budget::onSweep);
         accessControl = new AccessControl(apiKeys);
@@ -33,7 +35,8 @@ final class SessionManager {
     }
 
     Session openSession(SessionTransport transport) {
-        Session session = new Session(this, transport);
+        Session session =
+                new Session(this, transport, transport.ordersLogins() ? null : registryPositions.requestPosition());
         resources.sessionTable().addSession(session);
         sweep.addSession(session);
         return session;
@@ -76,6 +79,7 @@ final class SessionManager {
 
     /** Runs every {@link #TICK_MILLIS}. Timeouts count ticks, so a pause of this process disconnects no client. */
     void onTick() {
+        registryPositions.onTick();
         if (hasOtherGateway && isolation.checkIsolation()) {
             String text = "the gateway reaches no partition: timeoutMillis=" + IsolationDetector.TIMEOUT_MILLIS;
             for (Session session : resources.sessionTable().copySessions()) {

@@ -15,6 +15,11 @@ public interface SessionTransport {
         return true;
     }
 
+    /** Returns whether {@link #selectLoginNonce} orders the logins, so that the time of their connections does not matter. */
+    default boolean ordersLogins() {
+        return false;
+    }
+
     /** Returns the login's nonce. The registry refuses one below the session's last nonce if that is negative. */
     default long selectLoginNonce(long positiveRandomNonce) {
         return positiveRandomNonce;
@@ -32,6 +37,11 @@ public interface SessionTransport {
 
     /** Returns whether the login must wait until the gateway's catalog has every pair, even if it fences only some. */
     default boolean needsEveryPair() {
+        return false;
+    }
+
+    /** Returns whether the replay of a missed outcome, at offset 0, must wait until the gateway's catalog has every pair. */
+    default boolean needsEveryPair(DirectBuffer outcome) {
         return false;
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
@@ -203,12 +204,13 @@ final class ScriptedCluster {
 
     private Catalog createCatalog() {
         return new Catalog(
-                catalogVersion,
-                List.copyOf(members),
-                List.copyOf(definitions),
-                2,
-                List.copyOf(revokedSessionIds),
-                List.copyOf(disabledAccountIds));
+                        catalogVersion,
+                        List.copyOf(members),
+                        List.copyOf(definitions),
+                        2,
+                        List.copyOf(revokedSessionIds),
+                        List.copyOf(disabledAccountIds))
+                .withMinFeatureLevel(Feature.NEWEST_LEVEL);
     }
 
     private final class Coordinator implements ConnectionHandler {

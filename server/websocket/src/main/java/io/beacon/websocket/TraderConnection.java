@@ -9,6 +9,9 @@ import io.beacon.gateway.Session;
 import io.beacon.gateway.SessionTransport;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.websocketprotocol.ErrorCode;
 import io.beacon.websocketprotocol.Field;
@@ -139,13 +142,15 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         return loginPairCount > 0;
     }
 
-    /** No journal entry records the pair_count of an unresolved message, so the login repeats it. */
+    @Override
+    public boolean needsEveryPair(DirectBuffer outcome) {
+        return getPairCount(outcome, 0) > 0;
+    }
+
+    /** Covers an unresolved message whose commands were not sequenced, so that no ack repeats its pair_count. */
     @Override
     public void onPairsFenced() {
-        int pairCount = adapter.pairs.listPairs().size();
-        if (loginPairCount > 0 && loginPairCount != pairCount && listedPairCount != pairCount) {
-            writePairList();
-        }
+        writePairListIfOutdated(loginPairCount);
     }
 
     @Override
@@ -165,6 +170,9 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
 
     @Override
     public void sendReport(int pairId, int partitionId, long epoch, DirectBuffer outcome, int offset) {
+        if (!loggedIn) {
+            writePairListIfOutdated(getPairCount(outcome, offset));
+        }
         adapter.encoder
                 .writeReport(adapter.pairs.getPair(pairId), partitionId, epoch, outcome, offset)
                 .sendMessage(stream);
@@ -173,11 +181,12 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     @Override
     public void sendRefusal(long requestSequence, RefusalReason reason, boolean retryable) {
         InvalidCommand invalid = invalidCommands.peekFirst();
-        if (invalid != null && invalid.requestSequence == requestSequence) {
-            invalidCommands.removeFirst();
-            adapter.encoder
-                    .beginRefusal(requestSequence)
-                    .writeError(PairMessages.qualifyError(invalid.error, !retryable));
+        MessageException error = invalid != null && invalid.requestSequence == requestSequence
+                ? invalidCommands.removeFirst().error
+                : null;
+        // An unknown symbol is no error while the gateway's catalog may lack an added pair.
+        if (error != null && !retryable) {
+            adapter.encoder.beginRefusal(requestSequence).writeError(error);
         } else {
             adapter.encoder.writeRefusal(requestSequence, reason, retryable);
         }
@@ -251,6 +260,23 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         session.recordOutput();
     }
 
+    /** clientPairCount is 0 if the client has sent none. */
+    private void writePairListIfOutdated(long clientPairCount) {
+        int pairCount = adapter.pairs.listPairs().size();
+        if (clientPairCount > 0 && clientPairCount != pairCount && listedPairCount != pairCount) {
+            writePairList();
+        }
+    }
+
+    /** Returns the pair_count of the message that outcome acknowledges, or 0. */
+    private long getPairCount(DirectBuffer outcome, int offset) {
+        OutcomeDecoder ack = adapter.outcome.wrap(outcome, offset);
+        boolean isAck = ack.outcomeType() == OutcomeType.ACCEPTED || ack.outcomeType() == OutcomeType.REJECTED;
+        return isAck && (ack.entryType() == EntryType.MASS_CANCEL || ack.entryType() == EntryType.LIST_ORDERS)
+                ? ack.relatedId()
+                : 0;
+    }
+
     private void writePairList() {
         listedPairCount = adapter.pairs.listPairs().size();
         PairMessages.sendPairList(output, stream, adapter.pairs, pair -> true);
@@ -296,7 +322,12 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
             recordMessage();
             DecimalPair pair = index < pairs.size() ? pairs.get(index) : null;
             decodeAndSubmit(
-                    () -> adapter.decoder.decodeCommandForPair(type, session.getNextRequestSequence(), pair),
+                    () -> {
+                        CommandFields fields =
+                                adapter.decoder.decodeCommandForPair(type, session.getNextRequestSequence(), pair);
+                        fields.relatedId = pairCount; // The ack repeats it, for a resume.
+                        return fields;
+                    },
                     index == pairCount - 1 ? addedPairCheck : null);
         }
     }

@@ -2,6 +2,7 @@ package io.beacon.websocket;
 
 import io.beacon.cluster.PairIndex;
 import io.beacon.gateway.GatewayShard;
+import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
@@ -24,6 +25,7 @@ public final class WebSocketAdapter {
     final WebSocketSettings settings;
     final JsonInput input = new JsonInput();
     final JsonOutput output = new JsonOutput();
+    final OutcomeDecoder outcome = new OutcomeDecoder();
     final PairIndex pairs;
     final RequestDecoder decoder;
     final ReportEncoder encoder;

@@ -6,12 +6,11 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.protocol.codec.TradingStatus;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A request reaches a node after a pair has opened, and before any announcement of that pair. */
 class DelayedAnnouncementTest {
@@ -83,17 +82,12 @@ class DelayedAnnouncementTest {
         assertThat(listMessageTypes(resumeSession(1, 1, loginFields))).containsExactly("accepted", "login_accepted");
     }
 
-    @Test
-    @ExpectedToFail(value = "no journal entry records pair_count", withExceptions = BrokenPromiseException.class)
-    void shouldListTheAddedPairOnAResumeWithoutAPairCount() {
-        loseResults("{'type':'mass_cancel','request_id':1,'pair_count':2}");
+    @ParameterizedTest
+    @CsvSource({"mass_cancel,0", "mass_cancel,1", "list_orders,0"})
+    void shouldListTheAddedPairOnAResumeWithoutAPairCount(String type, int gatewayIndex) {
+        loseResults("{'type':'" + type + "','request_id':1,'pair_count':2}");
 
-        List<String> messageTypes = listMessageTypes(resumeSession(1, 2, ""));
-
-        assertThat(messageTypes).containsSubsequence("accepted", "accepted", "login_accepted");
-        BrokenPromiseException.checkPromise(
-                messageTypes.subList(0, messageTypes.lastIndexOf("accepted")).contains("pairs"),
-                "messageTypes=" + messageTypes);
+        assertPairsPrecedeResults(resumeSession(gatewayIndex, 2, ""));
     }
 
     @Test
@@ -115,7 +109,7 @@ class DelayedAnnouncementTest {
 
         client.sendOrder("SOL-USD", "buy", 1, "1", "1");
 
-        client.expectMessage("{'type':'refused','retryable':true}");
+        client.expectMessage("{'type':'refused','code':'pair_unavailable','retryable':true}");
     }
 
     @Test

@@ -3,12 +3,10 @@ package io.beacon.websocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateLoginTest {
     private final SimulatedVenue venue = new SimulatedVenue(1);
@@ -22,13 +20,48 @@ class LateLoginTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "without attempt numbers, the registry orders logins by their arrival",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotLetAnAbandonedLoginWithoutANumberEndTheNextOne() {
         JsonClient client = logInAfterDelayedLogin(loginPrefix + "}", loginPrefix + "}");
 
-        BrokenPromiseException.checkPromise(client.messages.isEmpty(), "messages=" + client.messages);
+        assertThat(client.messages).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000})
+    void shouldRefuseALoginThatWaitedOnAPausedGateway(int pauseMillis) {
+        JsonClient delayed = venue.connectClient(Role.GATEWAY, 0);
+        venue.getProcess(Role.GATEWAY, 0).pause();
+        delayed.sendText(loginPrefix + "}");
+        venue.runForMillis(pauseMillis);
+
+        assertOnlyTheNextLoginTakesEffect(delayed, loginPrefix + "}", venue.getProcess(Role.GATEWAY, 0)::resume);
+    }
+
+    @Test
+    void shouldRefuseAnotherProcessesLoginThatWaitedOnACutOffGateway() {
+        venue.world.getNetwork().cut("gateway-0", "partition-0");
+        JsonClient delayed = sendLogin(0, formatNumberedLogin(7, 1));
+        venue.runForMillis(600);
+
+        assertOnlyTheNextLoginTakesEffect(delayed, formatNumberedLogin(8, 1), venue.world.getNetwork()::healAll);
+    }
+
+    @Test
+    void shouldAcceptEachLoginThatConnectsRightAfterThePreviousOne() {
+        for (int generation = 1; generation <= 10; generation++) {
+            sendLogin(generation % 2, loginPrefix + "}")
+                    .expectMessage("{'type':'login_accepted','generation':" + generation + "}");
+        }
+    }
+
+    @Test
+    void shouldAcceptAResumeOnAConnectionThatIsOlderThanItsPreviousLogin() {
+        JsonClient standby = venue.connectClient(Role.GATEWAY, 0);
+        sendLogin(1, loginPrefix + "}").expectMessage("{'type':'login_accepted'}");
+
+        standby.sendText(loginPrefix + ",'previous_generation':1}");
+
+        standby.expectMessage("{'type':'login_accepted','generation':2}");
     }
 
     @ParameterizedTest
@@ -65,6 +98,15 @@ class LateLoginTest {
     @CsvSource({"7,0", "0,1"})
     void shouldRejectALoginWithOnlyOneOfInstanceIdAndAttemptNumber(int instanceId, int attemptNumber) {
         sendLogin(0, formatNumberedLogin(instanceId, attemptNumber)).expectDisconnect("protocol_error", false);
+    }
+
+    private void assertOnlyTheNextLoginTakesEffect(JsonClient delayed, String nextLogin, Runnable endDelay) {
+        JsonClient client = sendLogin(1, nextLogin);
+        client.expectMessage("{'type':'login_accepted'}");
+        endDelay.run();
+        delayed.expectDisconnect("unavailable", true);
+        venue.runForMillis(1000);
+        assertThat(client.messages).isEmpty();
     }
 
     private String formatNumberedLogin(int instanceId, int attemptNumber) {

@@ -55,6 +55,11 @@ final class OutcomePublisher {
                 .gatewayId(recipient.gatewayId);
     }
 
+    void publishControl(OutcomeReason reason) {
+        beginHead(OutcomeType.CONTROL).reason(reason);
+        publishOutsideChain();
+    }
+
     void publishCancelled(Order order, Placement placement, OutcomeReason reason) {
         beginCancelled(order, placement, reason);
         publishInChain(order.session);

@@ -26,6 +26,7 @@ public final class ReferenceMatcher {
     private final OutcomePublisher publisher = new OutcomePublisher(entry);
     private final AccountScans scans = new AccountScans(book, publisher);
     private final CommandProcessor commands = new CommandProcessor(entry, book, scans, publisher);
+    private final SessionRegistry registry = new SessionRegistry(entry, publisher);
     private final Int2ObjectHashMap<Session> sessionsById = new Int2ObjectHashMap<>();
     /** In the order in which the pair first saw them. */
     private final List<Session> sessions = new ArrayList<>();
@@ -53,11 +54,11 @@ public final class ReferenceMatcher {
         long previousOutcomeSequence = getOutcomeSequence();
         switch (entry.entryType()) {
             case NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL, LIST_ORDERS -> applyCommand(entrySequence);
-            case SESSION_LOGIN -> applySessionLogin();
+            case SESSION_LOGIN -> registry.applyLogin(getOrCreateSession());
             case SESSION_FENCE -> applySessionFence();
             case SESSION_END -> applySessionEnd();
             case GATEWAY_LOST -> applyGatewayLost();
-            case EPOCH_START, SEAL -> publishControl(OutcomeReason.NONE);
+            case EPOCH_START, SEAL -> publisher.publishControl(OutcomeReason.NONE);
             case PAIR_CONFIGURATION -> applyConfiguration(new ConfigurationEntryDecoder().wrap(buffer, offset));
             case TRADING_STATUS ->
                 applyTradingStatus(new StatusEntryDecoder().wrap(buffer, offset).tradingStatus());
@@ -66,7 +67,7 @@ public final class ReferenceMatcher {
             case REVOKE_SESSION -> applyRevokeSession();
             case CONTINUE_SCANS -> applyContinueScans();
             case DISABLE_SESSION, ENABLE_SESSION, ACCESS_REVISION -> applyAccessEntry();
-            case SBE_UNKNOWN, NULL_VAL -> publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
+            case SBE_UNKNOWN, NULL_VAL -> publisher.publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
         }
         if (getOutcomeSequence() > previousOutcomeSequence) {
             timestamps = timestamps.addTimestamp(entry.timestampNanos());
@@ -117,46 +118,6 @@ public final class ReferenceMatcher {
         return true;
     }
 
-    private void applySessionLogin() {
-        Session session = getOrCreateSession();
-        boolean numbered = entry.relatedId() > 0;
-        if (!numbered && session.lastLoginNonce != null && session.lastLoginNonce == entry.clientOrderId()) {
-            return;
-        }
-        if (session.accountId != entry.accountId()) {
-            publishControl(OutcomeReason.ACCOUNT_MISMATCH);
-            return;
-        }
-        if (session.lastLoginNonce != null
-                && session.lastLoginNonce < 0
-                && entry.clientOrderId() < session.lastLoginNonce) {
-            publishControl(OutcomeReason.DISCONNECTED);
-            return;
-        }
-        long lastNonce = session.lastLoginNonce == null ? 0 : session.lastLoginNonce;
-        boolean sameInstance = entry.clientOrderId() >>> Integer.SIZE == lastNonce >>> Integer.SIZE;
-        boolean late = numbered && sameInstance && entry.clientOrderId() <= lastNonce;
-        boolean replaced = entry.relatedId() > 1
-                && !sameInstance
-                && session.lastLoginHasRelatedId
-                && session.getGeneration() >= entry.relatedId();
-        if (late || replaced) {
-            publishControl(OutcomeReason.DISCONNECTED);
-            return;
-        }
-        int previousGeneration = session.getGeneration();
-        int previousGatewayId = session.gatewayId;
-        session.lastLoginNonce = entry.clientOrderId();
-        session.lastLoginHasRelatedId = entry.relatedId() != 0;
-        session.gatewayId = entry.gatewayId();
-        session.highestRequestSequence = RequestSequences.createRequestSequence(previousGeneration + 1, 0);
-        publisher.beginHead(OutcomeType.CONTROL).requestSequence(session.highestRequestSequence);
-        publisher.publishOutsideChain();
-        if (previousGeneration > 0) {
-            publisher.publishSuperseded(session, previousGatewayId);
-        }
-    }
-
     private void applySessionFence() {
         Session session = getOrCreateSession();
         boolean previousCancelOnDisconnect = session.cancelOnDisconnect;
@@ -181,13 +142,13 @@ public final class ReferenceMatcher {
     private void applySessionEnd() {
         Session session = getOrCreateSession();
         if (admitRequest(session)) {
-            publishControl(OutcomeReason.NONE);
+            publisher.publishControl(OutcomeReason.NONE);
             disconnectSession(session);
         }
     }
 
     private void applyGatewayLost() {
-        publishControl(OutcomeReason.NONE);
+        publisher.publishControl(OutcomeReason.NONE);
         for (Session session : sessions) {
             if (session.gatewayId != entry.gatewayId() || !session.cancelOnDisconnect) {
                 continue;
@@ -202,7 +163,7 @@ public final class ReferenceMatcher {
     }
 
     private void applyContinueScans() {
-        publishControl(rulesVersion < 2 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
+        publisher.publishControl(rulesVersion < 2 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
         if (rulesVersion >= 2) {
             if (commands.isDelisted()) {
                 scans.cancelDelistedOrders();
@@ -213,10 +174,10 @@ public final class ReferenceMatcher {
 
     private void applyRevokeSession() {
         if (rulesVersion < 2) {
-            publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
+            publisher.publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
             return;
         }
-        publishControl(OutcomeReason.NONE);
+        publisher.publishControl(OutcomeReason.NONE);
         Session session = getOrCreateSession();
         session.revoked = true;
         session.cancelOnDisconnect = false;
@@ -224,7 +185,7 @@ public final class ReferenceMatcher {
     }
 
     private void applyAccessEntry() {
-        publishControl(rulesVersion < 3 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
+        publisher.publishControl(rulesVersion < 3 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
         if (rulesVersion >= 3 && entry.entryType() != EntryType.ACCESS_REVISION) {
             getOrCreateSession().disabled = entry.entryType() == EntryType.DISABLE_SESSION;
         }
@@ -242,7 +203,7 @@ public final class ReferenceMatcher {
     }
 
     private void applyConfiguration(ConfigurationEntryDecoder configuration) {
-        publishControl(OutcomeReason.NONE);
+        publisher.publishControl(OutcomeReason.NONE);
         rulesVersion = configuration.rulesVersion();
         commands.setRulesVersion(rulesVersion);
         commands.setLimits(new PairLimits(
@@ -254,7 +215,7 @@ public final class ReferenceMatcher {
     }
 
     private void applyTradingStatus(TradingStatus status) {
-        publishControl(OutcomeReason.NONE);
+        publisher.publishControl(OutcomeReason.NONE);
         boolean isKnown = status == TradingStatus.OPEN
                 || status == TradingStatus.CANCEL_ONLY
                 || status == TradingStatus.HALTED
@@ -265,7 +226,7 @@ public final class ReferenceMatcher {
     }
 
     private void applyTradingRules(RulesEntryDecoder rules) {
-        publishControl(rulesVersion < 2 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
+        publisher.publishControl(rulesVersion < 2 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
         if (rulesVersion >= 2) {
             commands.setRules(
                     new TradingRules(rules.priceIncrement(), rules.quantityIncrement(), rules.priceBandBasisPoints()));
@@ -277,12 +238,7 @@ public final class ReferenceMatcher {
     }
 
     private void applyCancelAccount() {
-        publishControl(OutcomeReason.NONE);
+        publisher.publishControl(OutcomeReason.NONE);
         scans.cancelOrders(entry.accountId(), order -> true, OutcomeReason.OPERATOR);
-    }
-
-    private void publishControl(OutcomeReason reason) {
-        publisher.beginHead(OutcomeType.CONTROL).reason(reason);
-        publisher.publishOutsideChain();
     }
 }

@@ -19,6 +19,7 @@ final class Session {
     Long lastLoginNonce;
 
     boolean lastLoginHasRelatedId;
+    long loginSequence;
 
     Session(int sessionId, int accountId) {
         this.sessionId = sessionId;

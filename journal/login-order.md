@@ -1,0 +1,34 @@
+# Ordering logins that have no attempt number
+
+## Problem
+
+The registry ordered logins by their arrival. A login that had waited on a paused or cut-off gateway superseded its client's next login, and
+cancel-on-disconnect then cancelled that login's orders. Attempt numbers prevent this, but they are optional and do not order two processes.
+
+## Design
+
+A late login and the login of a replacement process are the same message. Their connections differ: the late one was opened before the working
+login existed. Each login entry therefore carries the registry's position at the time of its connection, and the registry refuses it if the session
+has logged in since. The refusal is retryable. A live client connects again and succeeds, and an abandoned connection cannot.
+
+These sources of the position were compared by argument; only the last was built.
+
+| Source | Result |
+|---|---|
+| The shard's cursor on the registry | It trails by up to 100 ms, so a client that reconnects at once would be refused because of its own previous login. |
+| A timestamp | It compares the clocks of the gateway and of successive owners. After a move to a slower clock, every retry would be refused. |
+| `ConfirmOwner` when the connection is accepted | Exact on a healthy gateway, but a cut delays it together with the login. |
+| **That response if it arrives within 150 ms, and otherwise the cursor** | Chosen. After a pause of the thread, the cursor is that from before the pause, because the kernel accepts connections meanwhile. |
+
+The login waits for the response, which is one round trip without a disk write, shared by all connections of that moment. A numbered resume and a
+FIX logon have an exact order already and do not wait. A connection that closes during the wait submits nothing.
+
+## What the message cannot carry
+
+A login without numbers has no time in it, and the gateway sees a connection only when it accepts it. A pause below 250 ms before the accept, or a delay
+below 150 ms after it, looks like ordinary scheduling. A client that gives up within that time, keeps the first connection open and completes another
+login can still be superseded. Lower limits would instead refuse ordinary reconnects on a busy machine. Attempt numbers remain the exact order.
+
+## Evidence
+
+`LateLoginTest` has a delayed link, a pause, a cut, consecutive logins and a standby connection. Its case without numbers was an expected failure before.

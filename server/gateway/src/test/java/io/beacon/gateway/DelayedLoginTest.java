@@ -1,0 +1,29 @@
+package io.beacon.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class DelayedLoginTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+
+    @Test
+    void shouldRefuseALoginWhoseConnectionWasOpenedDuringAPauseOfTheGateway() {
+        cluster.runForMillis(500);
+        cluster.gatewayProcesses[0].pause();
+        TestClient delayed = new TestClient(cluster, 1);
+        delayed.connect(0);
+        delayed.sendLogin();
+        cluster.runForMillis(300);
+        TestClient working = TestClient.createLoggedIn(cluster, 1, 1);
+        cluster.gatewayProcesses[0].resume();
+
+        assertThat(delayed.waitForClose()).containsExactly("DISCONNECT UNAVAILABLE retryable");
+        working.sendOrders(1, 1);
+        assertThat(working.waitForResults()).containsExactly("ACCEPTED 1");
+
+        cluster.runForMillis(200);
+        delayed.logIn(0);
+        assertThat(delayed.takeEvents()).containsExactly("LOGIN 2");
+    }
+}
