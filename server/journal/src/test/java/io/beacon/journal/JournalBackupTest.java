@@ -217,6 +217,44 @@ class JournalBackupTest {
     }
 
     @Test
+    void shouldReplaceDamagedAndMissingFilesOfEarlierBackups() throws Exception {
+        for (int count = 0; count < 3; count++) {
+            commitEntry();
+            updateBackup();
+        }
+        flipFirstBit(getBackupPath(1));
+        updateBackup();
+        restoreReplica("journal-1", null);
+        Files.delete(getBackupPath(2));
+        updateBackup();
+        restoreReplica("journal-2", null);
+
+        assertRestoredLog("journal-1", 3);
+        assertRestoredLog("journal-2", 3);
+    }
+
+    @Test
+    void shouldFailIfTheNewestCopiedFileIsDamaged() throws Exception {
+        commitEntry();
+        flipFirstBit(getBackupPath(updateBackup().get(0).lastFileId()));
+
+        assertThatThrownBy(this::updateBackup).hasMessageContainingAll("checksum mismatch", "use a new directory");
+    }
+
+    @Test
+    void shouldDropTheUnverifiedBackupOfAnOmittedGroup() throws Exception {
+        updateBackup();
+        while (nodes.size() > Catalog.JOURNAL_GROUP_SIZE) {
+            environments.remove(Catalog.JOURNAL_GROUP_SIZE).close();
+            nodes.remove(Catalog.JOURNAL_GROUP_SIZE);
+        }
+
+        updateBackup();
+
+        assertThat(backup.listMemberNames()).containsExactly("journal-0");
+    }
+
+    @Test
     void shouldRestoreOldFilesToOffloadDirectory() throws Exception {
         for (int count = 0; count < 3; count++) {
             commitEntry();
@@ -340,6 +378,10 @@ class JournalBackupTest {
 
     private Path getRestoredDirectory(String memberName) {
         return directory.resolve("restored").resolve(memberName);
+    }
+
+    private Path getBackupPath(long fileId) {
+        return directory.resolve("backup/journal-0").resolve(JournalFiles.getArchivePath(fileId));
     }
 
     private Path getSourcePath(long fileId) {

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A backup directory: for each journal group, the archive files of one replica, in a subdirectory with that replica's name.
- * A later backup adds only the new files, and an interrupted one leaves the previous one usable. Blocking.
+ * A later backup verifies those and adds the new ones, and an interrupted one leaves the previous one usable. Blocking.
  */
 public final class JournalBackup {
     /** The files up to lastFileId hold every entry that was committed before startTime. */
@@ -127,16 +127,17 @@ public final class JournalBackup {
                     StandardCopyOption.ATOMIC_MOVE);
             FileDisk.forceDirectory(groupDirectory);
         }
-        deleteManifestsOfRemovedGroups(copied);
+        deleteUnusedManifests(catalog, copied, failuresByOmittedGroup.keySet());
         return manifests;
     }
 
-    /** Only a group without logs can be removed. A restore would otherwise require its replicas. */
-    private void deleteManifestsOfRemovedGroups(Catalog copied) throws IOException {
-        for (Member member : copied.memberChanges().removed()) {
-            if (member.index() / Catalog.JOURNAL_GROUP_SIZE >= copied.getJournalGroupCount()
-                    && hasFile(member, MANIFEST_NAME)) {
-                Files.delete(directory.resolve(member.getName()).resolve(MANIFEST_NAME));
+    /** A removed or omitted group has no logs. A restore would otherwise require its replicas and its unverified files. */
+    private void deleteUnusedManifests(Catalog catalog, Catalog copied, Set<Integer> omittedGroups) throws IOException {
+        List<Member> members = new ArrayList<>(copied.memberChanges().removed());
+        members.removeIf(member -> member.index() / Catalog.JOURNAL_GROUP_SIZE < copied.getJournalGroupCount());
+        omittedGroups.forEach(group -> members.addAll(catalog.getJournalGroup(group)));
+        for (Member member : members) {
+            if (Files.deleteIfExists(directory.resolve(member.getName()).resolve(MANIFEST_NAME))) {
                 FileDisk.forceDirectory(directory.resolve(member.getName()));
             }
         }
@@ -237,11 +238,8 @@ public final class JournalBackup {
 
     private static void copyNewFiles(BackupSource source, JournalFiles files, Manifest manifest) throws IOException {
         long newestId = Marker.COPIED_ID.readValue(files);
-        requireAllFiles(files, newestId);
-        if (newestId > manifest.lastFileId() || (newestId > 0 && !isSameFile(source, files, newestId))) {
-            throw new IOException("the backup does not match the files of " + manifest.member()
-                    + ", which may have been replaced or restored; use a new directory: fileId=" + newestId);
-        }
+        requireSameHistory(source, files, newestId, manifest);
+        repairCopiedFiles(source, files, newestId);
         for (long fileId = newestId + 1; fileId <= manifest.lastFileId(); fileId++) {
             files.writeVerifiedArchive(fileId, source.readFile(fileId));
             Marker.COPIED_ID.writeValue(files, fileId);
@@ -254,12 +252,30 @@ public final class JournalBackup {
         files.writeFile(PENDING_MANIFEST_NAME, UTF_8.encode(Json.formatJson(manifest)));
     }
 
-    private static void requireAllFiles(JournalFiles files, long lastFileId) throws IOException {
-        Set<Long> ids = Set.of();
-        for (long fileId = 1; fileId <= lastFileId; fileId++) {
-            ids = ids.contains(fileId) ? ids : Set.copyOf(files.listArchiveIds(fileId));
-            if (!ids.contains(fileId)) {
-                throw new JournalFiles.DamageException(fileId, "missing from the backup; use a new directory");
+    /** Only the newest file shows that the backup and the source have the same history, so it cannot be replaced. */
+    private static void requireSameHistory(BackupSource source, JournalFiles files, long newestId, Manifest manifest)
+            throws IOException {
+        try {
+            if (newestId > manifest.lastFileId() || (newestId > 0 && !isSameFile(source, files, newestId))) {
+                throw new IOException("the backup does not match the files of " + manifest.member()
+                        + ", which may have been replaced or restored; use a new directory: fileId=" + newestId);
+            }
+        } catch (JournalFiles.DamageException e) {
+            throw new IOException(
+                    "the backup of " + manifest.member() + " is damaged; use a new directory: " + e.getMessage(), e);
+        }
+    }
+
+    /** Reads every file up to newestId as a restore would, and copies each damaged or missing one again. */
+    private static void repairCopiedFiles(BackupSource source, JournalFiles files, long newestId) throws IOException {
+        ArchiveReader reader = new ArchiveReader(files);
+        for (long fileId = 1; fileId <= newestId; fileId++) {
+            try {
+                reader.verifyFile(fileId);
+            } catch (JournalFiles.DamageException e) {
+                LOG.warn("replacing a damaged file of the backup; check its disk: {}", e.getMessage());
+                files.writeVerifiedArchive(fileId, source.readFile(fileId));
+                reader.evictIndex(fileId);
             }
         }
     }
