@@ -6,6 +6,7 @@ import io.beacon.journal.storage.JournalFiles;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
@@ -31,8 +32,11 @@ public record IndexPage(int firstPairId, ByteBuffer content, boolean mayHaveEntr
 
     public List<IndexRow> decodeRows() {
         ByteBuffer raw = JournalFiles.allocateBuffer(content.getInt(0));
-        LZ4.safeDecompressor()
+        int length = LZ4.safeDecompressor()
                 .decompress(content, Integer.BYTES, content.limit() - Integer.BYTES, raw, 0, raw.capacity());
+        if (length != raw.capacity()) {
+            throw new LZ4Exception("index page is too short: length=" + length + ", expectedLength=" + raw.capacity());
+        }
         List<IndexRow> rows = new ArrayList<>();
         while (raw.hasRemaining()) {
             rows.add(IndexRow.decodeRow(raw));
