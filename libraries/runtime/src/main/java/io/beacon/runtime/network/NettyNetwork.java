@@ -168,16 +168,15 @@ public final class NettyNetwork {
         loop.requireOwnThread();
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(address.host());
         if (literal != null) {
-            scheduleSetup(
-                    kind,
-                    () -> connectResolved(address, new InetSocketAddress(literal, address.port()), kind, handler));
+            scheduleSetup(kind, () -> connectResolved(address, List.of(literal), kind, handler));
             return;
         }
         HostResolver.SYSTEM
                 .resolveAddress(address)
                 .whenCompleteAsync(
-                        (resolved, failure) ->
-                                scheduleSetup(kind, () -> connectResolved(address, resolved, kind, handler)),
+                        (resolved, failure) -> scheduleSetup(
+                                kind,
+                                () -> connectResolved(address, failure == null ? resolved : List.of(), kind, handler)),
                         loop::execute);
     }
 
@@ -271,10 +270,11 @@ public final class NettyNetwork {
         return tls != null && security.allowsTls(kind) && tls.appliesTo(server) ? tls : null;
     }
 
+    /** Tries candidates in order, until one accepts the TCP connection. */
     private void connectResolved(
-            Address server, @Nullable InetSocketAddress address, ConnectionKind kind, ConnectionHandler handler) {
-        Channel channel = address == null || address.isUnresolved() ? null : createChannel();
-        if (address == null || channel == null) {
+            Address server, List<InetAddress> candidates, ConnectionKind kind, ConnectionHandler handler) {
+        Channel channel = candidates.isEmpty() ? null : createChannel();
+        if (channel == null) {
             loop.execute(handler::onConnectFailed);
             return;
         }
@@ -293,10 +293,11 @@ public final class NettyNetwork {
                 tls.addHandler(channel.pipeline(), server);
             }
         }
+        InetSocketAddress address = new InetSocketAddress(candidates.get(0), server.port());
         (registration.isSuccess() ? channel.connect(address) : registration).addListener(result -> {
             if (!result.isSuccess()) {
                 channel.close();
-                loop.execute(handler::onConnectFailed);
+                loop.execute(() -> connectResolved(server, candidates.subList(1, candidates.size()), kind, handler));
             }
         });
     }

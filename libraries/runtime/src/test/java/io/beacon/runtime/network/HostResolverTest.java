@@ -3,8 +3,9 @@ package io.beacon.runtime.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.runtime.Address;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -17,9 +18,9 @@ class HostResolverTest {
             if (address.equals(slow)) {
                 release.join();
             }
-            return InetSocketAddress.createUnresolved(address.host(), address.port());
+            return List.of();
         });
-        CompletableFuture<InetSocketAddress> blocked = resolver.resolveAddress(slow);
+        CompletableFuture<List<InetAddress>> blocked = resolver.resolveAddress(slow);
 
         assertThat(resolver.resolveAddress(new Address("fast", 1))).succeedsWithin(Duration.ofSeconds(30));
         assertThat(resolver.resolveAddress(slow)).isSameAs(blocked).isNotDone();
