@@ -5,6 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.beacon.runtime.Address;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.DecoderResult;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpMessage;
@@ -13,10 +17,15 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.TooLongHttpContentException;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
@@ -31,7 +40,28 @@ import org.jspecify.annotations.Nullable;
 public final class Handshake {
 
     private static final String VERSION = WebSocketVersion.V13.toHttpHeaderValue();
+    private static final int MAX_REQUEST_LINE_BYTES = 4096;
+    private static final int MAX_HEADER_BYTES = 8192;
     private static final int MAX_BODY_BYTES = 1024;
+
+    /** Passes on a message with an oversized body as an invalid one. Netty's own response would not reach the socket. */
+    private static final class BodyAggregator extends HttpObjectAggregator {
+        BodyAggregator() {
+            super(MAX_BODY_BYTES);
+        }
+
+        @Override
+        protected @Nullable Object newContinueResponse(HttpMessage start, int maxBodyBytes, ChannelPipeline pipeline) {
+            return null;
+        }
+
+        @Override
+        protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
+            FullHttpMessage invalid = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/");
+            invalid.setDecoderResult(DecoderResult.failure(new TooLongHttpContentException()));
+            context.fireChannelRead(invalid);
+        }
+    }
 
     private final int maxMessageBytes;
     private final @Nullable WebSocketClientHandshaker client;
@@ -64,8 +94,11 @@ public final class Handshake {
 
     public void startHandshake(Channel channel) {
         channel.pipeline()
-                .addLast(client == null ? new HttpServerCodec() : new HttpClientCodec())
-                .addLast(new HttpObjectAggregator(MAX_BODY_BYTES));
+                .addLast(
+                        client == null
+                                ? new HttpServerCodec(MAX_REQUEST_LINE_BYTES, MAX_HEADER_BYTES, MAX_BODY_BYTES)
+                                : new HttpClientCodec())
+                .addLast(new BodyAggregator());
         if (client != null) {
             client.handshake(channel);
         }
@@ -73,13 +106,37 @@ public final class Handshake {
 
     /** Returns whether the peer's message is a valid upgrade; the channel then decodes WebSocket frames. */
     public boolean finishHandshake(Channel channel, FullHttpMessage message) {
+        Throwable failure = message.decoderResult().cause();
+        if (failure instanceof TooLongHttpLineException) {
+            return rejectUpgrade(
+                    channel,
+                    HttpResponseStatus.REQUEST_URI_TOO_LONG,
+                    "The request line exceeds max_request_line_bytes=" + MAX_REQUEST_LINE_BYTES);
+        } else if (failure instanceof TooLongHttpHeaderException) {
+            return rejectUpgrade(
+                    channel,
+                    HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+                    "The headers, cookies included, exceed max_header_bytes=" + MAX_HEADER_BYTES);
+        } else if (failure instanceof TooLongHttpContentException) {
+            return rejectUpgrade(
+                    channel,
+                    HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+                    "The body exceeds max_body_bytes=" + MAX_BODY_BYTES);
+        }
+        return (failure == null && tryUpgrade(channel, message))
+                || rejectUpgrade(
+                        channel,
+                        HttpResponseStatus.UPGRADE_REQUIRED,
+                        "This port serves only WebSocket version " + VERSION);
+    }
+
+    private boolean tryUpgrade(Channel channel, FullHttpMessage message) {
         try {
             if (client != null) {
                 client.finishHandshake(channel, (FullHttpResponse) message);
                 return true;
             }
-            if (message.decoderResult().isSuccess()
-                    && VERSION.equals(message.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
+            if (VERSION.equals(message.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
                 WebSocketDecoderConfig config = WebSocketDecoderConfig.newBuilder()
                         .maxFramePayloadLength(maxMessageBytes)
                         .closeOnProtocolViolation(false)
@@ -89,17 +146,15 @@ public final class Handshake {
                         .isSuccess();
             }
         } catch (WebSocketHandshakeException e) {
-            return rejectUpgrade(channel);
+            return false;
         }
-        return rejectUpgrade(channel);
+        return false;
     }
 
-    private boolean rejectUpgrade(Channel channel) {
+    private boolean rejectUpgrade(Channel channel, HttpResponseStatus status, String reason) {
         if (client == null) {
             FullHttpResponse response = new DefaultFullHttpResponse(
-                    HttpVersion.HTTP_1_1,
-                    HttpResponseStatus.UPGRADE_REQUIRED,
-                    Unpooled.copiedBuffer("This port serves only WebSocket version " + VERSION + ".\n", UTF_8));
+                    HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(reason + ".\n", UTF_8));
             response.headers()
                     .set(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET)
                     .set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, VERSION)

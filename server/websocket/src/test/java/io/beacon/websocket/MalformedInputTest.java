@@ -18,6 +18,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulated world fails a test in which any exception escapes a handler. */
@@ -141,6 +142,26 @@ class MalformedInputTest {
         venue.runForMillis(100);
 
         assertThat(plain.received.toString(UTF_8)).startsWith("HTTP/1.1 426 ");
+        assertThat(plain.closed).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, 9000, 0, 431, max_header_bytes=8192",
+        "5000, 1, 0, 414, max_request_line_bytes=4096",
+        "1, 1, 2000, 413, max_body_bytes=1024"
+    })
+    void shouldNameTheLimitThatAnUpgradeRequestExceeds(
+            int pathLength, int cookieLength, int bodyLength, int expectedStatus, String expectedLimit) {
+        String request = "GET /" + "p".repeat(pathLength) + " HTTP/1.1\r\nCookie: " + "c".repeat(cookieLength)
+                + "\r\nContent-Length: " + bodyLength + "\r\n\r\n" + "b".repeat(bodyLength);
+        RawClient plain = connectRawClient(Role.GATEWAY, request.getBytes(UTF_8));
+
+        venue.runForMillis(100);
+
+        assertThat(plain.received.toString(UTF_8))
+                .startsWith("HTTP/1.1 " + expectedStatus)
+                .contains(expectedLimit);
         assertThat(plain.closed).isTrue();
     }
 
