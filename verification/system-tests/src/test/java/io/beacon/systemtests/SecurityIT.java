@@ -32,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -255,6 +256,14 @@ class SecurityIT {
         try (SSLSocket socket =
                 (SSLSocket) tls.getJdkContext().getSocketFactory().createSocket(member.host(), port)) {
             socket.startHandshake();
+        }
+        try (SSLSocket socket =
+                (SSLSocket) tls.getJdkContext().getSocketFactory().createSocket(member.host(), port)) {
+            socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+            socket.setEnabledCipherSuites(Arrays.stream(socket.getSupportedCipherSuites())
+                    .filter(suite -> suite.contains("_CBC_") || suite.startsWith("TLS_RSA_"))
+                    .toArray(String[]::new));
+            assertThatThrownBy(socket::startHandshake, "port=%d", port).isInstanceOf(IOException.class);
         }
     }
 

@@ -16,16 +16,20 @@ import javax.net.ssl.SSLException;
  *     engine allocates 3 KB per record. See journal/security.md.
  */
 public record TlsContexts(JdkSslContext jdkContext, SslContext channelContext) {
-    private static final List<String> CIPHER_SUITES = List.of(
+    public static final List<String> PROTOCOLS = List.of("TLSv1.3", "TLSv1.2");
+
+    /** BoringSSL always enables the three suites of TLS 1.3, so every implementation has them. */
+    public static final List<String> CIPHER_SUITES = List.of(
             "TLS_AES_128_GCM_SHA256",
             "TLS_AES_256_GCM_SHA384",
+            "TLS_CHACHA20_POLY1305_SHA256",
             "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
             "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
             "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
             "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384");
 
     public static TlsContexts buildContexts(SslContextBuilder builder) {
-        builder.protocols("TLSv1.3", "TLSv1.2").ciphers(CIPHER_SUITES);
+        builder.protocols(PROTOCOLS).ciphers(CIPHER_SUITES);
         try {
             SslContext jdkContext = builder.sslProvider(SslProvider.JDK).build();
             return new TlsContexts(

@@ -2,6 +2,7 @@ package io.beacon.coordinator.store;
 
 import io.beacon.cluster.ClusterTls;
 import io.beacon.runtime.ClientTls;
+import io.beacon.runtime.security.TlsContexts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -37,7 +38,8 @@ public final class ZooKeeperTls {
     private static final String CLIENT_PREFIX = "zookeeper.ssl.";
     private static final String QUORUM_PREFIX = "zookeeper.ssl.quorum.";
     private static final String SUPPLIER_KEY = "context.supplier.class";
-    private static final String PROTOCOLS = "TLSv1.3,TLSv1.2";
+    private static final String PROTOCOLS = String.join(",", TlsContexts.PROTOCOLS);
+    private static final String CIPHER_SUITES = String.join(",", TlsContexts.CIPHER_SUITES);
 
     private static volatile @Nullable SSLContext serverContext;
 
@@ -72,6 +74,7 @@ public final class ZooKeeperTls {
         config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
         config.setProperty(ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
         config.setProperty(CLIENT_PREFIX + "enabledProtocols", PROTOCOLS);
+        config.setProperty(CLIENT_PREFIX + "ciphersuites", CIPHER_SUITES);
         config.setProperty(CLIENT_PREFIX + "trustStore.location", trustStorePath);
         config.setProperty(CLIENT_PREFIX + "trustStore.type", trustStoreType);
         config.setProperty(CLIENT_PREFIX + "trustStore.password", trustStorePassword);
@@ -84,6 +87,7 @@ public final class ZooKeeperTls {
         for (String prefix : List.of(CLIENT_PREFIX, QUORUM_PREFIX)) {
             System.setProperty(prefix + SUPPLIER_KEY, ServerContextSupplier.class.getName());
             System.setProperty(prefix + "enabledProtocols", PROTOCOLS);
+            System.setProperty(prefix + "ciphersuites", CIPHER_SUITES);
             System.setProperty(prefix + "clientAuth", "none");
         }
     }
