@@ -369,7 +369,7 @@ public final class ClusterFile {
         for (String section : sections.keySet()) {
             if (!knownSections.contains(section)) {
                 throw new ConfigurationException(
-                        sourceName, key + "." + section, YamlFiles.describeUnknownKey(knownSections));
+                        sourceName, key + "." + section, DocumentErrors.describeUnknownKey(knownSections));
             }
         }
     }

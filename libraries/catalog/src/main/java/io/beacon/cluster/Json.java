@@ -8,15 +8,20 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.cfg.MapperBuilder;
+import com.fasterxml.jackson.databind.deser.std.NumberDeserializers;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import io.beacon.runtime.Address;
+import java.math.BigDecimal;
 
 /**
  * Converts records to and from JSON with snake_case keys. Only record components are written. Unknown keys are ignored,
@@ -25,6 +30,16 @@ import io.beacon.runtime.Address;
 public final class Json {
     @JsonIgnoreProperties(value = "member_name", allowSetters = true)
     private interface AddressMixIn {}
+
+    /** Reads a decimal from a number or a string. Jackson's own reads the string "null" as an absent value. */
+    private static final class DecimalDeserializer extends NumberDeserializers.BigDecimalDeserializer {
+        private static final long serialVersionUID = 1;
+
+        @Override
+        protected boolean _hasTextualNull(String text) {
+            return false;
+        }
+    }
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -38,6 +53,8 @@ public final class Json {
     private static final JsonMapper STRICT_MAPPER =
             enableStrictReading(MAPPER.rebuild()).build();
 
+    private static final String STRICT_SOURCE_NAME = "invalid JSON";
+
     private Json() {}
 
     /** Disables the conversions of Jackson that can change what the author of a document meant. */
@@ -47,11 +64,15 @@ public final class Json {
                 .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                 .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
                 .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+                .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+                .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
                 .withCoercionConfigDefaults(config -> config.setAcceptBlankAsEmpty(true)
                         .setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
+                .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
                 .withCoercionConfig(
-                        LogicalType.Boolean,
-                        config -> config.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail))
+                        BigDecimal.class,
+                        config -> config.setCoercion(CoercionInputShape.String, CoercionAction.TryConvert))
+                .addModule(new SimpleModule().addDeserializer(BigDecimal.class, new DecimalDeserializer()))
                 // The text of a number is not preserved: in YAML, 2024_01 would become "202401".
                 .withCoercionConfig(LogicalType.Textual, config -> config.setCoercion(
                                 CoercionInputShape.Boolean, CoercionAction.Fail)
@@ -67,20 +88,29 @@ public final class Json {
         return writeValue(MAPPER.writerWithDefaultPrettyPrinter(), value);
     }
 
-    /** Throws IllegalArgumentException if json is not a document of that type. */
-    public static <T> T parseJson(String json, Class<T> type) {
-        return readValue(MAPPER.readerFor(type), json, type);
-    }
-
     /** For input that a person wrote: also rejects unknown or repeated keys, trailing text, and values such as 2 for true. */
     public static <T> T parseStrictJson(String json, Class<T> type) {
-        return readValue(STRICT_MAPPER.readerFor(type), json, type);
+        JsonNode document;
+        try {
+            document = STRICT_MAPPER.readTree(json);
+        } catch (JsonProcessingException e) {
+            throw new ConfigurationException(STRICT_SOURCE_NAME, "", DocumentErrors.describeParseError(e));
+        }
+        if (!document.isObject()) {
+            throw new ConfigurationException(STRICT_SOURCE_NAME, "", "expected a mapping, found " + document);
+        }
+        try {
+            return STRICT_MAPPER.treeToValue(document, type);
+        } catch (JsonProcessingException e) {
+            throw DocumentErrors.describeConversionError(e, document, STRICT_SOURCE_NAME, "");
+        }
     }
 
-    private static <T> T readValue(ObjectReader reader, String json, Class<T> type) {
+    /** Throws IllegalArgumentException if json is not a document of that type. */
+    public static <T> T parseJson(String json, Class<T> type) {
         T value;
         try {
-            value = reader.readValue(json);
+            value = MAPPER.readValue(json, type);
         } catch (JsonProcessingException e) {
             String key = e instanceof JsonMappingException mapping
                             && !mapping.getPath().isEmpty()

@@ -5,15 +5,11 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamWriteFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.exc.MismatchedInputException;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
 import com.fasterxml.jackson.dataformat.yaml.YAMLGenerator;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
@@ -24,14 +20,11 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.error.Mark;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 
@@ -40,26 +33,35 @@ import org.yaml.snakeyaml.error.MarkedYAMLException;
  * or empty key and a value of the wrong type each throw a {@link ConfigurationException}.
  */
 public final class YamlFiles {
+    /** 10,000 pairs with every key take about a quarter of this. */
+    private static final int MAX_CHARACTER_COUNT = 16 << 20;
+
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     /** A no-break space where YAML expects white space: in the indentation, after an indicator, or at the end of a line. */
     private static final Pattern MISPLACED_NO_BREAK_SPACE =
             Pattern.compile("^(\\s*|[^#]*[:,-]\\s*)\u00A0|^[^#]*\u00A0\\s*(#|$)");
 
-    private static final Set<Class<?>> INTEGER_TYPES = Set.of(int.class, long.class, Integer.class, Long.class);
     private static final PropertyNamingStrategies.SnakeCaseStrategy SNAKE_CASE =
             new PropertyNamingStrategies.SnakeCaseStrategy();
-    private static final YAMLMapper MAPPER = Json.enableStrictReading(YAMLMapper.builder())
+    private static final YAMLMapper MAPPER = Json.enableStrictReading(YAMLMapper.builder(createFactory()))
             .propertyNamingStrategy(SNAKE_CASE)
             .enable(StreamWriteFeature.WRITE_BIGDECIMAL_AS_PLAIN)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .enable(YAMLParser.Feature.PARSE_BOOLEAN_LIKE_WORDS_AS_STRINGS)
             .disable(YAMLGenerator.Feature.WRITE_DOC_START_MARKER)
             .build();
 
     private YamlFiles() {}
+
+    private static YAMLFactory createFactory() {
+        LoaderOptions options = new LoaderOptions();
+        options.setCodePointLimit(MAX_CHARACTER_COUNT);
+        return YAMLFactory.builder()
+                .loaderOptions(options)
+                .enable(YAMLParser.Feature.EMPTY_STRING_AS_NULL)
+                .build();
+    }
 
     public static <T> T readFile(Path file, Class<T> type) {
         return convertNode(readTree(file), type, file.toString());
@@ -86,6 +88,13 @@ public final class YamlFiles {
     }
 
     private static Optional<ObjectNode> parseMapping(String text, String sourceName) {
+        if (text.length() > MAX_CHARACTER_COUNT) {
+            throw new ConfigurationException(
+                    sourceName,
+                    "",
+                    "the file is too long: characterCount=" + text.length() + ", maxCharacterCount="
+                            + MAX_CHARACTER_COUNT);
+        }
         JsonNode root;
         String content = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
         rejectNoBreakSpaces(content, sourceName);
@@ -97,9 +106,7 @@ public final class YamlFiles {
                 throw describeSyntaxError(syntaxError, sourceName);
             }
             JsonLocation location = e.getLocation();
-            String cause = e instanceof MismatchedInputException
-                    ? "expected one YAML document"
-                    : e.getOriginalMessage().strip();
+            String cause = DocumentErrors.describeParseError(e);
             throw new ConfigurationException(sourceName, location == null ? "" : "line " + location.getLineNr(), cause);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -122,17 +129,8 @@ public final class YamlFiles {
         visitValues(node, key, (fullKey, value) -> rejectEmptyValue(value, sourceName, fullKey));
         try {
             return MAPPER.treeToValue(node, type);
-        } catch (JsonMappingException e) {
-            String fullKey = key;
-            JsonNode value = node;
-            for (JsonMappingException.Reference step : e.getPath()) {
-                String name = step.getFieldName();
-                fullKey = name == null ? fullKey + "[" + step.getIndex() + "]" : joinKeys(fullKey, name);
-                value = name == null ? value.path(step.getIndex()) : value.path(name);
-            }
-            throw new ConfigurationException(sourceName, fullKey, describeError(e, value));
         } catch (JsonProcessingException e) {
-            throw new ConfigurationException(sourceName, key, e.getOriginalMessage());
+            throw DocumentErrors.describeConversionError(e, node, sourceName, key);
         }
     }
 
@@ -158,10 +156,13 @@ public final class YamlFiles {
         }
     }
 
-    /** Jackson would read an alias as the anchor's name, and an integer with a leading zero as octal. */
+    /** Jackson would drop a tag, and read an alias as the anchor's name and an integer with a leading zero as octal. */
     private static void rejectAmbiguousScalars(String content) throws IOException {
         try (YAMLParser parser = MAPPER.getFactory().createParser(content)) {
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+                if (parser.getTypeId() != null) {
+                    throw new JsonParseException(parser, "tags are not supported; remove !" + parser.getTypeId());
+                }
                 if (parser.isCurrentAlias()) {
                     throw new JsonParseException(
                             parser, "aliases are not supported; repeat the value of *" + parser.getText());
@@ -212,48 +213,10 @@ public final class YamlFiles {
     /** Calls visitor with the full key and the value of node and of each of its descendants. */
     static void visitValues(JsonNode node, String key, BiConsumer<String, JsonNode> visitor) {
         visitor.accept(key, node);
-        node.properties().forEach(entry -> visitValues(entry.getValue(), joinKeys(key, entry.getKey()), visitor));
+        node.properties()
+                .forEach(entry -> visitValues(entry.getValue(), DocumentErrors.joinKeys(key, entry.getKey()), visitor));
         for (int index = 0; node.isArray() && index < node.size(); index++) {
             visitValues(node.get(index), key + "[" + index + "]", visitor);
         }
-    }
-
-    private static String describeError(JsonMappingException error, JsonNode value) {
-        if (error instanceof UnrecognizedPropertyException unknown) {
-            return describeUnknownKey(unknown.getKnownPropertyIds());
-        }
-        if (error instanceof MismatchedInputException mismatch && mismatch.getTargetType() != null) {
-            String hint = mismatch.getTargetType() == String.class && value.isValueNode() ? "; put it in quotes" : "";
-            return "expected " + describeType(mismatch.getTargetType()) + ", found " + value + hint;
-        }
-        Throwable cause = error.getCause();
-        if (cause instanceof JsonProcessingException parseError) {
-            return parseError.getOriginalMessage();
-        }
-        return cause != null && cause.getMessage() != null ? cause.getMessage() : error.getOriginalMessage();
-    }
-
-    static String describeUnknownKey(Collection<?> knownKeys) {
-        return "unknown key; expected one of "
-                + knownKeys.stream().map(Object::toString).sorted().toList();
-    }
-
-    private static String describeType(Class<?> type) {
-        if (type.isEnum()) {
-            return "one of " + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT);
-        } else if (type == boolean.class || type == Boolean.class) {
-            return "true or false";
-        } else if (INTEGER_TYPES.contains(type)) {
-            return "an integer";
-        } else if (type.isPrimitive() || Number.class.isAssignableFrom(type)) {
-            return "a number";
-        } else if (type.isArray() || Collection.class.isAssignableFrom(type)) {
-            return "a list";
-        }
-        return type == String.class ? "a string" : "a mapping";
-    }
-
-    private static String joinKeys(String parentKey, String name) {
-        return parentKey.isEmpty() ? name : parentKey + "." + name;
     }
 }

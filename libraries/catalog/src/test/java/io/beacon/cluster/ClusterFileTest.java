@@ -107,6 +107,9 @@ class ClusterFileTest {
             host: 127.0.0.1:8000                         | host: expected a host without a port
             pairs: 010                                   | line 1: a leading zero would make 010 octal
             pairs: [{symbol: &a A}, {symbol: *a}]        | line 1: aliases are not supported
+            base_port: "null"                            | base_port: expected an integer, found "null"
+            host: !env HOME                              | line 1: tags are not supported
+            pairs: !include [{symbol: A}]                | line 1: tags are not supported
             base_port: ""                                | base_port: expected an integer, found ""
             pairs: [{tick: 1}]                           | pairs[0].tick: unknown key
             settings: {gateways: {}}                     | settings.gateways: unknown key

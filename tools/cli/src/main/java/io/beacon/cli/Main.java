@@ -49,6 +49,7 @@ public final class Main {
                 .registerConverter(Path.class, StrictConverters::parsePath)
                 .registerConverter(double.class, StrictConverters::parseDecimal)
                 .registerConverter(Double.class, StrictConverters::parseDecimal)
+                .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionStrategy(Main::executeAndFlush)
                 .setExecutionExceptionHandler((exception, command, parseResult) -> reportFailure(exception, command));
