@@ -66,7 +66,7 @@ public final class CoordinatorNode {
                 environment, context, store, apiKeys, connections::distributeCatalog, this::runRound);
         admin = new AdminService(context, election::getLeader, election::resignLeadership);
         verdicts = new PartitionVerdicts(environment, context, this::runRound);
-        isolation = new LeaderIsolation(context);
+        isolation = new LeaderIsolation(context, store);
         actingLeader = new ActingLeader(context, verdicts, store);
     }
 

@@ -87,6 +87,7 @@ public final class InMemoryEnsemble {
     private final class Session implements CoordinatorStore {
         private final Environment environment;
         private final ArrayDeque<Write> writes = new ArrayDeque<>();
+        private String name = "";
         private long candidacyNumber;
         private long contactNanos;
         private boolean leading;
@@ -97,6 +98,7 @@ public final class InMemoryEnsemble {
 
         @Override
         public void start(Listener listener) {
+            name = listener.getCandidateName();
             environment.scheduleRepeating(POLL_INTERVAL_NANOS, () -> pollEnsemble(listener));
         }
 
@@ -105,6 +107,13 @@ public final class InMemoryEnsemble {
             if (leading) {
                 writes.add(new Write(key, value, onWritten));
             }
+        }
+
+        @Override
+        public boolean isCandidate(String candidateName) {
+            return sessions.stream()
+                    .anyMatch(other -> other.name.equals(candidateName)
+                            && contactNanos - other.contactNanos <= sessionTimeoutNanos);
         }
 
         @Override

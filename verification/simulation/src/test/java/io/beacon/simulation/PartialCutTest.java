@@ -197,6 +197,19 @@ class PartialCutTest {
         }
     }
 
+    @Test
+    void shouldKeepTheLeaderWhileACoordinatorAPartitionAndMostGatewaysAreDown() {
+        ScriptedRun run = startRunWithThreeGateways();
+        run.world.runFor(3 * SECOND);
+        parseSide(run, "C1 P1 G1 G2").forEach(member -> run.injectFault(member, NodeFault.KILL, 60 * SECOND));
+        run.world.runFor(3 * SECOND); // The store keeps the killed coordinator's session for 1.5 s.
+        Member leader = run.cluster.findLeader();
+        assertThat(leader).isNotNull();
+
+        assertThat(run.world.runUntil(() -> !leader.equals(run.cluster.findLeader()), 40 * SECOND))
+                .isFalse();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"KILL", "PAUSE", "POWER_LOSS"})
     void shouldKeepOwnersWhileGatewaysThatMissTheLeaderStopAndReturn(NodeFault fault) {

@@ -73,7 +73,10 @@ public final class LeaderElection implements CoordinatorStore.Listener, Document
     /** Call in each round. */
     public void checkJournalContact() {
         long sequence = log.getLastReadSequence();
-        if (!elected || !log.isWaitingForJournal() || sequence != lastReadSequence) {
+        if (!elected
+                || !log.isWaitingForJournal()
+                || sequence != lastReadSequence
+                || (isLeading() && isCatalogGroupDown())) {
             lastReadSequence = sequence;
             lastJournalContactNanos = context.clock.getNanos();
         } else if (context.clock.hasElapsed(lastJournalContactNanos, JOURNAL_TIMEOUT_MILLIS)) {
@@ -81,6 +84,18 @@ public final class LeaderElection implements CoordinatorStore.Listener, Document
             lastJournalContactNanos = context.clock.getNanos();
             store.resignLeadership();
         }
+    }
+
+    /** No successor could then open the log, whereas this leader can still move the pairs of other groups. */
+    private boolean isCatalogGroupDown() {
+        return context.view.partitions.stream()
+                .noneMatch(partition ->
+                        context.failures.isRunning(partition) && partition.reachesJournal(CatalogLog.JOURNAL_GROUP));
+    }
+
+    @Override
+    public String getCandidateName() {
+        return context.member.getName();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.detection.Verdict;
 import io.beacon.coordinator.view.NodeView;
+import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.RunClock;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,13 +22,15 @@ public final class LeaderIsolation {
     private static final int STARTUP_DOUBLING_COUNT = 4;
 
     private final CoordinatorContext context;
+    private final CoordinatorStore store;
     private long termStartNanos;
     private long contactNanos = RunClock.NEVER;
     private int doublingCount = STARTUP_DOUBLING_COUNT;
     private long gatewayContactNanos = RunClock.NEVER;
     private int gatewayResignationCount;
 
-    public LeaderIsolation(CoordinatorContext context) {
+    public LeaderIsolation(CoordinatorContext context, CoordinatorStore store) {
+        this.store = store;
         this.context = context;
     }
 
@@ -79,7 +82,10 @@ public final class LeaderIsolation {
             return false;
         }
         if (!context.failures.isRunning(coordinator)) {
-            return hasLostNode(Role.GATEWAY) && hasLostNode(Role.PARTITION);
+            // Only the store tells a coordinator on the other side of a cut from one that is down.
+            return hasLostNode(Role.GATEWAY)
+                    && hasLostNode(Role.PARTITION)
+                    && store.isCandidate(coordinator.member.getName());
         }
         int gatewayCount = context.failures.countRunningNodes(Role.GATEWAY);
         return coordinator.heardGatewayCount == gatewayCount

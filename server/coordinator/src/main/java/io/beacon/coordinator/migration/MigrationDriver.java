@@ -51,7 +51,7 @@ public final class MigrationDriver {
     private final TreeMap<Long, Long> sentNanos = new TreeMap<>();
 
     private final Set<Long> abortingIds = new HashSet<>();
-    /** The completed migrations of operators whose move is not committed yet. */
+    /** The completed migrations of operators whose move is not durable yet. */
     private final Set<Long> unstoredMoveIds = new HashSet<>();
 
     private long storedChangeCount;
@@ -164,7 +164,7 @@ public final class MigrationDriver {
         superviseMigration(migration);
     }
 
-    /** An operator's migration is in its cutover, for that operator and for the next leader, until the move is committed. */
+    /** An operator's migration is in its cutover, for that operator and for the next leader, until the move is durable. */
     public MigrationRecord hideUnstoredCompletion(MigrationRecord migration) {
         boolean unstored = migration.isCompleted()
                 && migration.trigger() == Trigger.OPERATOR
@@ -257,10 +257,10 @@ public final class MigrationDriver {
             policy.recordResult(migration, context.clock.getNanos());
         }
         PairView pair = context.view.findPair(migration.pairId());
-        if (pair != null && migration.isCompleted() && migration.trigger() == Trigger.OPERATOR) {
-            placements.recordOperatorMove(pair, context.view.findPartition(migration.targetPartitionId()));
+        PartitionView target = context.view.findPartition(migration.targetPartitionId());
+        if (pair != null && target != null && migration.isCompleted() && migration.trigger() == Trigger.OPERATOR) {
             unstoredMoveIds.add(migrationId);
-            placements.awaitStoredMoves(() -> {
+            placements.recordOperatorMove(pair, target, () -> {
                 unstoredMoveIds.remove(migrationId);
                 storeHistory();
             });

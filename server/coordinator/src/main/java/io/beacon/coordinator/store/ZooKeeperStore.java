@@ -18,6 +18,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.curator.framework.CuratorFramework;
@@ -25,6 +27,7 @@ import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.leader.LeaderLatchListener;
+import org.apache.curator.framework.recipes.leader.Participant;
 import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
 import org.apache.curator.retry.RetryNTimes;
 import org.apache.zookeeper.Watcher.Event.KeeperState;
@@ -48,6 +51,11 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
     private final CuratorFramework client;
     /** Runs the blocking ZooKeeper calls, and owns every Candidacy. */
     private final ScheduledThreadPoolExecutor storeThread;
+
+    private final AtomicBoolean readingCandidates = new AtomicBoolean();
+
+    /** Read only while this coordinator leads. */
+    private volatile Set<String> candidateNames = Set.of();
 
     /** The candidacy that the listener was last told it leads with. Used on the environment's thread only. */
     private @Nullable Candidacy announced;
@@ -103,6 +111,15 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
     }
 
     @Override
+    public boolean isCandidate(String candidateName) {
+        Candidacy candidacy = announced;
+        if (candidacy != null && readingCandidates.compareAndSet(false, true)) {
+            storeThread.execute(candidacy::readCandidates);
+        }
+        return candidateNames.contains(candidateName);
+    }
+
+    @Override
     public void resignLeadership() {
         Candidacy candidacy = announced;
         if (candidacy != null) {
@@ -145,13 +162,14 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
     /** One participation in the election, which leads at most once. */
     private final class Candidacy implements LeaderLatchListener {
         private final Listener listener;
-        private final LeaderLatch latch = new LeaderLatch(client, electionPath, coordinatorName);
+        private final LeaderLatch latch;
         private final Set<String> existingKeys = new HashSet<>();
         private int fenceVersion;
         private boolean ended;
 
         Candidacy(Listener listener) {
             this.listener = listener;
+            latch = new LeaderLatch(client, electionPath, listener.getCandidateName());
         }
 
         void joinElection() {
@@ -210,6 +228,17 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
                 environmentThread.execute(onWritten);
             } catch (Exception e) {
                 leaveElection("cannot write " + path + ": " + e);
+            }
+        }
+
+        void readCandidates() {
+            try {
+                candidateNames =
+                        latch.getParticipants().stream().map(Participant::getId).collect(Collectors.toSet());
+            } catch (Exception e) {
+                LOG.debug("cannot read the candidates: coordinator={}", coordinatorName, e);
+            } finally {
+                readingCandidates.set(false);
             }
         }
 

@@ -261,12 +261,15 @@ class AdminServiceTest {
         cluster.fileCatalog
                 .getMembers(Role.JOURNAL)
                 .forEach(journal -> cluster.world.getNetwork().cutOneWay(leaderName, journal.host()));
-        cluster.runMillis(1_000);
+        cluster.runMillis(100);
+        cluster.ensemble.setAvailable(false);
+        cluster.runMillis(900);
         assertThat(cluster.getOwnerId(1)).isOne();
         assertThat(cluster.callAdmin(admin -> admin.getMigration(migrationId)).isFinished())
                 .isFalse();
 
         cluster.getProcess(leaderName).kill();
+        cluster.ensemble.setAvailable(true);
         cluster.runMillis(3_000);
 
         assertThat(cluster.callAdmin(admin -> admin.getMigration(migrationId)).isCompleted())
