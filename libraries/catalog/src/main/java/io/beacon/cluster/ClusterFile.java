@@ -10,6 +10,7 @@ import io.beacon.runtime.network.FreePorts;
 import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.runtime.security.LinkKey;
+import io.beacon.runtime.security.ListenerOwners;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -216,6 +217,13 @@ public final class ClusterFile {
         } catch (IOException e) {
             throw new ConfigurationException(sourceName, "secret_file", "cannot use " + file + ": " + e);
         }
+    }
+
+    /** Returns the users whose loopback ports get this cluster's credentials without TLS, or null if any user's do. */
+    public @Nullable ListenerOwners getPlaintextOwners() {
+        return document.tls.enabled || document.allowPlaintextOnTrustedNetwork
+                ? null
+                : ListenerOwners.trustOwnersOf(List.of(getSecretFile(), getDataDirectory()));
     }
 
     public boolean hasSecretFileKey() {

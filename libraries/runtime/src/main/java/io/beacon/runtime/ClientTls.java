@@ -1,6 +1,7 @@
 package io.beacon.runtime;
 
 import io.beacon.runtime.network.FreePorts;
+import io.beacon.runtime.security.ListenerOwners;
 import io.beacon.runtime.security.ServerTls;
 import io.beacon.runtime.security.TlsContexts;
 import io.beacon.runtime.security.TlsProtocol;
@@ -8,6 +9,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -27,28 +29,38 @@ public final class ClientTls {
     private final @Nullable TlsContexts privateContexts;
 
     private final @Nullable String serverName;
-    private final boolean exemptsLoopback;
 
-    private ClientTls(@Nullable TlsContexts privateContexts, @Nullable String serverName, boolean exemptsLoopback) {
+    /** Null unless loopback addresses get plaintext. */
+    private final @Nullable ListenerOwners plaintextOwners;
+
+    private ClientTls(
+            @Nullable TlsContexts privateContexts,
+            @Nullable String serverName,
+            @Nullable ListenerOwners plaintextOwners) {
         this.privateContexts = privateContexts;
         this.serverName = serverName;
-        this.exemptsLoopback = exemptsLoopback;
+        this.plaintextOwners = plaintextOwners;
     }
 
     /** Uses plaintext to a loopback address, and TLS with the JDK's trust store to any other. */
     public static ClientTls createDefault() {
-        return new ClientTls(null, null, true);
+        return createDefault(ListenerOwners.DEFAULT);
+    }
+
+    /** As {@link #createDefault()}. A loopback port must belong to one of plaintextOwners. */
+    public static ClientTls createDefault(ListenerOwners plaintextOwners) {
+        return new ClientTls(null, null, plaintextOwners);
     }
 
     /** Trusts the CAs of the JDK's trust store. */
     public static ClientTls trustSystemAuthorities() {
-        return new ClientTls(null, null, false);
+        return new ClientTls(null, null, null);
     }
 
     /** Trusts only the CAs in a PEM file. Throws IllegalArgumentException if it is missing or malformed. */
     public static ClientTls trustAuthorities(Path caFile) {
         SslContextBuilder builder = createBuilder().trustManager(TlsProtocol.readCertificates(caFile));
-        return new ClientTls(TlsContexts.buildContexts(builder), null, false);
+        return new ClientTls(TlsContexts.buildContexts(builder), null, null);
     }
 
     /** Returns a client for the nodes' HTTP ports, which uses no proxy. tls is null for a cluster without TLS. */
@@ -62,7 +74,7 @@ public final class ClientTls {
 
     /** Returns a copy that expects a certificate for hostName, whichever address it connects to. */
     public ClientTls withServerName(String hostName) {
-        return new ClientTls(privateContexts, hostName, exemptsLoopback);
+        return new ClientTls(privateContexts, hostName, plaintextOwners);
     }
 
     /** For other libraries, in which the caller must enable host name verification. */
@@ -103,7 +115,12 @@ public final class ClientTls {
     }
 
     public boolean appliesTo(Address server) {
-        return !exemptsLoopback || !FreePorts.isLoopback(server);
+        return plaintextOwners == null || !FreePorts.isLoopback(server);
+    }
+
+    /** Returns why a connection to server, to which TLS does not apply, must not be used, or null. */
+    public @Nullable String findPlaintextRefusal(InetSocketAddress server) {
+        return plaintextOwners == null ? null : plaintextOwners.findRefusal(server);
     }
 
     private static void advanceHandshake(SSLEngine engine, ByteBuffer input, ByteBuffer output) throws SSLException {

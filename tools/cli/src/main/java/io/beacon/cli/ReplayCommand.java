@@ -6,7 +6,10 @@ import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.feed.ReplayCheck;
 import io.beacon.feed.ReplayResult;
+import io.beacon.runtime.ClientTls;
 import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.NetworkSecurity;
+import io.beacon.runtime.security.ListenerOwners;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -60,7 +63,12 @@ final class ReplayCommand implements Callable<Integer> {
     private ReplayResult runCheck(ClusterFile file, Catalog catalog, PairDefinition pair, String apiKey) {
         CompletableFuture<ReplayResult> result = new CompletableFuture<>();
         try (NettyEnvironment environment = NettyEnvironment.start("replay")) {
-            environment.setSecurity(file.createClientSecurity(catalog));
+            NetworkSecurity security = file.createClientSecurity(catalog);
+            ListenerOwners owners = file.getPlaintextOwners();
+            environment.setSecurity(
+                    owners == null
+                            ? security
+                            : new NetworkSecurity(security.linkKey(), null, ClientTls.createDefault(owners), false));
             environment.execute(() ->
                     new ReplayCheck(environment, catalog, pair, apiKey, timeoutSeconds, result::complete).start());
             // The environment terminates first only with an exception, which join throws.

@@ -49,8 +49,7 @@ final class SecretCommand {
             // A coordinator on another machine may have committed already, and then refuses the old admin token.
             byte[] staged = secrets.get(0);
             Duration timeout = Duration.ofSeconds(timeoutSeconds);
-            new AdminClient(file.getCatalog(), staged, file.getTls().createClientTls(), timeout)
-                    .waitUntilSecretAccepted(staged, file.getTls(), timeout);
+            new AdminClient(file, staged, timeout).waitUntilSecretAccepted(staged, file.getTls(), timeout);
             try {
                 SecretFiles.commitSecret(file.getSecretFile());
             } catch (IOException e) {

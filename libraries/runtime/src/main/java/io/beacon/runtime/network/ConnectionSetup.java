@@ -1,13 +1,16 @@
 package io.beacon.runtime.network;
 
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ClientTls;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.security.LinkHandshake;
 import io.beacon.runtime.security.LinkKey;
+import io.beacon.runtime.security.ListenerOwners;
 import io.beacon.runtime.security.TlsProtocol;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
@@ -60,6 +63,14 @@ final class ConnectionSetup {
     }
 
     void onConnected() {
+        ClientTls tls = network.security.clientTls();
+        if (connector != null && !(connector instanceof PortProbe) && isComplete() && tls != null) {
+            String refusal = tls.findPlaintextRefusal((InetSocketAddress) channel.remoteAddress());
+            if (refusal != null) {
+                reportFailure(refusal, !refusal.equals(ListenerOwners.NO_LISTENER));
+                return;
+            }
+        }
         if (isComplete()) {
             return;
         }

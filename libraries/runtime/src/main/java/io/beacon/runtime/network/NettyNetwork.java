@@ -74,7 +74,7 @@ public final class NettyNetwork {
 
     private final ReadAllocator clientReadAllocator;
 
-    private volatile NetworkSecurity security = NetworkSecurity.NONE;
+    volatile NetworkSecurity security = NetworkSecurity.NONE;
     private ReadAllocator internalReadAllocator;
 
     private @Nullable ConnectionBudget budget;

@@ -28,6 +28,7 @@ import io.beacon.monitoring.ReadAccess;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
+import io.beacon.runtime.security.ListenerOwners;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class AdminClient {
                 file.getCatalog(),
                 file.readSecrets().listAccepted(),
                 file.getTls().createClientTls(),
+                file.getPlaintextOwners(),
                 DEFAULT_LEADER_TIMEOUT);
     }
 
@@ -59,15 +61,31 @@ public final class AdminClient {
 
     /** Each call except getStatus waits up to leaderTimeout for a leader. */
     public AdminClient(Catalog catalog, byte[] clusterSecret, @Nullable ClientTls tls, Duration leaderTimeout) {
-        this(catalog, List.of(clusterSecret), tls, leaderTimeout);
+        this(catalog, List.of(clusterSecret), tls, tls == null ? ListenerOwners.DEFAULT : null, leaderTimeout);
     }
 
-    private AdminClient(Catalog catalog, List<byte[]> secrets, @Nullable ClientTls tls, Duration leaderTimeout) {
+    /** Uses only clusterSecret, which is one of the secrets of file. */
+    public AdminClient(ClusterFile file, byte[] clusterSecret, Duration leaderTimeout) {
+        this(
+                file.getCatalog(),
+                List.of(clusterSecret),
+                file.getTls().createClientTls(),
+                file.getPlaintextOwners(),
+                leaderTimeout);
+    }
+
+    private AdminClient(
+            Catalog catalog,
+            List<byte[]> secrets,
+            @Nullable ClientTls tls,
+            @Nullable ListenerOwners plaintextOwners,
+            Duration leaderTimeout) {
         coordinators = catalog.getMembers(Role.COORDINATOR);
         transport = new AdminTransport(
                 coordinators.stream().map(Member::getHttpAddress).toList(),
                 secrets.stream().map(AdminTokens::createToken).toList(),
                 tls,
+                plaintextOwners,
                 leaderTimeout);
     }
 

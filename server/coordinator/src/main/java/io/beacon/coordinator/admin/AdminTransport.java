@@ -7,10 +7,12 @@ import io.beacon.coordinator.admin.AdminMessages.Leadership;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
 import io.beacon.runtime.network.HttpUris;
+import io.beacon.runtime.security.ListenerOwners;
 import io.beacon.runtime.security.ServerTls;
 import io.beacon.runtime.security.TlsProtocol;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
@@ -47,12 +49,19 @@ final class AdminTransport {
 
     private final HttpClient http;
     private final String scheme;
+    private final @Nullable ListenerOwners plaintextOwners;
     private final List<Address> coordinators;
     private final List<String> tokens;
     private final Duration leaderTimeout;
 
     /** tokens has the admin token of each secret. During a rotation, a coordinator may accept only one of them. */
-    AdminTransport(List<Address> coordinators, List<String> tokens, @Nullable ClientTls tls, Duration leaderTimeout) {
+    AdminTransport(
+            List<Address> coordinators,
+            List<String> tokens,
+            @Nullable ClientTls tls,
+            @Nullable ListenerOwners plaintextOwners,
+            Duration leaderTimeout) {
+        this.plaintextOwners = plaintextOwners;
         http = ClientTls.createHttpClient(tls, READ_TIMEOUT);
         scheme = tls == null ? "http://" : "https://";
         this.coordinators = coordinators;
@@ -160,6 +169,9 @@ final class AdminTransport {
         if (cause instanceof HttpTimeoutException) {
             return " did not respond within " + READ_TIMEOUT.toSeconds() + " s";
         }
+        if (cause instanceof UntrustedListenerException) {
+            return " is not used: " + cause.getMessage();
+        }
         String tlsFailure = TlsProtocol.describeFailure(failure);
         return " is unreachable" + (tlsFailure == null ? "" : " (" + tlsFailure + ")");
     }
@@ -185,6 +197,7 @@ final class AdminTransport {
     private CompletableFuture<HttpResponse<String>> exchangeRequest(
             Address address, String method, String path, @Nullable Object body, int tokenIndex) {
         try {
+            requireTrustedListener(address);
             return http.sendAsync(
                             createRequest(address, method, path, body, tokens.get(tokenIndex)),
                             HttpResponse.BodyHandlers.ofString())
@@ -193,6 +206,17 @@ final class AdminTransport {
                             : CompletableFuture.completedFuture(response));
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private void requireTrustedListener(Address address) throws ConnectException {
+        String refusal = plaintextOwners == null
+                ? null
+                : plaintextOwners.findRefusal(new InetSocketAddress(address.host(), address.port()));
+        if (refusal != null) {
+            throw refusal.equals(ListenerOwners.NO_LISTENER)
+                    ? new ConnectException(refusal)
+                    : new UntrustedListenerException(refusal);
         }
     }
 
@@ -245,5 +269,13 @@ final class AdminTransport {
     private static AdminException restoreInterrupt() {
         Thread.currentThread().interrupt();
         return new AdminException(Kind.TIMEOUT, "interrupted while waiting for a coordinator");
+    }
+
+    private static final class UntrustedListenerException extends ConnectException {
+        private static final long serialVersionUID = 1;
+
+        UntrustedListenerException(String message) {
+            super(message);
+        }
     }
 }
