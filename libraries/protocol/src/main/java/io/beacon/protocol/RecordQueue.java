@@ -2,10 +2,16 @@ package io.beacon.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fixed-length records with consecutive sequence numbers, appended at the end and removed from the front. Records are
@@ -17,12 +23,51 @@ public final class RecordQueue {
         private final ArrayDeque<UnsafeBuffer> freeChunks = new ArrayDeque<>();
         private final int recordLength;
         private final int chunkShift;
+        private final @Nullable ChunkPool parent;
+
+        /** The chunks of parent that this pool has divided. */
+        private final List<UnsafeBuffer> parentChunks = new ArrayList<>();
+
         private int chunkCount;
 
         /** Each chunk holds 2^chunkShift records. */
         public ChunkPool(int recordLength, int chunkShift) {
             this.recordLength = recordLength;
             this.chunkShift = chunkShift;
+            parent = null;
+        }
+
+        /** Creates a pool that allocates nothing, and divides the larger chunks of parent instead. */
+        public ChunkPool(ChunkPool parent, int chunkShift) {
+            recordLength = parent.recordLength;
+            this.chunkShift = chunkShift;
+            this.parent = parent;
+        }
+
+        /** Gives the parent each of its chunks that no queue uses any part of. It sorts the free chunks, so call it rarely. */
+        public void returnUnusedMemory() {
+            ChunkPool owner = Objects.requireNonNull(parent);
+            int partCount = 1 << (owner.chunkShift - chunkShift);
+            long[] freeAddresses = freeChunks.stream()
+                    .mapToLong(UnsafeBuffer::addressOffset)
+                    .sorted()
+                    .toArray();
+            BitSet returnedIndexes = new BitSet();
+            parentChunks.removeIf(chunk -> {
+                int firstIndex = Arrays.binarySearch(freeAddresses, chunk.addressOffset());
+                int endIndex = firstIndex + partCount;
+                boolean isFree = firstIndex >= 0
+                        && endIndex <= freeAddresses.length
+                        && freeAddresses[endIndex - 1] < chunk.addressOffset() + chunk.capacity();
+                if (isFree) {
+                    returnedIndexes.set(firstIndex, endIndex);
+                    owner.freeChunks.push(chunk);
+                }
+                return isFree;
+            });
+            freeChunks.removeIf(
+                    chunk -> returnedIndexes.get(Arrays.binarySearch(freeAddresses, chunk.addressOffset())));
+            chunkCount -= returnedIndexes.cardinality();
         }
 
         public long getFreeRecordCount() {
@@ -51,7 +96,11 @@ public final class RecordQueue {
         }
 
         private UnsafeBuffer acquireChunk() {
-            if (freeChunks.isEmpty()) {
+            if (freeChunks.isEmpty() && parent != null) {
+                UnsafeBuffer chunk = parent.acquireChunk();
+                parentChunks.add(chunk);
+                addMemory(chunk.byteBuffer().slice(chunk.wrapAdjustment(), chunk.capacity()));
+            } else if (freeChunks.isEmpty()) {
                 addMemory(allocateMemory(1));
             }
             return freeChunks.pop();

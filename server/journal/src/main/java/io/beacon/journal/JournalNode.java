@@ -2,15 +2,20 @@ package io.beacon.journal;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.LossReporter;
 import io.beacon.cluster.Member;
+import io.beacon.journal.recovery.CommitWitness;
+import io.beacon.journal.recovery.KnownCommits;
 import io.beacon.journal.replica.GroupMembers;
 import io.beacon.journal.replica.Replica;
 import io.beacon.journal.storage.BackgroundJobs;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.StorageLoader;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CommittedEntryDecoder;
 import io.beacon.protocol.codec.LossAcceptedDecoder;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.metrics.MetricSink;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,6 +36,7 @@ public final class JournalNode {
     private Consumer<Catalog> catalogListener = received -> {};
     private @Nullable BackgroundJobs loadJobs;
     private @Nullable Replica replica;
+    private @Nullable CommitWitness witness;
 
     public JournalNode(Environment environment, Catalog catalog, Member member, JournalSettings settings) {
         settings.requireDirectMemory(environment.getDirectMemoryLimitBytes());
@@ -45,8 +51,14 @@ public final class JournalNode {
         catalogListener = listener;
     }
 
+    /** Sets where the replica keeps its {@link CommitWitness}. Call it before {@link #start}. */
+    public void setWitnessDisk(Disk disk) {
+        witness = new CommitWitness(environment, disk, new LossReporter(environment, catalog, member));
+    }
+
     /** Loads the files in the background, then listens and recovers from the peers. */
     public void start() {
+        KnownCommits commits = new KnownCommits(environment, witness);
         CoordinatorClient.Listener listener = new CoordinatorClient.Listener() {
             @Override
             public void onCatalog(Catalog received) {
@@ -58,6 +70,9 @@ public final class JournalNode {
                 if (replica != null && Messages.getTemplateId(buffer, offset) == LossAcceptedDecoder.TEMPLATE_ID) {
                     replica.onLossAccepted(Messages.wrapMessage(new LossAcceptedDecoder(), buffer, offset)
                             .generation());
+                } else if (Messages.getTemplateId(buffer, offset) == CommittedEntryDecoder.TEMPLATE_ID) {
+                    CommittedEntryDecoder entry = Messages.wrapMessage(new CommittedEntryDecoder(), buffer, offset);
+                    commits.onCoordinatorReport(entry.pairId(), entry.sequence());
                 }
             }
 
@@ -93,12 +108,16 @@ public final class JournalNode {
                 loader = new StorageLoader(files, settings, startTime);
                 previousLoader.set(loader);
             }
-            loaded.set(loader.loadState(readErrorIsDamage));
+            StorageLoader.Result result = loader.loadState(readErrorIsDamage);
+            if (witness != null) {
+                witness.loadEntry(result);
+            }
+            loaded.set(result);
             return true;
         };
         loadJobs = new BackgroundJobs(environment, "journal-load", settings, () -> true);
         loadJobs.startJob(loadJob, () -> true, () -> {
-            replica = new Replica(environment, group, settings, files, Objects.requireNonNull(loaded.get()));
+            replica = new Replica(environment, group, settings, files, Objects.requireNonNull(loaded.get()), commits);
         });
     }
 

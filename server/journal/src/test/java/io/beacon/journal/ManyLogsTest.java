@@ -33,11 +33,11 @@ class ManyLogsTest {
             state.getLog(pairId).replaceSuffix(1, entry, 0, 1);
             state.getLog(pairId).advanceCommit(1);
         }
-        assertThat(state.getPool().getUsedRecordCount()).isZero();
-        assertThat(state.prepareSmallPool().getUsedRecordCount()).isEqualTo(80_000);
+        assertThat(state.getPool().getAllocatedBytes()).isLessThan((80_000L + 256) * ENTRY_LENGTH);
+        assertThat(state.getSmallPool().getUsedRecordCount()).isEqualTo(80_000);
 
         state.releaseArchivedEntries(state.captureArchiveContent(1));
-        assertThat(state.prepareSmallPool().getUsedRecordCount()).isZero();
+        assertThat(state.getSmallPool().getUsedRecordCount()).isZero();
         assertThat(state.captureArchiveContent(2).pairs()).isEmpty();
     }
 

@@ -5,12 +5,15 @@ import io.beacon.cluster.Role;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.journal.archive.ArchiveDirectories;
+import io.beacon.runtime.disk.FileDisk;
 import io.beacon.runtime.metrics.Metric;
 import io.beacon.runtime.metrics.MetricSink;
 import io.beacon.runtime.metrics.MetricSource;
 import io.beacon.snapshot.CheckpointServer;
 import io.beacon.snapshot.CheckpointSettings;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
 
 /** Runs a journal replica, and its checkpoint server on another event loop so that it never delays an append. */
 final class JournalRole implements NodeRole {
@@ -20,16 +23,20 @@ final class JournalRole implements NodeRole {
             "state",
             "directory");
 
+    private final Path witnessDirectory;
     private final JournalSettings journalSettings;
     private final CheckpointSettings checkpointSettings;
 
     JournalRole(ClusterFile file) {
+        witnessDirectory = file.getDataDirectory().resolve("witnesses");
         journalSettings = file.getSettings(Role.JOURNAL.getLabel(), JournalSettings.createDefault());
         checkpointSettings = file.getSettings(ClusterFile.CHECKPOINT_SECTION, CheckpointSettings.createDefault());
     }
 
     @Override
-    public void start(NodeContext context) {
+    public void start(NodeContext context) throws IOException {
+        FileDisk witnessDisk =
+                FileDisk.open(witnessDirectory.resolve(context.getMember().getName()));
 
         context.getMonitor().addProbe(new MetricSource() {
             @Override
@@ -46,6 +53,7 @@ final class JournalRole implements NodeRole {
         context.startEnvironment("journal", environment -> {
             JournalNode node = new JournalNode(environment, context.getCatalog(), context.getMember(), journalSettings);
             node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
+            node.setWitnessDisk(witnessDisk);
             node.start();
         });
         context.startEnvironment(

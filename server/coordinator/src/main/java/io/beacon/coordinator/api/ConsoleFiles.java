@@ -23,7 +23,8 @@ public final class ConsoleFiles {
         if (!match.matches()) {
             return null;
         }
-        try (InputStream input = ConsoleFiles.class.getResourceAsStream("/io/beacon/coordinator/console/" + match.group(1))) {
+        try (InputStream input =
+                ConsoleFiles.class.getResourceAsStream("/io/beacon/coordinator/console/" + match.group(1))) {
             return input == null
                     ? null
                     : new HttpResult(200, CONTENT_TYPES.get(match.group(2)) + "; charset=utf-8", input.readAllBytes());

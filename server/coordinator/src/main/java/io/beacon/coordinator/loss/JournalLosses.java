@@ -14,6 +14,7 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CommittedEntryDecoder;
+import io.beacon.protocol.codec.CommittedEntryEncoder;
 import io.beacon.protocol.codec.LossAcceptedDecoder;
 import io.beacon.protocol.codec.LossAcceptedEncoder;
 import io.beacon.protocol.codec.LossEvidenceDecoder;
@@ -256,13 +257,27 @@ public final class JournalLosses {
         acceptancesByGroup.forEach((group, acceptance) -> {
             encodeAcceptance(LossAcceptedEncoder.logIdNullValue(), group, acceptance.lastTimestampNanos());
             coordinators.broadcast(message.getBuffer(), message.getLength());
-            for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
-                NodeView replica = view.findNode(Role.JOURNAL.getCode(), group * JOURNAL_GROUP_SIZE + index);
-                if (replica != null && replica.connection != null && replica.connection.getQueuedBytes() == 0) {
-                    replica.connection.send(message.getBuffer(), message.getLength());
-                }
-            }
+            sendToReplicas(group);
         });
+        // A replica refuses a declare-lost that would lose one of these.
+        for (LogEntry newest : listNewestGroupEntries()) {
+            if (newest.entry().sequence() > 0) {
+                message.beginMessage(new CommittedEntryEncoder())
+                        .pairId(newest.logId())
+                        .sequence(newest.entry().sequence())
+                        .timestampNanos(newest.entry().timestampNanos());
+                sendToReplicas(getGroup(newest.logId()));
+            }
+        }
+    }
+
+    private void sendToReplicas(int group) {
+        for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
+            NodeView replica = view.findNode(Role.JOURNAL.getCode(), group * JOURNAL_GROUP_SIZE + index);
+            if (replica != null && replica.connection != null && replica.connection.getQueuedBytes() == 0) {
+                replica.connection.send(message.getBuffer(), message.getLength());
+            }
+        }
     }
 
     private boolean sendIfAccepted(Connection connection, LogEntry lost) {

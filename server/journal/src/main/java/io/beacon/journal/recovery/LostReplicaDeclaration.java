@@ -14,8 +14,8 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /**
- * Tells a learner to finish its current recovery without a peer. The operator thereby asserts that the learner's own
- * disk is not an old copy.
+ * Tells a learner to finish its current recovery without a peer. It refuses if the remaining replicas lack
+ * an entry that is known to be committed.
  *
  * @param acceptDataLoss whether to proceed although the learner knows that its disk was empty or damaged
  */

@@ -4,6 +4,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.journal.LogPosition;
 import io.beacon.journal.ReplicaLinks;
+import io.beacon.journal.recovery.LostReplicaDeclaration.Result;
 import io.beacon.journal.replica.DurableReplies;
 import io.beacon.journal.replica.GroupMembers;
 import io.beacon.journal.replica.PeerRoutes;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,6 +84,8 @@ public final class Recovery {
     private final PeerRoutes routes;
     private final CatchUp catchUp;
     private final DiskHistory history;
+    private final KnownCommits commits;
+    private final DeclarationCheck declarationCheck;
     private final List<Peer> peers;
     private final MessageBuffer message = new MessageBuffer();
     private Phase phase = Phase.QUERYING;
@@ -114,7 +118,10 @@ public final class Recovery {
             PeerRoutes routes,
             CatchUp catchUp,
             DiskHistory history,
+            KnownCommits commits,
             int pageLogCount) {
+        this.commits = commits;
+        declarationCheck = new DeclarationCheck(commits, storage.getState());
         this.history = history;
         this.pageLogCount = pageLogCount;
         this.group = group;
@@ -155,24 +162,29 @@ public final class Recovery {
                         + "; if a replica cannot return, see `beacon journal declare-lost`";
     }
 
-    /** Stops waiting for a peer in this recovery. Returns null, or the reason for the refusal. */
-    public @Nullable String declareLost(int memberIndex, boolean acceptDataLoss) {
+    /** Stops waiting for a peer in this recovery, unless that would lose entries. Calls onResult once, possibly later. */
+    public void declareLost(int memberIndex, boolean acceptDataLoss, Consumer<Result> onResult) {
         int peerIndex = peers.stream().map(peer -> peer.member.index()).toList().indexOf(memberIndex);
         if (peerIndex < 0) {
-            return "memberIndex=" + memberIndex + " is not a peer of " + self.getName();
+            onResult.accept(new Result(false, "memberIndex=" + memberIndex + " is not a peer of " + self.getName()));
+        } else if (isRecovered()) {
+            onResult.accept(new Result(true, "already votes; nothing changed"));
+        } else if (peers.get(1 - peerIndex).lost) {
+            onResult.accept(new Result(false, peers.get(1 - peerIndex).member.getName() + " is already declared lost"));
+        } else if ((storage.isIncomplete() || storage.isRestored()) && !acceptDataLoss) {
+            onResult.accept(new Result(
+                    false,
+                    "the disk of " + self.getName()
+                            + (storage.isIncomplete() ? " was empty or damaged" : " was restored from a backup")
+                            + ", so committed entries may exist only on "
+                            + peers.get(peerIndex).member.getName()));
+        } else {
+            declarationCheck.startCheck(acceptDataLoss, onResult);
+            recoverWithout(peers.get(peerIndex), acceptDataLoss);
         }
-        if (isRecovered()) {
-            return null;
-        }
-        Peer peer = peers.get(peerIndex);
-        if (peers.get(1 - peerIndex).lost) {
-            return peers.get(1 - peerIndex).member.getName() + " is already declared lost";
-        }
-        if ((storage.isIncomplete() || storage.isRestored()) && !acceptDataLoss) {
-            return "the disk of " + self.getName()
-                    + (storage.isIncomplete() ? " was empty or damaged" : " was restored from a backup")
-                    + ", so committed entries may exist only on " + peer.member.getName();
-        }
+    }
+
+    private void recoverWithout(Peer peer, boolean acceptDataLoss) {
         LOG.warn("{} recovers without {}, which was declared lost", self.getName(), peer.member.getName());
         peer.lost = true;
         peer.answer = null;
@@ -183,7 +195,6 @@ public final class Recovery {
         } else {
             advancePhase();
         }
-        return null;
     }
 
     /** Applies `accept-loss` to a voter. A peer that was declared lost and has not returned may hold the lost entries. */
@@ -217,6 +228,10 @@ public final class Recovery {
 
     public void onTimer() {
         tickCount++;
+        declarationCheck.onTimer();
+        if (isRecovered()) {
+            commits.recordNewestCommit(storage.getState());
+        }
         if (phase == Phase.AWAITING_STORAGE) {
             skipHistory();
         }
@@ -457,7 +472,11 @@ public final class Recovery {
         }
         if (lastPairId < Integer.MAX_VALUE) {
             requestPage(lastPairId + 1);
+        } else if (!declarationCheck.finishCheck(listLostPeers())) {
+            peers.forEach(peer -> peer.lost = false);
+            requestPage(Integer.MIN_VALUE);
         } else {
+            commits.onLogsAdopted(storage.getState());
             phase = Phase.SYNCING;
             replies.runWhenDurable(() -> storage.markComplete(() -> {
                 if (isSuperseded(storage.getState().getIncarnationVector())) {

@@ -10,6 +10,7 @@ import io.beacon.journal.client.PeerRelay;
 import io.beacon.journal.recovery.CatchUp;
 import io.beacon.journal.recovery.DiskGenerations;
 import io.beacon.journal.recovery.DiskHistory;
+import io.beacon.journal.recovery.KnownCommits;
 import io.beacon.journal.recovery.PeerComparison;
 import io.beacon.journal.recovery.Recovery;
 import io.beacon.journal.storage.JournalFiles;
@@ -84,7 +85,8 @@ public final class Replica {
             GroupMembers group,
             JournalSettings settings,
             JournalFiles files,
-            StorageLoader.Result loaded) {
+            StorageLoader.Result loaded,
+            KnownCommits commits) {
         this.group = group;
         Member self = group.self();
         List<Member> peerMembers = group.listPeers();
@@ -94,7 +96,8 @@ public final class Replica {
         relay = new ReplicaRelay(peerMembers, peers);
         catchUp = new CatchUp(environment, storage, routes, settings);
         history = new DiskHistory(self, storage, replies, environment);
-        recovery = new Recovery(group, storage, replies, peers, routes, catchUp, history, settings.readEntryCount());
+        recovery = new Recovery(
+                group, storage, replies, peers, routes, catchUp, history, commits, settings.readEntryCount());
         acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered, environment.getHeapLimitBytes());
         readServer = new ReadServer(
                 environment, storage, settings, files, history, recovery::isRecovered, this::onDamagedArchive);
@@ -261,13 +264,12 @@ public final class Replica {
     }
 
     private void onDeclareLost(Connection connection, JournalDeclareLostDecoder request) {
-        boolean wasRecovered = recovery.isRecovered();
-        String refusal = recovery.declareLost(request.memberIndex(), request.acceptDataLoss() == BooleanType.TRUE);
-        String effect = wasRecovered ? "already votes; nothing changed" : "recovers from its other peer";
-        message.beginMessage(new JournalDeclareLostResultEncoder())
-                .accepted(refusal == null ? BooleanType.TRUE : BooleanType.FALSE)
-                .detail(refusal == null ? effect : refusal);
-        connection.send(message.getBuffer(), message.getLength());
+        recovery.declareLost(request.memberIndex(), request.acceptDataLoss() == BooleanType.TRUE, result -> {
+            message.beginMessage(new JournalDeclareLostResultEncoder())
+                    .accepted(result.accepted() ? BooleanType.TRUE : BooleanType.FALSE)
+                    .detail(result.detail());
+            connection.send(message.getBuffer(), message.getLength());
+        });
     }
 
     private final class RequestHandler implements ConnectionHandler {

@@ -105,7 +105,11 @@ public final class JournalStorage {
         sealedBatch = StateRecords.createBatch(settings.maxBatchBytes());
         int reserveCount = settings.segmentBytes() / 2 / ENTRY_LENGTH;
         entryReserve = new QueueReserve(
-                state.getPool(), environment.createWorker("memory-reserve"), 0, reserveCount, Long.MAX_VALUE);
+                state.getPool(),
+                environment.createWorker("memory-reserve"),
+                0,
+                reserveCount,
+                (settings.maxUnarchivedBytes() + settings.segmentBytes()) / ENTRY_LENGTH);
         entryReserve.refill();
         walWorker = environment.createInlineWorker("journal-wal");
         archiveJobs = new BackgroundJobs(environment, "journal-archive", settings, this::isNearLimit);
@@ -409,6 +413,7 @@ public final class JournalStorage {
             closedBytes -= closed.chargedBytes();
             archiveRange = archiveRange.withFile(closed.content().segmentId());
             state.releaseArchivedEntries(closed.content());
+            state.trimSmallPool(settings.maxUnarchivedBytes() / 8);
             preparer.releaseSegment(closed.content().segmentId());
             if (!closedSegments.isEmpty()) {
                 archiveOldestSegment();

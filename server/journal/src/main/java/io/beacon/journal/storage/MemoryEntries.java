@@ -17,7 +17,7 @@ final class MemoryEntries {
 
     MemoryEntries(ReplicaState state, long firstSequence) {
         this.state = state;
-        queue = new RecordQueue(state.prepareSmallPool(), firstSequence);
+        queue = new RecordQueue(state.getSmallPool(), firstSequence);
         smallQueue = queue;
     }
 
@@ -32,8 +32,6 @@ final class MemoryEntries {
             RecordQueue fullQueue = new RecordQueue(state.getPool(), queue.getFirstSequence());
             fullQueue.appendLaterRecords(queue);
             queue = fullQueue;
-        } else if (queue == smallQueue) {
-            state.prepareSmallPool();
         }
         queue.appendRecords(source, offset, entryCount);
         state.addMemoryEntryCount(queue.getRecordCount() - previousCount);

@@ -121,6 +121,7 @@ public final class PairLog {
         if (sequence > committedSequence) {
             committedSequence = sequence;
             state.markChanged(index);
+            state.onCommitted(this);
         }
     }
 

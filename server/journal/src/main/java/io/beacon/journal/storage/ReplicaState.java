@@ -4,6 +4,7 @@ import io.beacon.journal.archive.ArchiveContent;
 import io.beacon.journal.archive.IndexBuilder;
 import io.beacon.journal.archive.IndexPage;
 import io.beacon.journal.archive.IndexRow;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.recovery.DiskGenerations;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
@@ -14,14 +15,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that a replica persists: its incarnation vector, the disk generations and each pair's promise and log. */
 public final class ReplicaState {
     private static final int SMALL_CHUNK_SHIFT = 3;
-    private static final int SMALL_POOL_STEP_CHUNK_COUNT = 64;
 
     private final RecordQueue.ChunkPool pool;
-    private final RecordQueue.ChunkPool smallPool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, SMALL_CHUNK_SHIFT);
+    private final RecordQueue.ChunkPool smallPool;
     private final int chunkEntryCount;
     private final IndexBuilder indexBuilder = new IndexBuilder();
     private final Int2ObjectHashMap<PairLog> logsByPairId = new Int2ObjectHashMap<>();
@@ -29,12 +30,14 @@ public final class ReplicaState {
     private final List<ChangedLogs> trackers = new ArrayList<>();
     private final IntArrayList sortedPairIds = new IntArrayList();
     private final ChangedLogs unarchivedChanges = startTracking();
+    private @Nullable PairLog lastCommittedPair;
     private long memoryEntryCount;
     private long incarnationVector;
     private DiskGenerations diskGenerations = DiskGenerations.INITIAL;
 
     public ReplicaState(int memoryChunkShift) {
         pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, memoryChunkShift);
+        smallPool = new RecordQueue.ChunkPool(pool, Math.min(SMALL_CHUNK_SHIFT, memoryChunkShift));
         chunkEntryCount = 1 << memoryChunkShift;
     }
 
@@ -101,20 +104,24 @@ public final class ReplicaState {
         memoryEntryCount += addedCount;
     }
 
-    /** Returns what the chunks in use take beyond their entries. */
+    /** Returns what the chunks in use take beyond their entries. The free small chunks count, because they are no use to a long log. */
     long getChunkOverheadBytes() {
-        return (pool.getUsedRecordCount() + smallPool.getUsedRecordCount() - memoryEntryCount) * Records.ENTRY_LENGTH;
+        return (pool.getUsedRecordCount() - memoryEntryCount) * Records.ENTRY_LENGTH;
+    }
+
+    /** Makes the free small chunks available to every log, if they take more than maxFreeBytes. */
+    void trimSmallPool(long maxFreeBytes) {
+        if (smallPool.getFreeRecordCount() * Records.ENTRY_LENGTH > maxFreeBytes) {
+            smallPool.returnUnusedMemory();
+        }
     }
 
     int getChunkEntryCount() {
         return chunkEntryCount;
     }
 
-    /** Returns the pool for logs with few entries in memory. It grows by many chunks at once. */
-    public RecordQueue.ChunkPool prepareSmallPool() {
-        if (smallPool.getFreeRecordCount() < chunkEntryCount) {
-            smallPool.addMemory(smallPool.allocateMemory(SMALL_POOL_STEP_CHUNK_COUNT << SMALL_CHUNK_SHIFT));
-        }
+    /** Returns the pool for logs with few entries in memory. */
+    public RecordQueue.ChunkPool getSmallPool() {
         return smallPool;
     }
 
@@ -164,5 +171,18 @@ public final class ReplicaState {
             getLog(pair.row().pairId())
                     .releaseEntries(pair.row().lastSequence(), pair.row().epochStarts());
         }
+    }
+
+    void onCommitted(PairLog log) {
+        if (log.getPairId() < JournalClient.CATALOG_LOG_ID) {
+            lastCommittedPair = log;
+        }
+    }
+
+    /** Returns the log of the pair that committed last, or null if none has since the previous call. */
+    public @Nullable PairLog pollLastCommittedPair() {
+        PairLog log = lastCommittedPair;
+        lastCommittedPair = null;
+        return log;
     }
 }
