@@ -7,15 +7,12 @@
   </formats>
   <files>
     <file>
-      <source>${project.basedir}/../../docs/java-client.md</source>
-    </file>
-    <file>
-      <source>${project.basedir}/../../docs/matching-rules.md</source>
-    </file>
-    <file>
       <source>${project.basedir}/../../libraries/client/src/main/java/io/beacon/client/example/TradingExample.java</source>
     </file>
   </files>
+  <componentDescriptors>
+    <componentDescriptor>documents.xml</componentDescriptor>
+  </componentDescriptors>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>

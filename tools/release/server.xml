@@ -1,5 +1,4 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Lists its files by name or type, so that no data, secret or run output of the checkout enters the archive. -->
 <assembly xmlns="http://maven.apache.org/ASSEMBLY/2.2.0">
   <id>server</id>
   <formats>
@@ -11,28 +10,9 @@
       <fileMode>0755</fileMode>
     </file>
   </files>
-  <fileSets>
-    <fileSet>
-      <directory>${project.basedir}/../..</directory>
-      <outputDirectory/>
-      <fileMode>0644</fileMode>
-      <directoryMode>0755</directoryMode>
-      <includes>
-        <include>README.md</include>
-        <include>CHANGELOG.md</include>
-        <include>LICENSE*</include>
-        <include>cluster.yaml</include>
-        <include>deploy/prometheus/*.yml</include>
-        <include>deploy/systemd/*.service</include>
-        <include>docs/**/*.md</include>
-        <include>docs/images/*.png</include>
-        <include>examples/node/*.js</include>
-        <include>examples/node/package*.json</include>
-        <include>journal/*.md</include>
-        <include>scenarios/*.yaml</include>
-      </includes>
-    </fileSet>
-  </fileSets>
+  <componentDescriptors>
+    <componentDescriptor>documents.xml</componentDescriptor>
+  </componentDescriptors>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>

@@ -1,0 +1,107 @@
+# Design decisions
+
+Each note has the problem, the options that were tried with their numbers, and the choice. A note describes the code of its time.
+[`bugs/`](bugs) has one note for each defect.
+
+## Migration and control
+
+- [Handoff: probes, one append, and no holding](handoff.md)
+- [Throttling a pair during catch-up](catch-up-throttle.md)
+- [Deciding when to move a pair](migration-policy.md)
+- [One cost function for placement](placement-cost.md)
+- [Relieving a saturated partition](relief.md)
+- [Recovery after an owner is killed: standbys and takeover targets](standby-placement.md)
+- [Failure detection in the coordinator](failure-detection.md)
+- [Partial network cuts](partial-cuts.md)
+- [A pair that crashes its partitions](quarantine.md)
+- [Snapshot capture and encoding](snapshot-encoding.md)
+- [Snapshot transfer](snapshot-transfer.md)
+
+## Matching
+
+- [Book layout](book-layout.md)
+- [Commands whose time grew with the book](bounded-commands.md)
+- [Matcher and replay speed](matcher-speed.md)
+- [Changing a pair's rules](pair-rules.md)
+- [The partition as stages](partition-stages.md)
+- [A partition's memory budget](partition-memory.md)
+- [Trying each memory budget at ten times its size](memory-budgets.md)
+
+## Journal and catalog
+
+- [Journal replication: lagging replicas copy from their peers](journal-replication.md)
+- [Journal storage: one write-ahead log, rewritten by pair](journal-storage.md)
+- [The replica's commit path](commit-path.md)
+- [Compact entries](entry-encoding.md)
+- [The tail of fdatasync](sync-latency.md)
+- [Reporting and restoring a replica's redundancy](replica-redundancy.md)
+- [Cuts between journal replicas](replica-relay.md)
+- [Backup, offload and moving a replica](journal-operations.md)
+- [Derived data after the journal has lost entries](lost-entries.md)
+- [The catalog in the journal](catalog-log.md)
+- [Cluster identity](cluster-identity.md)
+- [Changing members and the secret of a running cluster](operator-changes.md)
+
+## Sessions and admission
+
+- [One admission controller](admission.md)
+- [Gateway admission and fairness](gateway-admission.md)
+- [What real overload found](overload.md)
+- [Refusing orders for a pair that cannot commit](commit-evidence.md)
+- [Login generations and resume](login-generations.md)
+- [Ordering logins that have no attempt number](login-order.md)
+- [Ending a lost login](lost-logins.md)
+- [Gateway failover: closing sockets, warming up, and choosing a gateway](gateway-failover.md)
+- [Reconnect bursts: a time budget for connection set-up](reconnect-bursts.md)
+- [Orders of a revoked key](key-revocation.md)
+- [Durable FIX sessions](fix-sessions.md)
+- [FIX session memory](fix-session-memory.md)
+- [A FIX logon on a slow network](fix-slow-logon.md)
+- [WebSocket: Netty's decoders on the environment's connections](websocket.md)
+- [Commands for all pairs, recent fills and the drop copy](trader-features.md)
+
+## Feeds
+
+- [The link from an owner to the feeds](feed-link.md)
+- [Feed storage](feed-storage.md)
+- [Subscribers of a feed that regenerates](feed-regeneration.md)
+- [Market data: follow the journal, publish absolute totals](market-data.md)
+- [Exports](export.md)
+
+## Runtime and operations
+
+- [Transport: node logic on the event loop, with pooled buffers](transport.md)
+- [Shared links and the write budget](shared-links.md)
+- [A budget for accepted connections](connection-budget.md)
+- [Security: one secret, a handshake below the frames, and the JDK's TLS](security.md)
+- [JVM options: ZGC, huge pages for direct memory, no avoidable safepoint](jvm-options.md)
+- [Many processes on one machine: scheduling groups and batch intervals](scheduling.md)
+- [Pinning busy threads to cores](cpu-affinity.md)
+- [Monitoring without touching the order path](monitoring.md)
+
+## Speed and scale
+
+- [Measurement log](measurements.md)
+- [Latency of `slice`: sockets, wake-ups and synchronized work](latency.md)
+- [Capacity of one pair with a deep book](capacity.md)
+- [The whole venue](venue.md)
+- [Load generator](load-generator.md)
+
+## Verification
+
+- [Whole-cluster simulation](simulation.md)
+- [The liveness check without its exclusions](liveness-check.md)
+- [The history checker](history-checker.md)
+- [Independent check](independent-check.md)
+- [Fault injection into real processes](fault-injection.md)
+- [Causes of flaky and hanging tests](flaky-tests.md)
+- [Tests that were loosened between 0.1.0 and 0.2.0](restored-tests.md)
+- [Safety review](review.md)
+- [Design review](design-review.md)
+- [Suspicions about the catalog that are not bugs](suspicions-catalog.md)
+- [Settled suspicions about the coordinator](suspicions-coordinator.md)
+- [The catch blocks of the FIX gateway](suspicions-fix.md)
+- [Suspicions about the journal that are not bugs](suspicions-journal.md)
+- [Settled suspicions: timestamps](suspicions-matching.md)
+- [Suspicions about resumes and subscribers that are no bugs](suspicions-resume-and-subscribers.md)
+- [Suspicions about the runtime, memory and storage that are no bugs](suspicions-runtime-and-storage.md)
