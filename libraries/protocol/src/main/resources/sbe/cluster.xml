@@ -257,8 +257,11 @@
     <field name="incarnation" id="3" type="int64"/>
     <field name="catalogVersion" id="4" type="int64"/>
     <field name="ready" id="5" type="BooleanType"/>
+    <field name="oldestFeatureLevel" id="20" type="uint16"/>
+    <field name="newestFeatureLevel" id="21" type="uint16"/>
     <data name="detail" id="6" type="varString"/>
     <data name="address" id="7" type="varString"/>
+    <data name="releaseVersion" id="22" type="varString"/>
   </sbe:message>
 
   <!-- Gateway or partition to each coordinator, periodically and at each change: the peers that are not RESPONSIVE. A

@@ -55,6 +55,7 @@ public final class CoordinatorClient {
     private static final long MAX_QUEUED_BYTES = 256 << 10;
 
     private static final byte[] NO_DETAIL = {};
+    private static final byte[] RELEASE_VERSION = Release.CURRENT.version().getBytes(UTF_8);
 
     private final Member self;
     private final byte[] ownAddress;
@@ -109,6 +110,8 @@ public final class CoordinatorClient {
                 .memberIndex(self.index())
                 .incarnation(incarnation)
                 .catalogVersion(catalogVersion)
+                .oldestFeatureLevel(Release.CURRENT.oldestFeatureLevel())
+                .newestFeatureLevel(Release.CURRENT.newestFeatureLevel())
                 .ready(notReadyReason == null ? BooleanType.TRUE : BooleanType.FALSE);
         String detail = notReadyReason == null ? listener.getDegradedReason() : notReadyReason;
         if (detail == null) {
@@ -117,6 +120,7 @@ public final class CoordinatorClient {
             heartbeat.detail(detail);
         }
         heartbeat.putAddress(ownAddress, 0, ownAddress.length);
+        heartbeat.putReleaseVersion(RELEASE_VERSION, 0, RELEASE_VERSION.length);
         broadcast(message.getBuffer(), message.getLength());
         listener.onHeartbeat();
         fetcher.fetchIfOutdated(catalog.version(), listener.listNewerCatalogHolders(catalog.version()));

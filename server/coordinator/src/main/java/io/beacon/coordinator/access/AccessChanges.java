@@ -55,6 +55,15 @@ public final class AccessChanges {
         return startChange(changed, NO_ACCOUNT, true, message);
     }
 
+    /** An owner journals new matching rules before the revision, so the response shows that every pair follows them. */
+    public CompletableFuture<Acknowledgement> raiseFeatureLevel(int featureLevel) {
+        return startChange(
+                catalogs.getLatest().withMinFeatureLevel(featureLevel),
+                NO_ACCOUNT,
+                true,
+                "feature level " + featureLevel + " is in effect");
+    }
+
     public CompletableFuture<Acknowledgement> setAccountDisabled(int accountId, boolean disabled) {
         CompletableFuture<Acknowledgement> result = startChange(
                 catalogs.recordCommand(

@@ -52,6 +52,8 @@ final class AdminRoutes {
                     case "PUT /v1/policy" ->
                         admin.setPolicyEnabled(
                                 requireKey(parseBody(body, PolicyRequest.class).enabled(), "enabled"));
+                    case "GET /v1/upgrade" -> admin.getUpgradeStatus();
+                    case "POST /v1/upgrade/finalize" -> admin.finalizeUpgrade();
                     case "POST /v1/journal/accept-loss" -> admin.acceptJournalLoss();
                     case "POST /v1/pairs" -> admin.addPair(parseBody(body, AddPairRequest.class));
                     case "POST /v1/pairs/{id}/migrate" ->

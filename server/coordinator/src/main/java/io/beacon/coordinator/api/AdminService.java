@@ -2,10 +2,12 @@ package io.beacon.coordinator.api;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CommandVersions;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
+import io.beacon.cluster.Release;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.Leader;
@@ -25,12 +27,14 @@ import io.beacon.coordinator.admin.AdminMessages.SecretStatus;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
+import io.beacon.coordinator.admin.UpgradeStatus;
 import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.coordinator.catalog.Membership;
 import io.beacon.coordinator.catalog.TradingStatusChanges;
 import io.beacon.coordinator.status.StatusBuilder;
+import io.beacon.coordinator.status.UpgradePlanner;
 import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
@@ -200,6 +204,23 @@ public final class AdminService {
         leader.control.record.writeDocument(
                 createAcknowledger(result, "automatic migration is " + (enabled ? "on" : "off")));
         return result;
+    }
+
+    public UpgradeStatus getUpgradeStatus() {
+        requireLeader();
+        return new UpgradePlanner(context.view.getCatalog(), UpgradePlanner.collectReleases(context))
+                .buildStatus(getStatus());
+    }
+
+    /** Commits the newest feature level that any member supports, if all of them do. */
+    public CompletableFuture<Acknowledgement> finalizeUpgrade() {
+        Leader leader = requireLeader();
+        Map<String, Release> releasesByName = UpgradePlanner.collectReleases(context);
+        int featureLevel = releasesByName.values().stream()
+                .mapToInt(Release::newestFeatureLevel)
+                .reduce(Feature.NEWEST_LEVEL, Math::max);
+        new UpgradePlanner(leader.catalogs.getLatest(), releasesByName).requireSupport(featureLevel);
+        return leader.accessChanges.raiseFeatureLevel(featureLevel);
     }
 
     /** Lets the stopped pairs continue from what the journal holds. */

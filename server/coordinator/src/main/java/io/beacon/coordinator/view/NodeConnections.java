@@ -2,6 +2,7 @@ package io.beacon.coordinator.view;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
+import io.beacon.cluster.Release;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.catalog.CatalogDistributor;
@@ -89,6 +90,7 @@ public final class NodeConnections {
         private final PartitionPings pings = new PartitionPings(context.elapsedClock);
         private final CatalogFrames.Receiver catalogReceiver = new CatalogFrames.Receiver();
         private @Nullable NodeView node;
+        private @Nullable Release release;
 
         private @Nullable Connection openConnection;
 
@@ -286,6 +288,8 @@ public final class NodeConnections {
             }
             if (sender != node) {
                 node = sender;
+                release = new Release(
+                        message.releaseVersion(), message.oldestFeatureLevel(), message.newestFeatureLevel());
                 memberHandlers.add(this);
             }
 
@@ -314,6 +318,7 @@ public final class NodeConnections {
                 sender.connectedNanos = context.clock.getNanos();
             }
             sender.catalogVersion = catalogVersion;
+            sender.release = release;
             sender.degradedReason = degradedReason;
             context.failures.recordHeartbeat(sender, notReadyReason);
         }

@@ -2,6 +2,7 @@ package io.beacon.coordinator.view;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
+import io.beacon.cluster.Release;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.PeerLiveness;
@@ -31,6 +32,9 @@ public class NodeView {
     public long connectedNanos = RunClock.NEVER;
 
     public long catalogVersion;
+
+    /** What its last connected process ran, or null if none has connected. */
+    public @Nullable Release release;
 
     /** The last time at which no running partition received a gateway's pings. */
     public long unobservedNanos;
