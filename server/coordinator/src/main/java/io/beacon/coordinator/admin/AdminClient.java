@@ -182,6 +182,15 @@ public final class AdminClient {
         return transport.callLeader("POST", "/v1/journal/accept-loss", null, Acknowledgement.class);
     }
 
+    public UpgradeStatus getUpgradeStatus() {
+        return transport.callLeader("GET", "/v1/upgrade", null, UpgradeStatus.class);
+    }
+
+    /** Returns once every pair follows the matching rules of the new feature level. */
+    public Acknowledgement finalizeUpgrade() {
+        return transport.callLeader("POST", "/v1/upgrade/finalize", null, Acknowledgement.class);
+    }
+
     /** Returns once the owner has applied the status. */
     public Acknowledgement setTradingStatus(int pairId, TradingStatus status) {
         return transport.callLeader(
