@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import net.jpountz.lz4.LZ4Exception;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -102,17 +103,27 @@ final class BlockCodec {
         if (block.outcomes.capacity() < block.outcomeCount * OUTCOME_LENGTH) {
             block.outcomes.wrap(new byte[block.outcomeCount * OUTCOME_LENGTH]);
         }
-        int payloadLength = location.length() - HEADER_LENGTH;
-        columns.checkLimit(ColumnCodec.getMaxEncodedLength(block.outcomeCount));
-        if (stored.getShort(ENCODING_OFFSET, LITTLE_ENDIAN) == COLUMNS_LZ4) {
-            LZ4Factory.fastestInstance()
-                    .safeDecompressor()
-                    .decompress(stored.byteArray(), HEADER_LENGTH, payloadLength, columns.byteArray(), 0);
-        } else {
-            columns.putBytes(0, stored, HEADER_LENGTH, payloadLength);
-        }
-        columnCodec.decodeColumns(columns, block.outcomeCount, block.outcomes);
-    }
+        int columnsLength = decompressColumns(location);
+if (!ColumnCodec.hasExactLength(columns, columnsLength, block.outcomeCount)) {
+throw new IOException("block is damaged: columnsLength=" + columnsLength + ", " + location);
+}
+columnCodec.decodeColumns(columns, block.outcomeCount, block.outcomes);
+}
+
+/** Fills columns from the payload in stored, and returns their length. */
+private int decompressColumns(BlockLocation location) throws IOException {
+int payloadLength = location.length() - HEADER_LENGTH;
+if (stored.getShort(ENCODING_OFFSET, LITTLE_ENDIAN) != COLUMNS_LZ4) {
+columns.putBytes(0, stored, HEADER_LENGTH, payloadLength);
+return payloadLength;
+}
+columns.checkLimit(ColumnCodec.getMaxEncodedLength(location.outcomeCount()));
+try {
+return LZ4Factory.fastestInstance().safeDecompressor().decompress(stored.byteArray(), HEADER_LENGTH, payloadLength, columns.byteArray(), 0);
+} catch (LZ4Exception e) {
+throw new IOException("block is damaged: " + location, e);
+}
+}
 
     private boolean readBytes(DiskFile file, int blockPosition, int startOffset, int endOffset) throws IOException {
         stored.checkLimit(endOffset);
