@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import java.util.function.Predicate;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -82,21 +83,8 @@ class FullRestartTest {
     }
 
     @Test
-    void shouldServeEveryPairAfterARestoreToSmallerBooksWithLessMemory() {
-        run.world.runFor(3 * SECOND);
-        run.simulation.monitor.recordEntryLoss();
-        run.simulation.workload.getLiveTraders().forEach(trader -> trader.stopProcess(false));
-        partitions.forEach(partition -> run.world.getHost(partition.host()).setDirectMemoryLimitBytes(2 << 20));
-        run.cluster.catalog.members().forEach(member -> run.injectFault(member, NodeFault.KILL, SECOND));
-        for (int index = 0; index < initialJournals.size(); index++) {
-            run.cluster.getDisk(run.journals.get(index)).restoreImage(initialJournals.get(index));
-        }
-        run.world.runFor(10 * SECOND);
-
-        run.cluster.callAdmin(AdminService::acceptJournalLoss);
-
-        checkOwners();
-    }
+    void shouldServeEveryPairAfterARestoreToSmallerBooksWithLessMemory() {restoreSmallerBooks(member -> true);
+}
 
     @Test
     @ExpectedToFail(
@@ -125,7 +113,28 @@ class FullRestartTest {
         checkOwners();
     }
 
-    private void restartCoordinators() {
+    @Test
+void shouldServeEveryPairAfterARestoreToSmallerBooksUnderARunningLeader() {
+restoreSmallerBooks(member -> member.role() != Role.COORDINATOR);
+}
+
+private void restoreSmallerBooks(Predicate<Member> isRestarted) {
+        run.world.runFor(3 * SECOND);
+        run.simulation.monitor.recordEntryLoss();
+        run.simulation.workload.getLiveTraders().forEach(trader -> trader.stopProcess(false));
+        partitions.forEach(partition -> run.world.getHost(partition.host()).setDirectMemoryLimitBytes(2 << 20));
+        run.cluster.catalog.members().stream().filter(isRestarted).forEach(member -> run.injectFault(member, NodeFault.KILL, SECOND));
+        for (int index = 0; index < initialJournals.size(); index++) {
+            run.cluster.getDisk(run.journals.get(index)).restoreImage(initialJournals.get(index));
+        }
+        run.world.runFor(10 * SECOND);
+
+        run.cluster.callAdmin(AdminService::acceptJournalLoss);
+
+        checkOwners();
+    }
+
+private void restartCoordinators() {
         for (Member coordinator : run.cluster.catalog.getMembers(Role.COORDINATOR)) {
             run.injectFault(coordinator, NodeFault.KILL, SECOND);
         }

@@ -135,7 +135,7 @@ public final class OwnershipReconciler {
     /** Returns whether the pair needs no further action until one of its reports or verdicts changes. */
     private boolean reconcilePair(PairView pair) {
         if (context.losses.findStopReason(pair) != null) {
-            pair.storedSize = PairSizes.PairSize.UNKNOWN; // It may describe a book with the lost orders.
+pair.clearLastSize(); // It may describe a book with the lost orders.
             recoveries.remove(pair);
             pair.copies.forEach(copy -> context.instructions.sendRelease(copy, pair.highestEpoch + 1, clock));
             return false;
