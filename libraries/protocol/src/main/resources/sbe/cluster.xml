@@ -245,6 +245,13 @@
   <!-- Feed to each sender of RelayHello, periodically. -->
   <sbe:message name="RelayHeartbeat" id="176"/>
 
+  <!-- `beacon export` to feed, and the response. The response's problem says why a stream of the journal group is not
+       known to agree with the journal, or is empty. -->
+  <sbe:message name="StreamCheck" id="177">
+    <field name="journalGroup" id="1" type="int32"/>
+    <data name="problem" id="2" type="varString"/>
+  </sbe:message>
+
   <!-- Gateway to each feed that it has sent the request to: it needs no further response. -->
   <sbe:message name="CancelRead" id="173">
     <field name="requestId" id="1" type="int32"/>

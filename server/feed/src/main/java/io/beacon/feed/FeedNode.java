@@ -214,7 +214,7 @@ public final class FeedNode {
 
         @Override
         public @Nullable String getNotReadyReason() {
-            return services == null ? "reading the index of the stored outcomes" : services.streams.getNotReadyReason();
+            return services == null ? "reading the index of the stored outcomes" : services.streams.findNotReadyReason(pair -> true);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import java.util.function.Predicate;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
@@ -109,8 +110,7 @@ final class PairStreams {
     }
 
     @Nullable
-    String getNotReadyReason() {
-        return streamsByPairId.values().stream()
+    String findNotReadyReason(Predicate<PairDefinition> pairFilter) { return streamsByPairId.values().stream().filter(stream -> pairFilter.test(stream.getPair()))
                 .map(stream -> stream.getVerifier().getNotReadyReason())
                 .filter(Objects::nonNull)
                 .findFirst()

@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import io.beacon.protocol.codec.StreamCheckDecoder;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CancelReadDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
@@ -54,7 +55,8 @@ final class RecoveryConnection implements ConnectionHandler {
             case CancelReadDecoder.TEMPLATE_ID ->
                 removeRead(Messages.wrapMessage(new CancelReadDecoder(), buffer, offset)
                         .requestId());
-            case RelayHelloDecoder.TEMPLATE_ID ->
+            case StreamCheckDecoder.TEMPLATE_ID -> server.sendStreamCheck(source, Messages.wrapMessage(new StreamCheckDecoder(), buffer, offset).journalGroup());
+case RelayHelloDecoder.TEMPLATE_ID ->
                 relay.addFeed(
                         Messages.wrapMessage(new RelayHelloDecoder(), buffer, offset)
                                 .feedIndex(),

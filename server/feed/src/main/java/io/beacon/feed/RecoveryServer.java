@@ -1,5 +1,9 @@
 package io.beacon.feed;
 
+import java.util.Objects;
+import io.beacon.runtime.Connection;
+import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.StreamCheckEncoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
@@ -20,7 +24,8 @@ final class RecoveryServer {
     final Environment environment;
     final BatchSender sender = new BatchSender();
     final ExpandableArrayBuffer batchBuffer = new ExpandableArrayBuffer();
-    private final ReadScheduler scans;
+    private final PairStreams streams;
+private final ReadScheduler scans;
     private final ReadScheduler chainReads;
 
     /** In order of last use. */
@@ -28,6 +33,7 @@ final class RecoveryServer {
 
     RecoveryServer(Environment environment, PairStreams streams) {
         this.environment = environment;
+this.streams = streams;
         scans = new ReadScheduler(streams, MAX_ACTIVE_SCAN_COUNT);
         chainReads = new ReadScheduler(streams, MAX_ACTIVE_CHAIN_COUNT);
     }
@@ -41,7 +47,14 @@ final class RecoveryServer {
         getScheduler(read).removeRead(read);
     }
 
-    int getReadCount() {
+    void sendStreamCheck(Connection connection, int journalGroup) {
+MessageBuffer message = new MessageBuffer();
+String problem = streams.findNotReadyReason(pair -> pair.journalGroup() == journalGroup);
+message.beginMessage(new StreamCheckEncoder()).journalGroup(journalGroup).problem(Objects.requireNonNullElse(problem, ""));
+connection.send(message.getBuffer(), message.getLength());
+}
+
+int getReadCount() {
         return scans.getReadCount() + chainReads.getReadCount();
     }
 

@@ -67,30 +67,10 @@ final class ExportCommand {
             try (RowWriter rows = new RowWriter(spec.commandLine().getOut(), format, columns);
                     JournalScanner scanner = new JournalScanner(file, catalog, timeoutSeconds)) {
                 pairs.forEach(pair -> export.exportPair(scanner, pair, rows));
-            }
-            requireNoReportedLoss(file, pairs);
-        }
-
-        /** The journal itself does not show that its last entries are lost. */
-        private static void requireNoReportedLoss(ClusterFile file, List<PairDefinition> pairs) {
-            ClusterStatus status;
-            try {
-                status = new AdminClient(file).getStatus();
-            } catch (AdminException e) {
-                if (e.getKind() == AdminException.Kind.UNAVAILABLE) {
-                    return; // An export needs no coordinator.
-                }
-                throw e;
-            }
-            for (PairDefinition pair : pairs) {
-                ClusterStatus.PairStatus pairStatus = status.findPair(pair.pairId());
-                String reason = pairStatus == null ? null : pairStatus.unavailableReason();
-                if (status.leader() && reason != null && ClusterCommand.isLossReport(reason)) {
-                    throw new IllegalStateException(
-                            "the output may be incomplete: " + reason + ": pair=" + pair.symbol());
-                }
-            }
-        }
+}
+// The list of all pairs depends on the catalog's journal group, which also holds the session registry.
+new CompletenessCheck(file, catalog, timeoutSeconds).confirmPairs(pairNames.isEmpty() ? catalog.pairs() : pairs);
+}
     }
 
     @Command(name = "trades", description = "Print the trades of a time range, pair by pair.")

@@ -190,7 +190,12 @@ public final class JournalClient implements EntrySource {
         return closeReaders;
     }
 
-    /** The listener runs whenever a connection to a replica opens. */
+    /** Returns whether a connected replica has reported, in response to a read, a restore or an accepted loss of the group. */
+public boolean mayHaveDiscardedEntries() {
+return readers.hasRaisedGeneration();
+}
+
+/** The listener runs whenever a connection to a replica opens. */
     public void addReconnectListener(Runnable listener) {
         readers.addReconnectListener(listener);
     }

@@ -94,7 +94,11 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
         reconnectListeners.add(listener);
     }
 
-    void removeReader(int readerId) {
+    boolean hasRaisedGeneration() {
+return Arrays.stream(reportedGenerations).flatMapToLong(Arrays::stream).anyMatch(generation -> generation > 0);
+}
+
+void removeReader(int readerId) {
         readersById.remove(readerId);
     }
 
