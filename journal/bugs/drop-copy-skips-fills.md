@@ -13,9 +13,9 @@
 - **Test:** `DropCopyStartTest` and `OutcomeSubscriberTest.shouldIncludeAFeedsPauseInTheAgeOfADropCopyRequest`.
 - **Cost and limits:** `SubscribeDropCopy` has an optional field. Without a common clock, nobody can measure the delay of one message. The start is
   therefore early by those of the heartbeat's answer and the owner's response. For a client that sends no age, such as that of 0.2.0, it is
-  late by the delay of the request, which includes a pause of the feed. A forward step of the owner's clock during the wait makes the start late by up to the wait.
-- **Why no fix exists without an age:** A request that is sent at the start of a feed's pause and one that is sent at its end leave the same bytes in
-  the socket, and need starts that differ by the whole pause. Dating both to the pause's start would give the second one arbitrarily old reports, the
-  fault of the first attempt. A kernel receive timestamp, which Java does not expose, would separate them, but not the other cases: the client of 0.2.0 leaves
-  a paused feed for another, or queues hundreds of subscriptions, and that delay precedes its first byte to the feed that serves it.
-  `DropCopyStartTest.shouldNotSkipAFeedsPauseForARequestWithoutAnAge` is expected to fail.
+  late by the delay of the request, but not by a pause of the feed. A forward step of the owner's clock during the wait makes the start late by up to the wait.
+- **Without an age:** A request that is sent at the start of a feed's pause and one that is sent at its end leave the same bytes in the socket, and
+  Java exposes no receive timestamp. The feed dates both to the pause's start (`StallDetector`). The second then gets reports that it did not ask for, which
+  it can recognize; before, the first missed reports, which it could not. `DropCopyStartTest.shouldNotSkipAFeedsPauseForARequestWithoutAnAge` failed before this.
+- **What no feed can fix:** A client that waits before it sends, because it first tries another feed or queues hundreds of connections, sends the same 12 bytes at the same
+  time as a client that has just decided to subscribe. Only `ageMillis` can carry that wait.

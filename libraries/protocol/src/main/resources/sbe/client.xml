@@ -412,7 +412,7 @@
   <sbe:message name="DropCopyPosition" id="34">
     <field name="pairId" id="1" type="int32"/>
     <field name="nextSequence" id="2" type="int64"/>
-    <!-- The timestampNanos of the outcome before nextSequence, or 0. A feed of 0.2.0 omits it. -->
+    <!-- The timestampNanos of the outcome before nextSequence, or 0. -->
     <field name="previousTimestampNanos" id="3" type="int64"/>
   </sbe:message>
 

@@ -196,9 +196,7 @@ public final class OutcomeSubscriber {
             } else if (dropCopy && templateId == DropCopyPositionDecoder.TEMPLATE_ID) {
                 DropCopyPositionDecoder position = Messages.wrapMessage(new DropCopyPositionDecoder(), buffer, offset);
                 nextSequence = position.nextSequence();
-                previousTimestampNanos = length < Messages.HEADER_LENGTH + DropCopyPositionDecoder.BLOCK_LENGTH
-                        ? 0
-                        : position.previousTimestampNanos();
+                previousTimestampNanos =  position.previousTimestampNanos();
             }
         }
 

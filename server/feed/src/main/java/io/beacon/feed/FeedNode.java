@@ -169,6 +169,9 @@ public final class FeedNode {
         @Override
         public void onLeaderHeartbeat() {
             catalogFreshness.recordAnnouncement();
+if (services != null) {
+services.subscribers.access.recordLeaderHeartbeat();
+}
         }
 
         @Override

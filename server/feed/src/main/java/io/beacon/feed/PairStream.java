@@ -89,7 +89,12 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         return source != null && !verifier.isRepeating() && !hasPausedSinceTick();
     }
 
-    private boolean hasPausedSinceTick() {
+    /** Returns false also while neither an owner nor the journal is heard, because a loss may have been accepted meanwhile. */
+boolean isServable() {
+return isVerified() && getStalenessNanos() <= LiveSource.MAX_STALENESS_NANOS;
+}
+
+private boolean hasPausedSinceTick() {
         return services.environment().getMonotonicNanos() - lastTickNanos > MAX_PAUSE_NANOS;
     }
 

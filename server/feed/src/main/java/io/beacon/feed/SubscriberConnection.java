@@ -28,14 +28,9 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One subscriber, whose input is untrusted. It holds only a position per pair, and sends while the connection accepts
- * data, so a slow subscriber falls behind in the store and costs no memory.
- */
+/** Decodes the untrusted messages of one subscriber, authenticates it, and encodes what its subscriptions send. */
 final class SubscriberConnection implements ConnectionHandler {
-    static final long WAIT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-    private static final int SEND_LIMIT_BYTES = 256 << 10;
+static final int SEND_LIMIT_BYTES = 256 << 10;
     /** Only responses to requests can take the queue this far past SEND_LIMIT_BYTES. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
@@ -45,50 +40,16 @@ final class SubscriberConnection implements ConnectionHandler {
     private static final int LOGIN_TIMEOUT_SECONDS = 5;
     private static final int SILENCE_TIMEOUT_SECONDS = 30;
 
-    /** A pair that this feed does not know may be in a catalog that has not arrived yet. */
-    private static final int UNKNOWN_PAIR_TIMEOUT_SECONDS = 2;
+    final SubscriptionSet subscriptions;
 
-    static final class Subscription {
-        private final int pairId;
-        private long nextSequence;
-        private @Nullable PairStream stream;
-        private int unknownSeconds;
-        private boolean absenceConfirmed;
-
-        private final PreviousOutcome previous;
-
-        /** The last position that a drop copy was sent. */
-        private long reportedSequence;
-
-        private long reportedTimestampNanos;
-
-        /** For how long the subscriber may have lacked an outcome through no fault of its own. */
-        private long waitNanos;
-
-        /** Set until a drop copy from sequence 0 has its start. */
-        private @Nullable DropCopyStart start;
-
-        /** Whether the last attempt to send found the next outcome missing from memory. */
-        private boolean awaitingBlock;
-
-        private Subscription(int pairId, long previousTimestampNanos) {
-            this.pairId = pairId;
-            previous = new PreviousOutcome(previousTimestampNanos);
-        }
-
-        private long getReadSequence() {
-            return previous.needsComparison() ? nextSequence - 1 : nextSequence;
-        }
-    }
-
-    private final SubscriberServer server;
+private final SubscriberServer server;
     private final MessageBuffer message;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final StreamOutcomesEncoder outcomesEncoder = new StreamOutcomesEncoder();
-    private final List<Subscription> subscriptions = new ArrayList<>();
+    
     private @Nullable Connection openConnection;
     private ApiKeys.@Nullable Identity identity;
-    private int nextSubscriptionIndex;
+    
     private int pendingListCount;
 
     /** One pair list may be queued in addition to MAX_QUEUED_BYTES, which it can almost fill. */
@@ -99,11 +60,12 @@ final class SubscriberConnection implements ConnectionHandler {
 
     private int ageSeconds;
     private int silentSeconds;
-    private boolean hasMoreOutcomes;
+    
 
     SubscriberConnection(SubscriberServer server) {
         this.server = server;
         message = server.message;
+subscriptions = new SubscriptionSet(server, this);
     }
 
     @Override
@@ -118,7 +80,7 @@ final class SubscriberConnection implements ConnectionHandler {
     @Override
     public void onClose(Connection connection) {
         server.removeConnection(this);
-        removeSubscriptions();
+        subscriptions.removeAllSubscriptions();
     }
 
     @Override
@@ -165,47 +127,6 @@ final class SubscriberConnection implements ConnectionHandler {
         }
     }
 
-    /** Sends at most one block per subscription, and returns the number of bytes. */
-    int sendOutcomes() {
-        hasMoreOutcomes = false;
-        int sentBytes = 0;
-        for (int i = 0; i < subscriptions.size(); i++) {
-            Subscription subscription = subscriptions.get(nextSubscriptionIndex);
-            PairStream stream = subscription.stream;
-            if (stream != null && canReadOutcome(subscription, stream)) {
-                if (pollSendableBytes() <= 0 || sentBytes >= SEND_LIMIT_BYTES) {
-                    // The next poll starts with this subscription, so that a busy pair cannot starve it.
-                    hasMoreOutcomes = sentBytes > 0;
-                    break;
-                }
-                sentBytes += sendBlock(subscription, stream);
-                if (subscriptions.isEmpty()) {
-                    break; // The subscriber was disconnected.
-                }
-            }
-            nextSubscriptionIndex = (nextSubscriptionIndex + 1) % subscriptions.size();
-        }
-        return sentBytes;
-    }
-
-    /** Continues a subscription of the server's read queue without read-ahead, and returns the number of sent bytes. */
-    int continueRead(Subscription subscription) {
-        PairStream stream = Objects.requireNonNull(subscription.stream);
-        boolean readable = canReadOutcome(subscription, stream)
-                && !stream.isMissing(subscription.getReadSequence())
-                && pollSendableBytes() > 0;
-        if (readable && stream.requestChainBlock(subscription.getReadSequence()) == null) {
-            return 0;
-        }
-        server.readQueue.remove(subscription);
-        return readable ? sendBlock(subscription, stream) : 0;
-    }
-
-    /** Returns whether the last sendOutcomes made progress and left outcomes unsent. */
-    boolean hasMoreOutcomes() {
-        return hasMoreOutcomes;
-    }
-
     boolean isAnonymous() {
         return identity == null;
     }
@@ -219,7 +140,7 @@ final class SubscriberConnection implements ConnectionHandler {
     }
 
     void onSecond() {
-        subscriptions.forEach(this::reportPosition);
+        
         if (identity == null && ++ageSeconds > LOGIN_TIMEOUT_SECONDS) {
             disconnect(DisconnectReason.LOGIN_TIMEOUT, true, "no login within timeoutSeconds=" + LOGIN_TIMEOUT_SECONDS);
         } else if (++silentSeconds > SILENCE_TIMEOUT_SECONDS) {
@@ -228,61 +149,12 @@ final class SubscriberConnection implements ConnectionHandler {
                     true,
                     "neither read nor sent a message within timeoutSeconds=" + SILENCE_TIMEOUT_SECONDS);
         }
-        for (int i = 0; i < subscriptions.size(); i++) {
-            if (subscriptions.get(i).stream == null) {
-                resolveStream(subscriptions.get(i));
-            }
-        }
-    }
+        subscriptions.forEachSubscription(OutcomeSubscription::onSecond);
+}
 
-    /** Silence means an idle pair, and another feed may have the outcomes. A regeneration continues without its reader. */
-    void checkWaits() {
-        for (int i = 0; i < subscriptions.size(); i++) {
-            Subscription subscription = subscriptions.get(i);
-            PairStream stream = subscription.stream;
-            if (stream == null) {
-                continue;
-            }
-            String cause = findWaitCause(subscription, stream);
-            if (cause != null) {
-                subscription.waitNanos += WAIT_CHECK_NANOS;
-            } else {
-                subscription.waitNanos = canReadOutcome(subscription, stream) ? 0 : stream.getStalenessNanos();
-            }
-            boolean timedOut = subscription.waitNanos > LiveSource.MAX_STALENESS_NANOS;
-            if (subscription.previous.pollAbsence(stream, server.streams.getLinks(), subscription.nextSequence - 1)
-                    && timedOut) {
-                disconnectAfterLoss(subscription.pairId);
-            } else if (timedOut) {
-                disconnect(
-                        DisconnectReason.UNAVAILABLE,
-                        true,
-                        "the feed " + Objects.requireNonNullElse(cause, "hears no owner, so its stream may be stale")
-                                + ": pairId=" + subscription.pairId + ", sequence=" + subscription.nextSequence);
-            }
-        }
-    }
-
-    /** Returns null if the subscription waits only for its own connection, or for the pair's next outcome. */
-    private @Nullable String findWaitCause(Subscription subscription, PairStream stream) {
-        if (!stream.isVerified()) {
-            return "is comparing its stream with the journal";
-        }
-        if (server.streams.getLinks().findConfirmedAccessLists() == null) {
-            return "has not reached a partition yet";
-        }
-        if (subscription.nextSequence == 0) {
-            return "has not found the start of the drop copy yet";
-        }
-        if (subscription.nextSequence > stream.getLastSequence() + 1) {
-            return "has no outcome after lastSequence=" + stream.getLastSequence();
-        }
-        return subscription.awaitingBlock && pollSendableBytes() > 0 ? "is reading or regenerating outcomes" : null;
-    }
-
-    /** The pair will reuse sequence numbers, so a subscriber must not continue from its position. */
+/** The pair will reuse sequence numbers, so a subscriber must not continue from its position. */
     void disconnectAfterLoss(int pairId) {
-        if (subscriptions.stream().anyMatch(subscription -> subscription.pairId == pairId)) {
+        if (subscriptions.containsPair(pairId)) {
             disconnect(
                     DisconnectReason.UNAVAILABLE,
                     false,
@@ -297,30 +169,6 @@ final class SubscriberConnection implements ConnectionHandler {
     void disconnectIfRevoked() {
         if (identity != null && server.streams.getLinks().getAccessLists().isRevoked(identity.sessionId())) {
             disconnect(DisconnectReason.KEY_REVOKED, false, "the key is revoked: sessionId=" + identity.sessionId());
-        }
-    }
-
-    /** A feed that has just started may have missed the revocation of this key. */
-    private boolean canReadOutcome(Subscription subscription, PairStream stream) {
-        return stream.isVerified()
-                && subscription.getReadSequence() <= stream.getLastSequence()
-                && server.streams.getLinks().findConfirmedAccessLists() != null;
-    }
-
-    private void reportPosition(Subscription subscription) {
-        if (!isDropCopy()) {
-            return;
-        }
-        if (subscription.stream != null) {
-            subscription.previous.loadIfUnknown(subscription.stream, subscription.nextSequence - 1);
-        }
-        long timestampNanos = subscription.previous.getTimestampNanos();
-        if (subscription.nextSequence > subscription.reportedSequence
-                || timestampNanos != subscription.reportedTimestampNanos) {
-            subscription.reportedSequence = subscription.nextSequence;
-            subscription.reportedTimestampNanos = timestampNanos;
-            server.dropCopy.sendPosition(
-                    getConnection(), subscription.pairId, subscription.nextSequence, timestampNanos);
         }
     }
 
@@ -376,29 +224,15 @@ final class SubscriberConnection implements ConnectionHandler {
 
     /** A second subscription to a pair replaces the first. */
     private void addSubscription(int pairId, long firstSequence, int ageMillis, long previousTimestampNanos) {
-        for (int index = 0; index < subscriptions.size(); index++) {
-            if (subscriptions.get(index).pairId == pairId) {
-                releaseSubscription(subscriptions.remove(index));
-                break;
-            }
-        }
-        if (firstSequence < (isDropCopy() ? 0 : 1) || subscriptions.size() >= MAX_SUBSCRIPTION_COUNT) {
+        subscriptions.removeSubscription(pairId);
+        if (firstSequence < (isDropCopy() ? 0 : 1) || subscriptions.getSubscriptionCount() >= MAX_SUBSCRIPTION_COUNT) {
             disconnect(
                     DisconnectReason.PROTOCOL_ERROR,
                     false,
                     "a subscription needs firstSequence >= 1 and subscriptionCount < " + MAX_SUBSCRIPTION_COUNT
                             + ": firstSequence=" + firstSequence + ", subscriptionCount="
-                            + subscriptions.size());
+                            + subscriptions.getSubscriptionCount());
             return;
-        }
-        Subscription subscription = new Subscription(pairId, firstSequence > 1 ? previousTimestampNanos : 0);
-        subscription.nextSequence = firstSequence;
-        if (firstSequence == 0) {
-            long nowNanos = server.environment.getMonotonicNanos();
-            long requestNanos = ageMillis <= 0
-                    ? nowNanos
-                    : lastHeartbeatNanos.orElse(nowNanos) - TimeUnit.MILLISECONDS.toNanos(ageMillis);
-            subscription.start = new DropCopyStart(server.environment, server.streams.getLinks(), requestNanos);
         }
         if (server.subscriptionCount == SubscriberServer.MAX_TOTAL_SUBSCRIPTION_COUNT) {
             disconnect(
@@ -407,101 +241,32 @@ final class SubscriberConnection implements ConnectionHandler {
                     "the feed has its maximum of subscriptionCount=" + server.subscriptionCount);
             return;
         }
-        server.subscriptionCount++;
-        subscriptions.add(subscription);
-        resolveStream(subscription);
-    }
+        DropCopyStart start = firstSequence > 0 ? null : new DropCopyStart(server.environment, server.streams.getLinks(), computeRequestNanos(ageMillis));
+subscriptions.addSubscription(new OutcomeSubscription(server, this, pairId, firstSequence, previousTimestampNanos, start));
+}
 
-    private void resolveStream(Subscription subscription) {
-        int pairId = subscription.pairId;
-        subscription.stream = server.streams.findStream(pairId);
-        if (subscription.stream != null) {
-            if (subscription.start != null) {
-                subscription.start.beginSearch(subscription.stream);
-            }
-            return;
-        }
-        if (server.streams.getCatalog().findPair(pairId) != null) {
-            disconnect(DisconnectReason.UNKNOWN_PAIR, true, "another feed stores pairId=" + pairId);
-        } else if (++subscription.unknownSeconds > UNKNOWN_PAIR_TIMEOUT_SECONDS) {
-            boolean mayExist = pairId > 0 && !subscription.absenceConfirmed;
-            disconnect(
-                    DisconnectReason.UNKNOWN_PAIR,
-                    mayExist,
-                    (mayExist ? "the feed's catalog may be old, and" : "the cluster") + " has no pairId=" + pairId);
-        } else {
-            server.streams
-                    .getLinks()
-                    .confirmPairs(server.streams.getCatalog(), confirmed -> subscription.absenceConfirmed = confirmed);
-        }
-    }
+/** Returns the monotonic time from which a drop copy from sequence 0 starts. */
+private long computeRequestNanos(int ageMillis) {
+long arrivalNanos = server.stalls.getEarliestArrivalNanos();
+return ageMillis <= 0 ? arrivalNanos : lastHeartbeatNanos.orElse(arrivalNanos) - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+}
 
-    private int sendBlock(Subscription subscription, PairStream stream) {
-        if (subscription.start != null) {
-            subscription.nextSequence = subscription.start.continueSearch(stream);
-            hasMoreOutcomes |= subscription.start.hasWork() || subscription.nextSequence > 0;
-            if (subscription.nextSequence > 0) {
-                subscription.start = null;
-                reportPosition(subscription);
-            }
-            return 0;
-        }
-        Block block = stream.requestBlock(subscription.getReadSequence(), ReadPattern.SUBSCRIPTION);
-        subscription.awaitingBlock = block == null;
-        if (block == null) {
-            if (!stream.isMissing(subscription.getReadSequence())) {
-                server.readQueue.putIfAbsent(subscription, this);
-            }
-            return 0;
-        }
-        server.readQueue.remove(subscription);
-        subscription.waitNanos = 0;
-        if (subscription.previous.needsComparison()) {
-            compareHistory(subscription, block);
-            return 0;
-        }
-        int sentBytes = 0;
-        do {
-            sentBytes += sendBlockPart(subscription, block);
-        } while (subscription.nextSequence < block.getEndSequence() && pollSendableBytes() > 0);
-        hasMoreOutcomes |= subscription.nextSequence <= stream.getLastSequence();
-        return sentBytes;
-    }
+/** Sends outcomeCount outcomes of block, or those among them that belong to a drop copy. Returns the length of all in bytes. */
+int sendOutcomes(Block block, long firstSequence, int outcomeCount) {
+int length = outcomeCount * OUTCOME_LENGTH;
+if (identity != null && identity.readOnly()) {
+server.dropCopy.sendOutcomes(getConnection(), identity.accountId(), block, firstSequence, firstSequence + outcomeCount);
+} else {
+// The elements of the group are the outcome records themselves, so they follow as the payload.
+message.beginMessage(outcomesEncoder).pairId(block.pairId).partitionId(block.partitionId).epoch(block.epoch).outcomesCount(outcomeCount);
+getConnection().send(message.getBuffer(), message.getLength(), block.outcomes, block.getOffset(firstSequence), length);
+}
+silentSeconds = 0;
+return length;
+}
 
-    private int sendBlockPart(Subscription subscription, Block block) {
-        int outcomeCount = (int)
-                Math.min(block.getEndSequence() - subscription.nextSequence, pollSendableBytes() / OUTCOME_LENGTH + 1);
-        long endSequence = subscription.nextSequence + outcomeCount;
-        int length = outcomeCount * OUTCOME_LENGTH;
-        if (identity != null && identity.readOnly()) {
-            server.dropCopy.sendOutcomes(
-                    getConnection(), identity.accountId(), block, subscription.nextSequence, endSequence);
-        } else {
-            // The elements of the group are the outcome records themselves, so they follow as the payload.
-            message.beginMessage(outcomesEncoder)
-                    .pairId(block.pairId)
-                    .partitionId(block.partitionId)
-                    .epoch(block.epoch)
-                    .outcomesCount(outcomeCount);
-            int offset = block.getOffset(subscription.nextSequence);
-            getConnection().send(message.getBuffer(), message.getLength(), block.outcomes, offset, length);
-        }
-        silentSeconds = 0;
-        subscription.nextSequence = endSequence;
-        subscription.previous.recordOutcome(block, endSequence - 1);
-        return length;
-    }
-
-    private void compareHistory(Subscription subscription, Block block) {
-        if (subscription.previous.tryMatchOutcome(block, subscription.getReadSequence())) {
-            hasMoreOutcomes = true;
-        } else {
-            disconnectAfterLoss(subscription.pairId);
-        }
-    }
-
-    private void disconnect(DisconnectReason reason, boolean retryable, String text) {
-        removeSubscriptions();
+void disconnect(DisconnectReason reason, boolean retryable, String text) {
+        subscriptions.removeAllSubscriptions();
         message.beginMessage(new DisconnectEncoder())
                 .reason(reason)
                 .retryable(retryable ? BooleanType.TRUE : BooleanType.FALSE)
@@ -510,7 +275,7 @@ final class SubscriberConnection implements ConnectionHandler {
         getConnection().close();
     }
 
-    private long pollSendableBytes() {
+    long pollSendableBytes() {
         return getConnection().pollSendableBytes(SEND_LIMIT_BYTES);
     }
 
@@ -522,18 +287,7 @@ final class SubscriberConnection implements ConnectionHandler {
         disconnect(DisconnectReason.SLOW_CONSUMER, true, "unread output exceeds maxBytes=" + MAX_QUEUED_BYTES);
     }
 
-    private void releaseSubscription(Subscription subscription) {
-        server.subscriptionCount--;
-        server.readQueue.remove(subscription);
-    }
-
-    private void removeSubscriptions() {
-        subscriptions.forEach(this::releaseSubscription);
-        subscriptions.clear();
-        nextSubscriptionIndex = 0;
-    }
-
-    private Connection getConnection() {
+    Connection getConnection() {
         return Objects.requireNonNull(openConnection);
     }
 }

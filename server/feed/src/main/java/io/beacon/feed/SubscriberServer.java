@@ -1,5 +1,8 @@
 package io.beacon.feed;
 
+import io.beacon.cluster.AccessConfirmation;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.PairListMessage;
 import io.beacon.protocol.MessageBuffer;
@@ -19,12 +22,14 @@ final class SubscriberServer {
     final Environment environment;
     final PairStreams streams;
     final ApiKeys apiKeys;
+final AccessConfirmation access;
+final StallDetector stalls;
     final MessageBuffer message = new MessageBuffer();
     final PairListMessage pairList = new PairListMessage();
     final DropCopy dropCopy = new DropCopy(message);
 
-    /** The subscriptions that wait for a block from disk, longest wait first, and their connections. */
-    final Map<SubscriberConnection.Subscription, SubscriberConnection> readQueue = new LinkedHashMap<>();
+    /** The subscriptions that wait for a block from disk, longest wait first. */
+final Set<OutcomeSubscription> readQueue = new LinkedHashSet<>();
 
     private final int maxConnectionCount;
     private final List<SubscriberConnection> connections = new ArrayList<>();
@@ -39,11 +44,13 @@ final class SubscriberServer {
         this.streams = streams;
         this.apiKeys = apiKeys;
         this.maxConnectionCount = maxConnectionCount;
-        streams.getLinks().setAccessListener(this::disconnectRevokedKeys);
+        access = new AccessConfirmation(environment, streams.getLinks(), streams::getCatalog);
+stalls = new StallDetector(environment);
+streams.getLinks().setAccessListener(this::disconnectRevokedKeys);
         environment.scheduleRepeating(
                 TimeUnit.SECONDS.toNanos(1), () -> connections.forEach(SubscriberConnection::onSecond));
         environment.scheduleRepeating(
-                SubscriberConnection.WAIT_CHECK_NANOS, () -> connections.forEach(SubscriberConnection::checkWaits));
+                OutcomeSubscription.WAIT_CHECK_NANOS, () -> connections.forEach(connection -> connection.subscriptions.forEachSubscription(OutcomeSubscription::checkWait)));
     }
 
     ConnectionHandler createHandler() {
@@ -99,8 +106,8 @@ final class SubscriberServer {
             }
             nextIndex = nextIndex + 1 < connections.size() ? nextIndex + 1 : 0;
             SubscriberConnection connection = connections.get(nextIndex);
-            sentBytes += connection.sendOutcomes();
-            hasMore |= connection.hasMoreOutcomes();
+            sentBytes += connection.subscriptions.sendOutcomes();
+            hasMore |= connection.subscriptions.hasMoreOutcomes();
         }
         return hasMore;
     }
@@ -112,12 +119,11 @@ final class SubscriberServer {
     private boolean continueOldestReads() {
         int previousCount = readQueue.size();
         int sentBytes = 0;
-        for (SubscriberConnection.Subscription subscription : readQueue.keySet().stream()
+        for (OutcomeSubscription subscription : readQueue.stream()
                 .limit(OutcomeStore.MAX_PENDING_READ_COUNT)
                 .toList()) {
-            SubscriberConnection connection = readQueue.get(subscription);
-            if (connection != null && sentBytes < MAX_BYTES_PER_POLL) {
-                sentBytes += connection.continueRead(subscription);
+            if (readQueue.contains(subscription) && sentBytes < MAX_BYTES_PER_POLL) {
+                sentBytes += subscription.continueRead();
             }
         }
         return readQueue.size() < previousCount;

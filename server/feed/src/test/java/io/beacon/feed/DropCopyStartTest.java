@@ -134,6 +134,7 @@ class DropCopyStartTest {
 
     @Test
     void shouldStartAtTheJournalsEndWithoutAnOwner() {
+fixture.startLeader();
         fixture.startFeed();
         fixture.addEntries(100);
         fixture.world.getNetwork().cut("partition", FeedFixture.FEED.host());
@@ -147,6 +148,7 @@ class DropCopyStartTest {
 
     @Test
     void shouldStartOnATradingPairWhoseOwnerIsUnreachable() {
+fixture.startLeader();
         fixture.startFeed();
         fixture.addEntries(100);
         fixture.world.getNetwork().cut("partition", FeedFixture.FEED.host());
@@ -182,9 +184,7 @@ class DropCopyStartTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a feed cannot tell when a request reached its socket",
-            withExceptions = BrokenPromiseException.class)
+    
     void shouldNotSkipAFeedsPauseForARequestWithoutAnAge() {
         fixture.startFeed();
         fixture.runMillis(300);
@@ -205,6 +205,21 @@ class DropCopyStartTest {
     }
 
     @Test
+void shouldNotReplayAPauseThatEndedBeforeTheRequest() {
+fixture.startFeed();
+fixture.feedProcess.pause();
+fixture.addEntries(100);
+fixture.runMillis(300);
+fixture.feedProcess.resume();
+fixture.runMillis(100);
+
+TestConnection subscriber = subscribeFromNow(0);
+fixture.runMillis(300);
+
+assertThat(readPositions(subscriber)).containsExactly(fixture.partition.outcomes.size() + 1L);
+}
+
+@Test
     void shouldKeepADropCopyThatOnlyReads() {
         fixture.startFeed();
         TestConnection subscriber = subscribeFromNow(0);

@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -120,14 +121,24 @@ final class FeedFixture {
     void publishCatalog(Catalog catalog) {
         MessageBuffer message = new MessageBuffer();
         message.beginMessage(new CatalogUpdateEncoder()).json(Json.formatJson(catalog));
-        world.startProcess(
-                COORDINATOR.host(),
-                environment -> environment.listen(
-                        COORDINATOR.getInternalAddress(),
-                        ConnectionKind.INTERNAL,
-                        () -> (connection, buffer, offset, length) ->
-                                connection.send(message.getBuffer(), message.getLength())));
-    }
+startCoordinator(message);
+}
+
+/** Starts a coordinator that answers each heartbeat as the leader, which confirms the feed's keys. */
+void startLeader() {
+MessageBuffer message = new MessageBuffer();
+message.beginMessage(new RelayedLeaderHeartbeatEncoder());
+startCoordinator(message);
+}
+
+private void startCoordinator(MessageBuffer response) {
+world.startProcess(COORDINATOR.host(), environment -> environment.listen(COORDINATOR.getInternalAddress(), ConnectionKind.INTERNAL,
+() -> (connection, buffer, offset, length) -> {
+if (Messages.getTemplateId(buffer, offset) != RelayedLeaderHeartbeatEncoder.TEMPLATE_ID) {
+connection.send(response.getBuffer(), response.getLength());
+}
+}));
+}
 
     void startEpoch() {
         int previousCount = partition.outcomes.size();

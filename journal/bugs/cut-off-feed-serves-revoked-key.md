@@ -1,0 +1,13 @@
+# A feed that was cut off served revoked keys and discarded outcomes
+
+- **Found by:** a model-run reading of the documents' caveats.
+- **Symptom:** A feed without a link to any partition or coordinator served its stored outcomes indefinitely, and new ones too if it reached the journal.
+  It knew of no revocation and no accepted loss.
+- **Cause:** Having heard a partition once counted forever, and staleness ended only a subscription at the stream's end.
+- **Fix:** A subscription needs a confirmation of the access lists that is later than its request and at most 2.5 s old (`AccessConfirmation`). A stream
+  that has heard neither its owner nor the journal for 2.5 s serves nothing, to subscribers or gateways.
+- **Options:** A lease alone would let a key that was revoked 1 s after the cut read the history. Asking only the session registry's owner would stop every feed
+  with journal group 0.
+- **Cost:** A subscription starts one journal round trip later. A feed serves no history while its pair has neither an owner nor a journal quorum.
+- **Limit:** A running subscription continues for up to 2.5 s. Ending it sooner would need a round trip per block, or a `key revoke` that waits for a dead feed.
+- **Test:** `IsolatedFeedTest`.
