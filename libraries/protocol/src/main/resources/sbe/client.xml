@@ -137,6 +137,13 @@
       <validValue name="IDLE_TIMEOUT">10</validValue>
     </enum>
     <!-- RESTING: the order was in the book at this event, or this event put it there. -->
+    <!-- Whether a pair's journal group may have discarded entries before an EPOCH_START. After RESTORE they followed the end
+         that the log had at its first such entry. After ACCEPTED_LOSS they can have been anywhere. -->
+    <enum name="HistoryBreak" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="RESTORE">1</validValue>
+      <validValue name="ACCEPTED_LOSS">2</validValue>
+    </enum>
     <enum name="Placement" encodingType="uint8">
       <validValue name="NONE">0</validValue>
       <validValue name="RESTING">1</validValue>
@@ -165,6 +172,7 @@
       <type name="epoch" primitiveType="int64" offset="20"/>
       <type name="incarnation" primitiveType="int64"/>
       <type name="partitionId" primitiveType="int32"/>
+      <ref name="historyBreak" type="HistoryBreak"/>
       <type name="timestampNanos" primitiveType="int64" offset="60"/>
     </composite>
     <!-- View of a PAIR_CONFIGURATION entry, or of its outcome. The tick size is tickUnscaledValue / 10^tickScale. -->
@@ -252,6 +260,8 @@
     <group name="cursors" id="5">
       <field name="pairId" id="6" type="int32"/>
       <field name="sequence" id="7" type="int64"/>
+      <!-- The element may end before this one. The timestampNanos of the outcome at sequence, or 0. -->
+      <field name="timestampNanos" id="20" type="int64"/>
     </group>
     <data name="apiKey" id="8" type="varString"/>
   </sbe:message>
@@ -267,6 +277,10 @@
     <group name="cursors" id="6">
       <field name="pairId" id="7" type="int32"/>
       <field name="sequence" id="8" type="int64"/>
+    </group>
+    <!-- In the order of cursors. The message ends before it unless the cursors of the Login had timestampNanos. -->
+    <group name="cursorTimestamps" id="20">
+      <field name="timestampNanos" id="21" type="int64"/>
     </group>
   </sbe:message>
 

@@ -177,6 +177,8 @@
     <field name="expectedDelayMicros" id="20" type="int32"/>
     <!-- 1 if the entry may have outcomes after cursor. Only a feed reads it. -->
     <field name="entryIncomplete" id="72" type="int8"/>
+    <!-- The first outcome sequence that a discarded history may have used too; see Cursors. -->
+    <field name="firstAmbiguousSequence" id="73" type="int64"/>
   </sbe:message>
 
   <!-- Partition to consumer: the subscription has ended. partitionId and epoch are the newest route known to the
@@ -487,6 +489,8 @@
     <field name="requiredLogId" id="6" type="int32"/>
     <field name="requiredSequence" id="7" type="int64"/>
     <field name="requiredTimestampNanos" id="8" type="int64"/>
+    <!-- Whether an operator has ever accepted a loss of that group. Its replicas may not have been told yet. -->
+    <field name="lossAccepted" id="20" type="BooleanType"/>
   </sbe:message>
 
   <!-- Coordinator to partition: keep a standby. A migration's source keeps its book after the handoff.

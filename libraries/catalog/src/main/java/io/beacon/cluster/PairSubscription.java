@@ -3,6 +3,7 @@ package io.beacon.cluster;
 import static io.beacon.protocol.Records.NEWEST_CURSOR;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.OutcomeCodec;
@@ -82,6 +83,7 @@ public final class PairSubscription {
     private EntryMark cursorEntry = EntryMark.NONE;
     private boolean cursorEntryIncomplete;
     private long firstRetainedSequence;
+    private long firstAmbiguousSequence = Cursors.UNKNOWN_SEQUENCE;
     private @Nullable Connection connection;
     private @Nullable CommitEvidence commitEvidence;
     private int subscriptionId;
@@ -119,6 +121,11 @@ public final class PairSubscription {
     /** Returns whether the last batch's entry may have further outcomes. */
     public boolean isCursorEntryIncomplete() {
         return cursorEntryIncomplete;
+    }
+
+    /** Returns the value in the owner's last batch; see {@link Cursors}. */
+    public long getFirstAmbiguousSequence() {
+        return firstAmbiguousSequence;
     }
 
     /** Identifies the history of an initial cursor, so that an owner with another history rejects it. */
@@ -283,6 +290,7 @@ public final class PairSubscription {
         }
         state = State.ACTIVE;
         retryNanos = MIN_RETRY_NANOS;
+        firstAmbiguousSequence = batch.firstAmbiguousSequence();
         orderCreditLimit = batch.creditLimit();
         cancelCreditLimit = batch.cancelCreditLimit();
         expectedDelayMicros = batch.expectedDelayMicros();

@@ -1,5 +1,6 @@
 package io.beacon.client;
 
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -42,6 +44,7 @@ public final class ClientSession {
     private final GatewaySelector selector;
     private final UnresolvedCommands unresolved = new UnresolvedCommands();
     private final Long2LongHashMap cursorByPairId = new Long2LongHashMap(NO_CURSOR);
+    private final Long2LongHashMap cursorTimestampsByPairId = new Long2LongHashMap(Long.MIN_VALUE);
     private int generation;
     private int maxUnresolvedCount;
     private long replaySinceNanos;
@@ -234,7 +237,10 @@ public final class ClientSession {
                 .attemptNumber(++attemptNumber)
                 .completeCursors(BooleanType.TRUE);
         LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
-        cursors.forEach((pairId, sequence) -> group.next().pairId(pairId).sequence(sequence));
+        cursors.forEach((pairId, sequence) -> group.next()
+                .pairId(pairId)
+                .sequence(sequence)
+                .timestampNanos(cursorTimestampsByPairId.getOrDefault(pairId.longValue(), Cursors.NO_TIMESTAMP)));
         login.apiKey(apiKey);
         link.sendMessage();
     }
@@ -245,9 +251,7 @@ public final class ClientSession {
                     + generation + ", loggedIn=" + loggedIn + ", unresolvedCount=" + unresolved.getCount());
             return;
         }
-        for (LoginAcceptedDecoder.CursorsDecoder cursor : login.cursors()) {
-            cursorByPairId.putIfAbsent(cursor.pairId(), cursor.sequence());
-        }
+        addCursors(login);
         generation = login.generation();
         replaySinceNanos = 0;
         maxUnresolvedCount = login.maxUnresolvedCount();
@@ -256,6 +260,19 @@ public final class ClientSession {
         link.recordProgress();
         selector.onLogin();
         listener.onLogin(login.sbeRewind());
+    }
+
+    private void addCursors(LoginAcceptedDecoder login) {
+        IntArrayList pairIds = new IntArrayList();
+        for (LoginAcceptedDecoder.CursorsDecoder cursor : login.cursors()) {
+            pairIds.addInt(cursor.pairId());
+            cursorByPairId.putIfAbsent(cursor.pairId(), cursor.sequence());
+        }
+        if (!pairIds.isEmpty()) {
+            LoginAcceptedDecoder.CursorTimestampsDecoder timestamps = login.cursorTimestamps();
+            pairIds.forEachInt(pairId -> cursorTimestampsByPairId.putIfAbsent(
+                    pairId, timestamps.next().timestampNanos()));
+        }
     }
 
     private void onExecutionReport(ExecutionReportDecoder report) {
@@ -276,6 +293,7 @@ public final class ClientSession {
             return;
         }
         cursorByPairId.put(pairId, outcome.sequence());
+        cursorTimestampsByPairId.put(pairId, outcome.timestampNanos());
         link.recordProgress();
         if (ack) {
             listener.onAck(unresolved.removeFirst(), report);

@@ -1,5 +1,6 @@
 package io.beacon.client;
 
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.runtime.Address;
@@ -60,12 +61,27 @@ public final class FeedClient implements AutoCloseable {
      *     ClientException if the key or pair is refused, or with the exception that listener threw.
      */
     public CompletableFuture<Void> subscribeToOutcomes(int pairId, long firstSequence, Consumer<Report> listener) {
-        return subscribe(pairId, firstSequence, false, listener);
+        return subscribeToOutcomes(pairId, firstSequence, Cursors.NO_TIMESTAMP, listener);
+    }
+
+    /**
+     * Continues from a stored position. previousTimestampNanos is that of the report before firstSequence. The subscription fails if a
+     * restore or an accepted loss has discarded that report. Without the timestamp, it also fails if one may have.
+     */
+    public CompletableFuture<Void> subscribeToOutcomes(
+            int pairId, long firstSequence, long previousTimestampNanos, Consumer<Report> listener) {
+        return subscribe(pairId, firstSequence, previousTimestampNanos, false, listener);
     }
 
     /** As {@link #subscribeToOutcomes}, for the acks and order reports of the key's account. firstSequence 0 starts now. */
     public CompletableFuture<Void> subscribeToDropCopy(int pairId, long firstSequence, Consumer<Report> listener) {
-        return subscribe(pairId, firstSequence, true, listener);
+        return subscribeToDropCopy(pairId, firstSequence, Cursors.NO_TIMESTAMP, listener);
+    }
+
+    /** As {@link #subscribeToOutcomes(int, long, long, Consumer)}, for the acks and order reports of the key's account. */
+    public CompletableFuture<Void> subscribeToDropCopy(
+            int pairId, long firstSequence, long previousTimestampNanos, Consumer<Report> listener) {
+        return subscribe(pairId, firstSequence, previousTimestampNanos, true, listener);
     }
 
     /** Reads all pairs of the cluster. The future fails with ClientException if the key is refused or the client closes. */
@@ -82,7 +98,7 @@ public final class FeedClient implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The dependent actions cannot fail.
     private CompletableFuture<Void> subscribe(
-            int pairId, long firstSequence, boolean dropCopy, Consumer<Report> listener) {
+            int pairId, long firstSequence, long previousTimestampNanos, boolean dropCopy, Consumer<Report> listener) {
         CompletableFuture<Void> subscription = new CompletableFuture<>();
         Report earlier = firstSequence == 0 ? lastReportsByPairId.get(pairId) : null;
         Consumer<Report> filter = report -> {
@@ -98,6 +114,7 @@ public final class FeedClient implements AutoCloseable {
         };
         OutcomeSubscriber subscriber = new OutcomeSubscriber(
                 context, feeds, apiKey, pairId, firstSequence, dropCopy, new Events(filter, subscription));
+        subscriber.setPreviousTimestampNanos(previousTimestampNanos);
         environment.execute(subscriber::start);
         subscription.whenComplete((unused, failure) -> environment.execute(subscriber::close));
         environment.getTermination().whenComplete((unused, failure) -> {

@@ -92,6 +92,11 @@ public final class OutcomeSubscriber {
         this.link = new FailoverLink(context, feeds, heartbeatMillis, new LinkEvents());
     }
 
+    /** Identifies the history of firstSequence by the timestampNanos of the outcome before it. Call it before start. */
+    public void setPreviousTimestampNanos(long timestampNanos) {
+        previousTimestampNanos = timestampNanos;
+    }
+
     public void start() {
         link.start();
     }
@@ -196,7 +201,7 @@ public final class OutcomeSubscriber {
             } else if (dropCopy && templateId == DropCopyPositionDecoder.TEMPLATE_ID) {
                 DropCopyPositionDecoder position = Messages.wrapMessage(new DropCopyPositionDecoder(), buffer, offset);
                 nextSequence = position.nextSequence();
-                previousTimestampNanos =  position.previousTimestampNanos();
+                previousTimestampNanos = position.previousTimestampNanos();
             }
         }
 

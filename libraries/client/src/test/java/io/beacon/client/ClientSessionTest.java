@@ -168,13 +168,16 @@ class ClientSessionTest {
     }
 
     private static void acceptLogin(ScriptedServer gateway, int generation) {
-        gateway.sendMessage(new LoginAcceptedEncoder(), login -> login.generation(generation)
-                .firstRequestSequence(createRequestSequence(generation, 1))
-                .maxUnresolvedCount(MAX_UNRESOLVED_COUNT)
-                .cursorsCount(1)
-                .next()
-                .pairId(9)
-                .sequence(40));
+        gateway.sendMessage(new LoginAcceptedEncoder(), login -> {
+            login.generation(generation)
+                    .firstRequestSequence(createRequestSequence(generation, 1))
+                    .maxUnresolvedCount(MAX_UNRESOLVED_COUNT)
+                    .cursorsCount(1)
+                    .next()
+                    .pairId(9)
+                    .sequence(40);
+            login.cursorTimestampsCount(1).next().timestampNanos(4000);
+        });
     }
 
     private static void sendReport(

@@ -185,10 +185,17 @@ final class EntryProcessor {
             return OutcomeReason.INVALID_ENTRY_TYPE;
         }
         switch (type) {
-            case PAIR_CONFIGURATION -> controls.applyConfiguration(entry);
+            case PAIR_CONFIGURATION -> {
+                controls.applyConfiguration(entry);
+                controls.historyBounds.recordTimestamp(entry, controls.getRulesVersion());
+            }
             case TRADING_STATUS -> controls.applyTradingStatus(entry);
             case TRADING_RULES -> controls.applyTradingRules(entry);
-            case EPOCH_START -> controls.applyEpochStart(entry);
+            case EPOCH_START -> {
+                controls.applyEpochStart(entry);
+                controls.historyBounds.applyEpochStart(
+                        entry, outcomes.getOutcomeSequence() + 1, controls.getRulesVersion());
+            }
             case CANCEL_ACCOUNT -> startAccountCancel(EntryRecord.getAccountId(entry));
             case REVOKE_SESSION -> sessionProcessor.startRevocation(entry);
             case DISABLE_SESSION -> sessionProcessor.setSessionDisabled(entry, true);

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 
 /** The configuration, trading status and epoch of a pair, and the command checks that depend only on them. */
 final class PairControls {
+    final HistoryBounds historyBounds = new HistoryBounds();
     final PriceBand priceBand = new PriceBand();
 
     /** From the lowest byte: rulesVersion, tickScale, lotScale. It is 0 until the pair is configured. */

@@ -103,6 +103,10 @@ public final class PairState implements AutoCloseable {
         return outcomeWriter.timestampBounds;
     }
 
+    public HistoryBounds getHistoryBounds() {
+        return controls.historyBounds;
+    }
+
     /** Returns the sequence of the last outcome, which may belong to an incomplete entry. */
     public long getOutcomeSequence() {
         return outcomeWriter.getOutcomeSequence();
@@ -230,7 +234,9 @@ public final class PairState implements AutoCloseable {
 
     /** Returns the oldest version that holds all of the state. */
     SnapshotVersion getSnapshotVersion() {
-        return getRulesVersion() >= 4 ? SnapshotVersion.VERSION_9 : SnapshotVersion.VERSION_8;
+        return getRulesVersion() >= 4 || controls.historyBounds.hasAmbiguousSequence()
+                ? SnapshotVersion.VERSION_9
+                : SnapshotVersion.VERSION_8;
     }
 
     /** Writes all state that is neither in a page nor derived from one. Each version appends its fields. */
@@ -242,6 +248,7 @@ public final class PairState implements AutoCloseable {
         scans.writeFields(fields);
         if (version.isAtLeast(SnapshotVersion.VERSION_9)) {
             controls.priceBand.tradedReference.writeFields(fields);
+            controls.historyBounds.writeFields(fields);
         }
     }
 
@@ -253,6 +260,7 @@ public final class PairState implements AutoCloseable {
         scans.readFields(fields);
         if (version.isAtLeast(SnapshotVersion.VERSION_9)) {
             controls.priceBand.tradedReference.readFields(fields);
+            controls.historyBounds.readFields(fields);
         }
     }
 

@@ -16,7 +16,7 @@ public final class CheckpointReplay {
     final @Nullable Worker worker;
     private @Nullable JournalReplayer replayer;
     private Environment.Cancellable lossReport = () -> {};
-    private boolean entriesLost;
+
     private @Nullable String failure;
 
     CheckpointReplay(
@@ -46,11 +46,6 @@ public final class CheckpointReplay {
         return failure;
     }
 
-    /** Returns whether the journal has lost an entry that the state includes. */
-    public boolean hasLostEntries() {
-        return entriesLost;
-    }
-
     public void close() {
         resources.removeReplay(this);
         lossReport.cancel();
@@ -78,7 +73,7 @@ public final class CheckpointReplay {
     }
 
     private void reportLoss(EntryMark entry) {
-        entriesLost = true;
+
         lossReport = resources.losses.reportLoss(pair.pairId(), entry, "a book or checkpoint", () -> {
             resources.checkpoints.deleteCheckpoint(pair, entry.sequence());
             closeWithFailure("the journal has lost entries of this book");

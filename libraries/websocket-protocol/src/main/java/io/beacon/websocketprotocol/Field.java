@@ -68,6 +68,8 @@ public enum Field {
     REPLAY_SINCE_NANOS,
     INSTANCE_ID,
     ATTEMPT_NUMBER,
+    CURSOR_TIMESTAMPS,
+    HISTORY_ID,
     COMPLETE_CURSORS;
 
     public final String label = name().toLowerCase(Locale.ROOT);
@@ -78,8 +80,6 @@ public enum Field {
     @SuppressWarnings("EnumOrdinal") // The index never leaves the process.
     public final int index = ordinal();
 
-    public final long bit = 1L << index;
-
     /** Returns the name that the outcome's relatedId has in a message of this type. */
     public static Field getRelatedIdField(OutcomeType type) {
         return switch (type) {
@@ -87,13 +87,5 @@ public enum Field {
             case REPLACED -> PREVIOUS_CLIENT_ORDER_ID;
             default -> NEW_CLIENT_ORDER_ID;
         };
-    }
-
-    public static long createSet(Field... fields) {
-        long set = 0;
-        for (Field field : fields) {
-            set |= field.bit;
-        }
-        return set;
     }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.beacon.cluster.DecimalUnit;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -41,7 +42,8 @@ public final class JsonInput {
     private final long[] integers = new long[FIELDS.length];
 
     private final Map<String, Long> cursors = new LinkedHashMap<>();
-    private long presentFields;
+    private final Map<String, Long> cursorTimestamps = new LinkedHashMap<>();
+    private final Set<Field> presentFields = EnumSet.noneOf(Field.class);
     private @Nullable String unknownName;
     private @Nullable Set<String> unknownNames;
 
@@ -53,10 +55,11 @@ public final class JsonInput {
 
     /** Throws unless the text is one JSON object without a repeated field. The getters check the values. */
     public void parseMessage(byte[] bytes, int offset, int length) throws MessageException {
-        presentFields = 0;
+        presentFields.clear();
         unknownName = null;
         unknownNames = null;
         cursors.clear();
+        cursorTimestamps.clear();
         try (JsonParser parser = factory.createParser(bytes, offset, length)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw createSyntaxError("the message must be a JSON object");
@@ -74,13 +77,18 @@ public final class JsonInput {
     }
 
     public boolean hasField(Field field) {
-        return (presentFields & field.bit) != 0;
+        return presentFields.contains(field);
     }
 
     /** A misspelled optional field would otherwise change the meaning of a command silently. */
-    public void requireOnlyFields(long allowedFields) throws MessageException {
-        long otherFields = presentFields & ~allowedFields;
-        String name = otherFields == 0 ? unknownName : FIELDS[Long.numberOfTrailingZeros(otherFields)].label;
+    public void requireOnlyFields(Set<Field> allowedFields) throws MessageException {
+        String name = allowedFields.containsAll(presentFields)
+                ? unknownName
+                : presentFields.stream()
+                        .filter(field -> !allowedFields.contains(field))
+                        .findFirst()
+                        .orElseThrow()
+                        .label;
         if (name != null) {
             String printableName = formatPrintableName(name);
             throw new MessageException(
@@ -188,6 +196,19 @@ public final class JsonInput {
         return cursors;
     }
 
+    /** Returns the timestamp for some or all symbols of {@link #getCursors}. */
+    public Map<String, Long> getCursorTimestamps() throws MessageException {
+        if (hasField(Field.CURSOR_TIMESTAMPS)
+                && (getToken(Field.CURSOR_TIMESTAMPS) != JsonToken.START_OBJECT
+                        || cursorTimestamps.containsValue(-1L)
+                        || !cursors.keySet().containsAll(cursorTimestamps.keySet()))) {
+            throw createInvalidValueError(
+                    Field.CURSOR_TIMESTAMPS,
+                    "must be an object with at most one string of digits for each symbol of cursors");
+        }
+        return cursorTimestamps;
+    }
+
     private JsonToken getToken(Field field) throws MessageException {
         if (!hasField(field)) {
             throw MessageException.createForField(ErrorCode.MISSING_FIELD, field, "is required");
@@ -206,7 +227,7 @@ public final class JsonInput {
         if (hasField(field)) {
             throw MessageException.createForField(ErrorCode.PROTOCOL_ERROR, field, "occurs twice");
         }
-        presentFields |= field.bit;
+        presentFields.add(field);
         tokens[field.index] = token;
         if (token == JsonToken.VALUE_STRING) {
             texts[field.index] = parser.getText();
@@ -214,6 +235,8 @@ public final class JsonInput {
             integers[field.index] = parseSafeInteger(parser);
         } else if (token == JsonToken.START_OBJECT && field == Field.CURSORS) {
             parseCursors(parser);
+        } else if (token == JsonToken.START_OBJECT && field == Field.CURSOR_TIMESTAMPS) {
+            parseCursorTimestamps(parser);
         } else {
             parser.skipChildren();
         }
@@ -238,6 +261,14 @@ public final class JsonInput {
         for (String symbol = parser.nextFieldName(); symbol != null; symbol = parser.nextFieldName()) {
             boolean valid = parser.nextToken() == JsonToken.VALUE_NUMBER_INT && !cursors.containsKey(symbol);
             cursors.put(symbol, valid ? parseSafeInteger(parser) : -1);
+            parser.skipChildren();
+        }
+    }
+
+    private void parseCursorTimestamps(JsonParser parser) throws IOException {
+        for (String symbol = parser.nextFieldName(); symbol != null; symbol = parser.nextFieldName()) {
+            boolean valid = parser.nextToken() == JsonToken.VALUE_STRING && !cursorTimestamps.containsKey(symbol);
+            cursorTimestamps.put(symbol, valid ? parseDigits(parser.getText()) : -1);
             parser.skipChildren();
         }
     }

@@ -105,6 +105,10 @@ public final class JsonOutput {
         return runStep(() -> generator.writeNumberField(symbol, sequence));
     }
 
+    public JsonOutput writeCursorTimestamp(String symbol, long timestampNanos) {
+        return runStep(() -> generator.writeStringField(symbol, Long.toString(timestampNanos)));
+    }
+
     public JsonOutput writeLevel(String price, String quantity) {
         return runStep(() -> {
             generator.writeStartArray();

@@ -34,10 +34,12 @@ public final class Instructions {
 
     private final MessageBuffer message = new MessageBuffer();
 
-    public void sendTakeOver(
-            PartitionView partition, PairView pair, JournalLosses.LogEntry required, long validityNanos) {
+    public void sendTakeOver(PartitionView partition, PairView pair, JournalLosses losses, long validityNanos) {
+        JournalLosses.LogEntry required = losses.getNewestGroupEntry(pair);
         message.beginMessage(new TakeOverPairEncoder())
                 .pairId(pair.getId())
+                .lossAccepted(
+                        losses.hasAcceptance(pair.definition.journalGroup()) ? BooleanType.TRUE : BooleanType.FALSE)
                 .requiredLogId(required.logId())
                 .requiredSequence(required.entry().sequence())
                 .requiredTimestampNanos(required.entry().timestampNanos())

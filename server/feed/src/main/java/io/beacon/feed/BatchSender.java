@@ -22,6 +22,7 @@ final class BatchSender {
                 .entryIncomplete((byte) (batch.entryIncomplete() ? 1 : 0))
                 .entrySequence(batch.entry().sequence())
                 .entryTimestampNanos(batch.entry().timestampNanos())
+                .firstAmbiguousSequence(batch.firstAmbiguousSequence())
                 .creditLimit(0);
         payload.reset();
         payload.appendOutcomes(batch.outcomes(), batch.offset(), batch.outcomeCount());

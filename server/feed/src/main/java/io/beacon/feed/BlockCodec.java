@@ -1,6 +1,5 @@
 package io.beacon.feed;
 
-import net.jpountz.lz4.LZ4Exception;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
@@ -104,26 +104,28 @@ final class BlockCodec {
             block.outcomes.wrap(new byte[block.outcomeCount * OUTCOME_LENGTH]);
         }
         int columnsLength = decompressColumns(location);
-if (!ColumnCodec.hasExactLength(columns, columnsLength, block.outcomeCount)) {
-throw new IOException("block is damaged: columnsLength=" + columnsLength + ", " + location);
-}
-columnCodec.decodeColumns(columns, block.outcomeCount, block.outcomes);
-}
+        if (!ColumnCodec.hasExactLength(columns, columnsLength, block.outcomeCount)) {
+            throw new IOException("block is damaged: columnsLength=" + columnsLength + ", " + location);
+        }
+        columnCodec.decodeColumns(columns, block.outcomeCount, block.outcomes);
+    }
 
-/** Fills columns from the payload in stored, and returns their length. */
-private int decompressColumns(BlockLocation location) throws IOException {
-int payloadLength = location.length() - HEADER_LENGTH;
-if (stored.getShort(ENCODING_OFFSET, LITTLE_ENDIAN) != COLUMNS_LZ4) {
-columns.putBytes(0, stored, HEADER_LENGTH, payloadLength);
-return payloadLength;
-}
-columns.checkLimit(ColumnCodec.getMaxEncodedLength(location.outcomeCount()));
-try {
-return LZ4Factory.fastestInstance().safeDecompressor().decompress(stored.byteArray(), HEADER_LENGTH, payloadLength, columns.byteArray(), 0);
-} catch (LZ4Exception e) {
-throw new IOException("block is damaged: " + location, e);
-}
-}
+    /** Fills columns from the payload in stored, and returns their length. */
+    private int decompressColumns(BlockLocation location) throws IOException {
+        int payloadLength = location.length() - HEADER_LENGTH;
+        if (stored.getShort(ENCODING_OFFSET, LITTLE_ENDIAN) != COLUMNS_LZ4) {
+            columns.putBytes(0, stored, HEADER_LENGTH, payloadLength);
+            return payloadLength;
+        }
+        columns.checkLimit(ColumnCodec.getMaxEncodedLength(location.outcomeCount()));
+        try {
+            return LZ4Factory.fastestInstance()
+                    .safeDecompressor()
+                    .decompress(stored.byteArray(), HEADER_LENGTH, payloadLength, columns.byteArray(), 0);
+        } catch (LZ4Exception e) {
+            throw new IOException("block is damaged: " + location, e);
+        }
+    }
 
     private boolean readBytes(DiskFile file, int blockPosition, int startOffset, int endOffset) throws IOException {
         stored.checkLimit(endOffset);

@@ -5,17 +5,22 @@ import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.cluster.PairDefinition;
 import io.beacon.matching.BookReader;
+import io.beacon.matching.HistoryBounds;
 import io.beacon.matching.PairState;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.replay.CheckpointReplay;
 import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.OutcomeSink;
+import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,10 +40,12 @@ public final class BookFollower {
 
     private static final int SCAN_SLICE_ORDER_COUNT = 1024;
     private static final int SLICE_WORK_BUDGET = 256;
+    private static final int MAX_HISTORY_ID_COUNT = 256;
 
     private final Listener listener;
     private final EntryDecoder entry = new EntryDecoder();
     private final OutcomeDecoder outcome = new OutcomeDecoder();
+    private final TreeMap<Long, Long> historyIdsByFirstSequence = new TreeMap<>();
     private @Nullable CheckpointReplay checkpointReplay;
     private @Nullable Replay replay;
     private boolean scanned;
@@ -106,8 +113,21 @@ public final class BookFollower {
         return checkpointReplay == null ? null : checkpointReplay.getFailure();
     }
 
-    public boolean hasLostEntries() {
-        return checkpointReplay != null && checkpointReplay.hasLostEntries();
+    /** Returns the identifier of the history that has outcome sequence, or NO_TIMESTAMP; see {@link HistoryBounds#getEpochTimestampNanos}. */
+    public long getHistoryId(long sequence) {
+        Map.Entry<Long, Long> epoch = historyIdsByFirstSequence.floorEntry(sequence);
+        return epoch == null ? Cursors.NO_TIMESTAMP : epoch.getValue();
+    }
+
+    /** Returns whether a subscriber's cursor is a position of this book. historyId may be NO_TIMESTAMP. */
+    public boolean isCursorCurrent(long sequence, long historyId) {
+        return replay != null
+                && sequence <= getSequence()
+                && Cursors.isCurrent(
+                        sequence,
+                        historyId,
+                        getHistoryId(sequence),
+                        replay.state.getHistoryBounds().getFirstAmbiguousSequence());
     }
 
     public boolean isBetweenEntries() {
@@ -171,6 +191,17 @@ public final class BookFollower {
         }
     }
 
+    /** state must not have started a later entry than that of outcome sequence. */
+    private void recordHistoryId(PairState state, long sequence) {
+        long historyId = state.getHistoryBounds().getEpochTimestampNanos();
+        if (historyId != getHistoryId(sequence)) {
+            historyIdsByFirstSequence.put(sequence, historyId);
+        }
+        if (historyIdsByFirstSequence.size() > MAX_HISTORY_ID_COUNT) {
+            historyIdsByFirstSequence.pollFirstEntry();
+        }
+    }
+
     private void recordHead() {
         headEntrySequence = outcome.entrySequence();
         headEntryType = outcome.entryTypeRaw();
@@ -231,6 +262,7 @@ public final class BookFollower {
             delistingReader = new BookReader(state);
             cancellations = new PendingCancellations(reader, BookFollower.this::reportRemoval);
             reader.setCancellationListener(cancellations);
+            recordHistoryId(state, state.getOutcomeSequence());
         }
 
         boolean isDelisted() {
@@ -272,6 +304,9 @@ public final class BookFollower {
             for (int index = 0; index < outcomeCount; index++) {
                 outcome.wrap(buffer, offset + index * OUTCOME_LENGTH);
                 applyOutcome(cancellations);
+                if (outcome.outcomeType() == OutcomeType.CONTROL) {
+                    recordHistoryId(state, outcome.sequence()); // Such an entry ends its slice.
+                }
             }
         }
 

@@ -46,19 +46,19 @@ final class ColumnCodec {
     }
 
     /** Returns whether the first length bytes of source are exactly the columns of outcomeCount outcomes. */
-static boolean hasExactLength(DirectBuffer source, int length, int outcomeCount) {
-int position = 0;
-for (int column = 0; column < COLUMN_LENGTHS.length; column++) {
-int width = position < length ? source.getByte(position) : -1;
-if (width < 0 || width > Long.BYTES) {
-return false;
-}
-position += 1 + Long.BYTES + width * (outcomeCount - 1);
-}
-return position == length;
-}
+    static boolean hasExactLength(DirectBuffer source, int length, int outcomeCount) {
+        int position = 0;
+        for (int column = 0; column < COLUMN_LENGTHS.length; column++) {
+            int width = position < length ? source.getByte(position) : -1;
+            if (width < 0 || width > Long.BYTES) {
+                return false;
+            }
+            position += 1 + Long.BYTES + width * (outcomeCount - 1);
+        }
+        return position == length;
+    }
 
-void decodeColumns(DirectBuffer source, int outcomeCount, MutableDirectBuffer outcomes) {
+    void decodeColumns(DirectBuffer source, int outcomeCount, MutableDirectBuffer outcomes) {
         int count = prepareDifferences(outcomeCount);
         int position = 0;
         int fieldOffset = outcomes.wrapAdjustment();

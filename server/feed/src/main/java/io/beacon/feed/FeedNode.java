@@ -38,7 +38,7 @@ public final class FeedNode {
     private final Member member;
     private final ApiKeys apiKeys;
     private final FeedSettings settings;
-    private LostSequences lostSequences = new LostSequences();
+
     private Consumer<Catalog> catalogListener = catalog -> {};
     private final CatalogFreshness catalogFreshness = new CatalogFreshness();
     private Supplier<@Nullable String> marketDataProblem = () -> null;
@@ -87,11 +87,6 @@ public final class FeedNode {
         return catalogFreshness.isCurrent();
     }
 
-    /** Shares the record with the market data server of this process. Call it before start. */
-    public void setLostSequences(LostSequences shared) {
-        lostSequences = shared;
-    }
-
     public int getRecoveryReadCount() {
         return services == null ? 0 : services.gateways.getReadCount();
     }
@@ -116,7 +111,6 @@ public final class FeedNode {
             RunClock clock = new RunClock(environment, 2 * RelaySender.HEARTBEAT_NANOS);
             environment.scheduleRepeating(RelaySender.HEARTBEAT_NANOS, clock::getNanos);
             StreamServices shared = new StreamServices(
-                    lostSequences,
                     environment,
                     clock,
                     store,
@@ -169,9 +163,9 @@ public final class FeedNode {
         @Override
         public void onLeaderHeartbeat() {
             catalogFreshness.recordAnnouncement();
-if (services != null) {
-services.subscribers.access.recordLeaderHeartbeat();
-}
+            if (services != null) {
+                services.subscribers.access.recordLeaderHeartbeat();
+            }
         }
 
         @Override
@@ -217,7 +211,9 @@ services.subscribers.access.recordLeaderHeartbeat();
 
         @Override
         public @Nullable String getNotReadyReason() {
-            return services == null ? "reading the index of the stored outcomes" : services.streams.findNotReadyReason(pair -> true);
+            return services == null
+                    ? "reading the index of the stored outcomes"
+                    : services.streams.findNotReadyReason(pair -> true);
         }
     }
 }

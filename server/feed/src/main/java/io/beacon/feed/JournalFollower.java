@@ -3,8 +3,11 @@ package io.beacon.feed;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.cluster.PairDefinition;
+import io.beacon.matching.HistoryBounds;
 import io.beacon.matching.PairState;
 import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.replay.CheckpointReplay;
 import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.LogReader;
@@ -40,6 +43,7 @@ final class JournalFollower implements OutcomeSink {
     private final Consumer<StreamBatch> listener;
     private final BooleanSupplier isReplayDeferred;
     private final LogReader probe;
+    private final EpochEntryDecoder epochEntry = new EpochEntryDecoder();
     private final Environment.Cancellable poller;
     private @Nullable CheckpointReplay replay;
     private @Nullable JournalReplayer replayer;
@@ -47,6 +51,7 @@ final class JournalFollower implements OutcomeSink {
     private boolean needsEntryCheck;
     private boolean holdsCheckPermit;
     private long replayedSequence;
+    private long firstAmbiguousSequence;
     private long checkedSequence = -1;
     private long checkProgressNanos;
 
@@ -105,6 +110,12 @@ final class JournalFollower implements OutcomeSink {
             int partitionId, long epoch, long firstSequence, DirectBuffer buffer, int offset, int outcomeCount) {
         EntryMark entry = EntryMark.readOutcomeMark(buffer, offset + (outcomeCount - 1) * OUTCOME_LENGTH);
         replayedSequence = entry.sequence();
+        // The state belongs to the worker. A call has the outcomes of one epoch, so only the first can start one.
+        if (epochEntry.wrap(buffer, offset).entryTypeRaw() == EntryType.EPOCH_START.value()) {
+            firstAmbiguousSequence = Math.min(
+                    firstAmbiguousSequence,
+                    HistoryBounds.computeFirstAmbiguousSequence(epochEntry.historyBreakRaw(), firstSequence));
+        }
         listener.accept(new StreamBatch(
                 pair.pairId(),
                 partitionId,
@@ -115,7 +126,8 @@ final class JournalFollower implements OutcomeSink {
                 buffer,
                 offset,
                 outcomeCount,
-                true));
+                true,
+                firstAmbiguousSequence));
     }
 
     private void recordLaterEntry() {
@@ -128,6 +140,7 @@ final class JournalFollower implements OutcomeSink {
             replayer = loaded;
             PairState state = loaded.getState();
             long cursor = state.getOutcomeSequence();
+            firstAmbiguousSequence = state.getHistoryBounds().getFirstAmbiguousSequence();
             listener.accept(new StreamBatch(
                     pair.pairId(),
                     state.getOwnerPartitionId(),
@@ -137,7 +150,9 @@ final class JournalFollower implements OutcomeSink {
                     state.getLastEntryMark(),
                     new UnsafeBuffer(),
                     0,
-                    0));
+                    0,
+                    false,
+                    firstAmbiguousSequence));
         });
     }
 

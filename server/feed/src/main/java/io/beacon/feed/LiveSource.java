@@ -4,6 +4,7 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.feed.JournalFollower.EntryCompleteness;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Records;
 import io.beacon.runtime.PeerLiveness;
@@ -56,6 +57,7 @@ final class LiveSource implements PairSubscription.Listener {
     private boolean hasHeardOwner;
     private long deliveryNanos;
     private long stalenessNanos;
+    private long firstAmbiguousSequence = Cursors.UNKNOWN_SEQUENCE;
 
     /** lastEntry caused the outcome cursor. */
     LiveSource(
@@ -80,6 +82,11 @@ final class LiveSource implements PairSubscription.Listener {
     /** Returns the entry that caused the last outcome, or a later one, or NONE. */
     EntryMark getLastEntry() {
         return lastEntry;
+    }
+
+    /** See {@link Cursors}. It is unknown before the first batch. */
+    long getFirstAmbiguousSequence() {
+        return firstAmbiguousSequence;
     }
 
     boolean isRelayed() {
@@ -170,7 +177,8 @@ final class LiveSource implements PairSubscription.Listener {
                 buffer,
                 offset,
                 outcomeCount,
-                current.isCursorEntryIncomplete());
+                current.isCursorEntryIncomplete(),
+                current.getFirstAmbiguousSequence());
         deliverBatch(batch);
         listener.onOwnerBatch(batch);
     }
@@ -220,6 +228,7 @@ final class LiveSource implements PairSubscription.Listener {
                 ? 0
                 : Math.max(0, services.clock().getEpochNanos() - batch.entry().timestampNanos());
         if (batch.cursor() >= cursor) {
+            firstAmbiguousSequence = batch.firstAmbiguousSequence();
             completeness = batch.entryIncomplete() ? EntryCompleteness.INCOMPLETE : EntryCompleteness.COMPLETE;
         }
         cursor = Math.max(cursor, batch.cursor());

@@ -1,213 +1,247 @@
 package io.beacon.feed;
 
-import org.jspecify.annotations.Nullable;
-import org.agrona.DirectBuffer;
-import java.util.concurrent.TimeUnit;
-import java.util.OptionalLong;
-import java.util.Objects;
-import java.util.List;
-import java.util.ArrayList;
-import io.beacon.runtime.ConnectionHandler;
-import io.beacon.runtime.Connection;
-import io.beacon.protocol.codec.SubscribeOutcomesDecoder;
-import io.beacon.protocol.codec.SubscribeDropCopyDecoder;
-import io.beacon.protocol.codec.StreamOutcomesEncoder;
-import io.beacon.protocol.codec.MessageHeaderDecoder;
-import io.beacon.protocol.codec.ListPairsDecoder;
-import io.beacon.protocol.codec.HeartbeatEncoder;
-import io.beacon.protocol.codec.HeartbeatDecoder;
-import io.beacon.protocol.codec.FeedLoginDecoder;
-import io.beacon.protocol.codec.DisconnectReason;
-import io.beacon.protocol.codec.DisconnectEncoder;
-import io.beacon.protocol.codec.BooleanType;
-import io.beacon.protocol.Messages;
-import io.beacon.protocol.MessageBuffer;
-import io.beacon.cluster.Catalog;
-import io.beacon.cluster.ApiKeys;
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
+
+import io.beacon.protocol.Cursors;
+import io.beacon.protocol.codec.DisconnectReason;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** A subscriber's position in one pair's stream. It holds no outcomes, so a slow subscriber costs no memory. */
 final class OutcomeSubscription {
-static final long WAIT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    static final long WAIT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-/** A pair that this feed does not know may be in a catalog that has not arrived yet. */
-private static final int UNKNOWN_PAIR_TIMEOUT_SECONDS = 2;
+    /** A pair that this feed does not know may be in a catalog that has not arrived yet. */
+    private static final int UNKNOWN_PAIR_TIMEOUT_SECONDS = 2;
 
-final int pairId;
+    final int pairId;
 
-private final SubscriberServer server;
-private final SubscriberConnection subscriber;
-private final PreviousOutcome previous;
-private final long startNanos;
-private long nextSequence;
-private @Nullable PairStream stream;
-private int unknownSeconds;
-private boolean absenceConfirmed;
+    private final SubscriberServer server;
+    private final SubscriberConnection subscriber;
+    private final PreviousOutcome previous;
+    private final long startNanos;
+    private long nextSequence;
+    private @Nullable PairStream stream;
+    private int unknownSeconds;
+    private boolean absenceConfirmed;
 
-/** The last position that a drop copy was sent. */
-private long reportedSequence;
+    /** The last position that a drop copy was sent. */
+    private long reportedSequence;
 
-private long reportedTimestampNanos;
+    private long reportedTimestampNanos;
 
-/** For how long the subscriber may have lacked an outcome through no fault of its own. */
-private long waitNanos;
+    /** For how long the subscriber may have lacked an outcome through no fault of its own. */
+    private long waitNanos;
 
-/** Set until a drop copy from sequence 0 has its start. */
-private @Nullable DropCopyStart start;
+    /** Set until a drop copy from sequence 0 has its start. */
+    private @Nullable DropCopyStart start;
 
-/** Whether the last attempt to send found the next outcome missing from memory. */
-private boolean awaitingBlock;
+    /** Whether the last attempt to send found the next outcome missing from memory. */
+    private boolean awaitingBlock;
 
-private boolean hasMoreWork;
+    private boolean hasMoreWork;
 
-/** start is null unless firstSequence is 0. */
-OutcomeSubscription(SubscriberServer server, SubscriberConnection subscriber, int pairId, long firstSequence, long previousTimestampNanos, @Nullable DropCopyStart start) {
-this.server = server;
-this.subscriber = subscriber;
-this.pairId = pairId;
-this.start = start;
-nextSequence = firstSequence;
-previous = new PreviousOutcome(firstSequence > 1 ? previousTimestampNanos : 0);
-startNanos = server.environment.getMonotonicNanos();
-}
+    /** Whether the subscriber sent a position without a timestamp, which has not been checked yet. */
+    private boolean needsSequenceCheck;
 
-/** Returns whether the stream has an outcome for this subscription, and the feed may send it. */
-boolean canReadOutcome() {
-return stream != null && getReadSequence() <= stream.getLastSequence() && stream.isServable() && server.access.pollConfirmation(startNanos);
-}
+    /** start is null unless firstSequence is 0. */
+    OutcomeSubscription(
+            SubscriberServer server,
+            SubscriberConnection subscriber,
+            int pairId,
+            long firstSequence,
+            long previousTimestampNanos,
+            @Nullable DropCopyStart start) {
+        this.server = server;
+        this.subscriber = subscriber;
+        this.pairId = pairId;
+        this.start = start;
+        nextSequence = firstSequence;
+        needsSequenceCheck = firstSequence > 1 && previousTimestampNanos == Cursors.NO_TIMESTAMP;
+        previous = new PreviousOutcome(firstSequence > 1 ? previousTimestampNanos : 0);
+        startNanos = server.environment.getMonotonicNanos();
+    }
 
-/** Returns whether the last sendBlock made progress and left work. */
-boolean hasMoreWork() {
-return hasMoreWork;
-}
+    /** Returns whether the stream has an outcome for this subscription, and the feed may send it. */
+    boolean canReadOutcome() {
+        return stream != null
+                && getReadSequence() <= stream.getLastSequence()
+                && stream.isServable()
+                && server.access.pollConfirmation(startNanos);
+    }
 
-/** Sends at most one block, and returns the number of bytes. Requires canReadOutcome(). */
-int sendBlock() {
-PairStream source = Objects.requireNonNull(stream);
-hasMoreWork = false;
-if (start != null) {
-nextSequence = start.continueSearch(source);
-hasMoreWork = start.hasWork() || nextSequence > 0;
-if (nextSequence > 0) {
-start = null;
-reportPosition();
-}
-return 0;
-}
-Block block = source.requestBlock(getReadSequence(), ReadPattern.SUBSCRIPTION);
-awaitingBlock = block == null;
-if (block == null) {
-if (!source.isMissing(getReadSequence())) {
-server.readQueue.add(this);
-}
-return 0;
-}
-server.readQueue.remove(this);
-waitNanos = 0;
-if (previous.needsComparison()) {
-hasMoreWork = previous.tryMatchOutcome(block, getReadSequence());
-if (!hasMoreWork) {
-subscriber.disconnectAfterLoss(pairId);
-}
-return 0;
-}
-int sentBytes = 0;
-do {
-long outcomeCount = Math.min(block.getEndSequence() - nextSequence, subscriber.pollSendableBytes() / OUTCOME_LENGTH + 1);
-sentBytes += subscriber.sendOutcomes(block, nextSequence, (int) outcomeCount);
-nextSequence += outcomeCount;
-} while (nextSequence < block.getEndSequence() && subscriber.pollSendableBytes() > 0);
-previous.recordOutcome(block, nextSequence - 1);
-hasMoreWork = nextSequence <= source.getLastSequence();
-return sentBytes;
-}
+    /** Returns whether the last sendBlock made progress and left work. */
+    boolean hasMoreWork() {
+        return hasMoreWork;
+    }
 
-/** Continues a subscription of the server's read queue without read-ahead, and returns the number of sent bytes. */
-int continueRead() {
-PairStream source = Objects.requireNonNull(stream);
-boolean readable = canReadOutcome() && !source.isMissing(getReadSequence()) && subscriber.pollSendableBytes() > 0;
-if (readable && source.requestChainBlock(getReadSequence()) == null) {
-return 0;
-}
-server.readQueue.remove(this);
-return readable ? sendBlock() : 0;
-}
+    /** Sends at most one block, and returns the number of bytes. Requires canReadOutcome(). */
+    int sendBlock() {
+        PairStream source = Objects.requireNonNull(stream);
+        hasMoreWork = false;
+        if (start != null) {
+            nextSequence = start.continueSearch(source);
+            hasMoreWork = start.hasWork() || nextSequence > 0;
+            if (nextSequence > 0) {
+                start = null;
+                reportPosition();
+            }
+            return 0;
+        }
+        if (!checkSequence(source)) {
+            return 0;
+        }
+        Block block = source.requestBlock(getReadSequence(), ReadPattern.SUBSCRIPTION);
+        awaitingBlock = block == null;
+        if (block == null) {
+            if (!source.isMissing(getReadSequence())) {
+                server.readQueue.add(this);
+            }
+            return 0;
+        }
+        server.readQueue.remove(this);
+        waitNanos = 0;
+        if (previous.needsComparison()) {
+            hasMoreWork = previous.tryMatchOutcome(block, getReadSequence());
+            if (!hasMoreWork) {
+                subscriber.disconnectAfterLoss(pairId);
+            }
+            return 0;
+        }
+        int sentBytes = 0;
+        do {
+            long outcomeCount = Math.min(
+                    block.getEndSequence() - nextSequence, subscriber.pollSendableBytes() / OUTCOME_LENGTH + 1);
+            sentBytes += subscriber.sendOutcomes(block, nextSequence, (int) outcomeCount);
+            nextSequence += outcomeCount;
+        } while (nextSequence < block.getEndSequence() && subscriber.pollSendableBytes() > 0);
+        previous.recordOutcome(block, nextSequence - 1);
+        hasMoreWork = nextSequence <= source.getLastSequence();
+        return sentBytes;
+    }
 
-void onSecond() {
-reportPosition();
-if (stream == null) {
-resolveStream();
-}
-}
+    /** Continues a subscription of the server's read queue without read-ahead, and returns the number of sent bytes. */
+    int continueRead() {
+        PairStream source = Objects.requireNonNull(stream);
+        boolean readable =
+                canReadOutcome() && !source.isMissing(getReadSequence()) && subscriber.pollSendableBytes() > 0;
+        if (readable && source.requestChainBlock(getReadSequence()) == null) {
+            return 0;
+        }
+        server.readQueue.remove(this);
+        return readable ? sendBlock() : 0;
+    }
 
-/** Silence means an idle pair, and another feed may have the outcomes. A regeneration continues without its reader. */
-void checkWait() {
-if (stream == null) {
-return;
-}
-String cause = findWaitCause(stream);
-if (cause != null) {
-waitNanos += WAIT_CHECK_NANOS;
-} else {
-waitNanos = canReadOutcome() ? 0 : stream.getStalenessNanos();
-}
-boolean timedOut = waitNanos > LiveSource.MAX_STALENESS_NANOS;
-if (previous.pollAbsence(stream, server.streams.getLinks(), nextSequence - 1) && timedOut) {
-subscriber.disconnectAfterLoss(pairId);
-} else if (timedOut) {
-subscriber.disconnect(DisconnectReason.UNAVAILABLE, true, "the feed " + Objects.requireNonNullElse(cause, "hears no owner, so its stream may be stale") + ": pairId=" + pairId + ", sequence=" + nextSequence);
-}
-}
+    void onSecond() {
+        reportPosition();
+        if (stream == null) {
+            resolveStream();
+        }
+    }
 
-void resolveStream() {
-stream = server.streams.findStream(pairId);
-if (stream != null) {
-if (start != null) {
-start.beginSearch(stream);
-}
-} else if (server.streams.getCatalog().findPair(pairId) != null) {
-subscriber.disconnect(DisconnectReason.UNKNOWN_PAIR, true, "another feed stores pairId=" + pairId);
-} else if (++unknownSeconds > UNKNOWN_PAIR_TIMEOUT_SECONDS) {
-boolean mayExist = pairId > 0 && !absenceConfirmed;
-subscriber.disconnect(DisconnectReason.UNKNOWN_PAIR, mayExist, (mayExist ? "the feed's catalog may be old, and" : "the cluster") + " has no pairId=" + pairId);
-} else {
-server.streams.getLinks().confirmPairs(server.streams.getCatalog(), confirmed -> absenceConfirmed = confirmed);
-}
-}
+    /** Silence means an idle pair, and another feed may have the outcomes. A regeneration continues without its reader. */
+    void checkWait() {
+        if (stream == null) {
+            return;
+        }
+        if (!checkSequence(stream) && !subscriber.subscriptions.containsPair(pairId)) {
+            return;
+        }
+        String cause = findWaitCause(stream);
+        if (cause != null) {
+            waitNanos += WAIT_CHECK_NANOS;
+        } else {
+            waitNanos = canReadOutcome() ? 0 : stream.getStalenessNanos();
+        }
+        boolean timedOut = waitNanos > LiveSource.MAX_STALENESS_NANOS;
+        if (previous.pollAbsence(stream, server.streams.getLinks(), nextSequence - 1) && timedOut) {
+            subscriber.disconnectAfterLoss(pairId);
+        } else if (timedOut) {
+            subscriber.disconnect(
+                    DisconnectReason.UNAVAILABLE,
+                    true,
+                    "the feed " + Objects.requireNonNullElse(cause, "hears no owner, so its stream may be stale")
+                            + ": pairId=" + pairId + ", sequence=" + nextSequence);
+        }
+    }
 
-/** Returns null if the subscription waits only for its own connection, or for the pair's next outcome. */
-private @Nullable String findWaitCause(PairStream source) {
-if (!source.isVerified()) {
-return "is comparing its stream with the journal";
-}
-if (source.isServable() && !server.access.pollConfirmation(startNanos)) {
-return "has not reached a partition or the leader lately, so the key may be revoked";
-}
-if (nextSequence == 0) {
-return "has not found the start of the drop copy yet";
-}
-if (nextSequence > source.getLastSequence() + 1) {
-return "has no outcome after lastSequence=" + source.getLastSequence();
-}
-return awaitingBlock && subscriber.pollSendableBytes() > 0 ? "is reading or regenerating outcomes" : null;
-}
+    void resolveStream() {
+        stream = server.streams.findStream(pairId);
+        if (stream != null) {
+            if (start != null) {
+                start.beginSearch(stream);
+            }
+        } else if (server.streams.getCatalog().findPair(pairId) != null) {
+            subscriber.disconnect(DisconnectReason.UNKNOWN_PAIR, true, "another feed stores pairId=" + pairId);
+        } else if (++unknownSeconds > UNKNOWN_PAIR_TIMEOUT_SECONDS) {
+            boolean mayExist = pairId > 0 && !absenceConfirmed;
+            subscriber.disconnect(
+                    DisconnectReason.UNKNOWN_PAIR,
+                    mayExist,
+                    (mayExist ? "the feed's catalog may be old, and" : "the cluster") + " has no pairId=" + pairId);
+        } else {
+            server.streams
+                    .getLinks()
+                    .confirmPairs(server.streams.getCatalog(), confirmed -> absenceConfirmed = confirmed);
+        }
+    }
 
-private void reportPosition() {
-if (!subscriber.isDropCopy()) {
-return;
-}
-if (stream != null) {
-previous.loadIfUnknown(stream, nextSequence - 1);
-}
-long timestampNanos = previous.getTimestampNanos();
-if (nextSequence > reportedSequence || timestampNanos != reportedTimestampNanos) {
-reportedSequence = nextSequence;
-reportedTimestampNanos = timestampNanos;
-server.dropCopy.sendPosition(subscriber.getConnection(), pairId, nextSequence, timestampNanos);
-}
-}
+    /** Returns whether a position without a timestamp is known to be of the current history. Disconnects if it may be of another. */
+    private boolean checkSequence(PairStream source) {
+        long firstAmbiguousSequence = source.getFirstAmbiguousSequence();
+        if (!needsSequenceCheck || firstAmbiguousSequence == Cursors.UNKNOWN_SEQUENCE) {
+            return !needsSequenceCheck;
+        }
+        if (Cursors.isUnambiguous(nextSequence - 1, firstAmbiguousSequence)) {
+            // An outcome that the stream still lacks can lower the bound.
+            needsSequenceCheck = nextSequence - 1 > source.getLastSequence();
+        } else {
+            subscriber.disconnect(
+                    DisconnectReason.UNAVAILABLE,
+                    false,
+                    "the journal may have lost entries whose outcomes were published; send previousTimestampNanos, or subscribe from at most maxFirstSequence="
+                            + firstAmbiguousSequence + ": pairId=" + pairId + ", firstSequence=" + nextSequence);
+        }
+        return !needsSequenceCheck;
+    }
 
-private long getReadSequence() {
-return previous.needsComparison() ? nextSequence - 1 : nextSequence;
-}
+    /** Returns null if the subscription waits only for its own connection, or for the pair's next outcome. */
+    private @Nullable String findWaitCause(PairStream source) {
+        if (!source.isVerified()) {
+            return "is comparing its stream with the journal";
+        }
+        if (source.isServable() && !server.access.pollConfirmation(startNanos)) {
+            return "has not reached a partition or the leader lately, so the key may be revoked";
+        }
+        if (nextSequence == 0) {
+            return "has not found the start of the drop copy yet";
+        }
+        if (nextSequence > source.getLastSequence() + 1) {
+            return "has no outcome after lastSequence=" + source.getLastSequence();
+        }
+        if (needsSequenceCheck) {
+            return "does not know yet whether a discarded history has used the sequence";
+        }
+        return awaitingBlock && subscriber.pollSendableBytes() > 0 ? "is reading or regenerating outcomes" : null;
+    }
+
+    private void reportPosition() {
+        if (!subscriber.isDropCopy() || needsSequenceCheck) {
+            return;
+        }
+        if (stream != null) {
+            previous.loadIfUnknown(stream, nextSequence - 1);
+        }
+        long timestampNanos = previous.getTimestampNanos();
+        if (nextSequence > reportedSequence || timestampNanos != reportedTimestampNanos) {
+            reportedSequence = nextSequence;
+            reportedTimestampNanos = timestampNanos;
+            server.dropCopy.sendPosition(subscriber.getConnection(), pairId, nextSequence, timestampNanos);
+        }
+    }
+
+    private long getReadSequence() {
+        return previous.needsComparison() ? nextSequence - 1 : nextSequence;
+    }
 }

@@ -4,6 +4,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.journal.client.JournalClient;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import io.beacon.runtime.Environment;
 import java.util.List;
@@ -90,17 +91,22 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     }
 
     /** Returns false also while neither an owner nor the journal is heard, because a loss may have been accepted meanwhile. */
-boolean isServable() {
-return isVerified() && getStalenessNanos() <= LiveSource.MAX_STALENESS_NANOS;
-}
+    boolean isServable() {
+        return isVerified() && getStalenessNanos() <= LiveSource.MAX_STALENESS_NANOS;
+    }
 
-private boolean hasPausedSinceTick() {
+    private boolean hasPausedSinceTick() {
         return services.environment().getMonotonicNanos() - lastTickNanos > MAX_PAUSE_NANOS;
     }
 
     /** Returns the entry that caused the last outcome, or a later one, or NONE. */
     EntryMark getLastEntry() {
         return source == null ? EntryMark.NONE : source.getLastEntry();
+    }
+
+    /** See {@link LiveSource#getFirstAmbiguousSequence}. */
+    long getFirstAmbiguousSequence() {
+        return source == null ? Cursors.UNKNOWN_SEQUENCE : source.getFirstAmbiguousSequence();
     }
 
     /** See {@link LiveSource#getStalenessNanos}. */
@@ -214,7 +220,7 @@ private boolean hasPausedSinceTick() {
     public void onContradicted() {
         previousEpochEnd = new Arrival(0, 0);
         appender.flushBlock();
-        services.lostSequences().recordLoss(pair.pairId(), index.getLastSequence());
+
         services.regenerator().cancelRegenerations(pair.pairId());
         services.chainRegenerator().discardOutcomes(pair.pairId());
         if (source != null) {

@@ -1,6 +1,5 @@
 package io.beacon.feed;
 
-import java.util.function.Predicate;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +110,9 @@ final class PairStreams {
     }
 
     @Nullable
-    String findNotReadyReason(Predicate<PairDefinition> pairFilter) { return streamsByPairId.values().stream().filter(stream -> pairFilter.test(stream.getPair()))
+    String findNotReadyReason(Predicate<PairDefinition> pairFilter) {
+        return streamsByPairId.values().stream()
+                .filter(stream -> pairFilter.test(stream.getPair()))
                 .map(stream -> stream.getVerifier().getNotReadyReason())
                 .filter(Objects::nonNull)
                 .findFirst()

@@ -2,6 +2,7 @@ package io.beacon.feed;
 
 import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.cluster.PartitionLinks;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.OutcomeDecoder;
 
 /**
@@ -34,10 +35,16 @@ final class PreviousOutcome {
         timestampNanos = readTimestampNanos(block, sequence);
     }
 
-    /** Starts no regeneration, so the timestamp can remain unknown. */
+    /** Starts a regeneration only if the position is useless without the timestamp, which otherwise can remain unknown. */
     void loadIfUnknown(PairStream stream, long sequence) {
-        if (timestampNanos == 0) {
-            timestampNanos = findTimestampNanos(stream, sequence);
+        if (timestampNanos != 0 || sequence <= 0 || sequence > stream.getLastSequence()) {
+            return;
+        }
+        Block block = Cursors.isUnambiguous(sequence, stream.getFirstAmbiguousSequence())
+                ? stream.requestChainBlock(sequence)
+                : stream.requestBlock(sequence, ReadPattern.SUBSCRIPTION);
+        if (block != null) {
+            recordOutcome(block, sequence);
         }
     }
 

@@ -97,7 +97,10 @@ final class ReadScheduler {
 
     private @Nullable PairStream findReadyStream(RecoveryRead read) {
         PairStream stream = streams.findStream(read.pairId);
-        return stream != null && stream.isServable() && read.getRequiredSequence() <= stream.getLastSequence() && read.gateway.canSend()
+        return stream != null
+                        && stream.isServable()
+                        && read.getRequiredSequence() <= stream.getLastSequence()
+                        && read.gateway.canSend()
                 ? stream
                 : null;
     }

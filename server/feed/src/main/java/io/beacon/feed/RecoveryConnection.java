@@ -1,11 +1,11 @@
 package io.beacon.feed;
 
-import io.beacon.protocol.codec.StreamCheckDecoder;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CancelReadDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import io.beacon.protocol.codec.RelayHelloDecoder;
+import io.beacon.protocol.codec.StreamCheckDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import java.util.Objects;
@@ -55,8 +55,12 @@ final class RecoveryConnection implements ConnectionHandler {
             case CancelReadDecoder.TEMPLATE_ID ->
                 removeRead(Messages.wrapMessage(new CancelReadDecoder(), buffer, offset)
                         .requestId());
-            case StreamCheckDecoder.TEMPLATE_ID -> server.sendStreamCheck(source, Messages.wrapMessage(new StreamCheckDecoder(), buffer, offset).journalGroup());
-case RelayHelloDecoder.TEMPLATE_ID ->
+            case StreamCheckDecoder.TEMPLATE_ID ->
+                server.sendStreamCheck(
+                        source,
+                        Messages.wrapMessage(new StreamCheckDecoder(), buffer, offset)
+                                .journalGroup());
+            case RelayHelloDecoder.TEMPLATE_ID ->
                 relay.addFeed(
                         Messages.wrapMessage(new RelayHelloDecoder(), buffer, offset)
                                 .feedIndex(),

@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import io.beacon.protocol.Cursors;
 import org.agrona.DirectBuffer;
 
 /** A gateway's request for outcomes that the owner of a pair no longer retains. It advances in bounded steps. */
@@ -53,7 +54,9 @@ abstract class RecoveryRead {
                         stream.getLastEntry(),
                         outcomes,
                         0,
-                        outcomeCount));
+                        outcomeCount,
+                        false,
+                        Cursors.UNKNOWN_SEQUENCE));
         cursor = newCursor;
     }
 }

@@ -1,15 +1,15 @@
 package io.beacon.feed;
 
-import java.util.Objects;
-import io.beacon.runtime.Connection;
 import io.beacon.protocol.MessageBuffer;
-import io.beacon.protocol.codec.StreamCheckEncoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
+import io.beacon.protocol.codec.StreamCheckEncoder;
+import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.agrona.ExpandableArrayBuffer;
 
 /** Serves the recovery reads of all gateways. Scans and session chains have separate slots. */
@@ -25,7 +25,7 @@ final class RecoveryServer {
     final BatchSender sender = new BatchSender();
     final ExpandableArrayBuffer batchBuffer = new ExpandableArrayBuffer();
     private final PairStreams streams;
-private final ReadScheduler scans;
+    private final ReadScheduler scans;
     private final ReadScheduler chainReads;
 
     /** In order of last use. */
@@ -33,7 +33,7 @@ private final ReadScheduler scans;
 
     RecoveryServer(Environment environment, PairStreams streams) {
         this.environment = environment;
-this.streams = streams;
+        this.streams = streams;
         scans = new ReadScheduler(streams, MAX_ACTIVE_SCAN_COUNT);
         chainReads = new ReadScheduler(streams, MAX_ACTIVE_CHAIN_COUNT);
     }
@@ -48,13 +48,15 @@ this.streams = streams;
     }
 
     void sendStreamCheck(Connection connection, int journalGroup) {
-MessageBuffer message = new MessageBuffer();
-String problem = streams.findNotReadyReason(pair -> pair.journalGroup() == journalGroup);
-message.beginMessage(new StreamCheckEncoder()).journalGroup(journalGroup).problem(Objects.requireNonNullElse(problem, ""));
-connection.send(message.getBuffer(), message.getLength());
-}
+        MessageBuffer message = new MessageBuffer();
+        String problem = streams.findNotReadyReason(pair -> pair.journalGroup() == journalGroup);
+        message.beginMessage(new StreamCheckEncoder())
+                .journalGroup(journalGroup)
+                .problem(Objects.requireNonNullElse(problem, ""));
+        connection.send(message.getBuffer(), message.getLength());
+    }
 
-int getReadCount() {
+    int getReadCount() {
         return scans.getReadCount() + chainReads.getReadCount();
     }
 

@@ -88,7 +88,8 @@ final class RelayReceiver implements ConnectionHandler {
                     payload.getOutcomes(),
                     0,
                     outcomeCount,
-                    batch.entryIncomplete() != 0));
+                    batch.entryIncomplete() != 0,
+                    batch.firstAmbiguousSequence()));
         }
     }
 }

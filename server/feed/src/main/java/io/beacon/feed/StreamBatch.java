@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import org.agrona.DirectBuffer;
 
@@ -8,6 +9,7 @@ import org.agrona.DirectBuffer;
  *
  * @param entry the entry that caused outcome cursor, or a later one
  * @param entryIncomplete whether entry may have outcomes after cursor
+ * @param firstAmbiguousSequence see {@link Cursors}
  */
 record StreamBatch(
         int pairId,
@@ -19,18 +21,5 @@ record StreamBatch(
         DirectBuffer outcomes,
         int offset,
         int outcomeCount,
-        boolean entryIncomplete) {
-    /** Creates a batch that ends with the last outcome of entry, or whose receiver does not need to know. */
-    StreamBatch(
-            int pairId,
-            int partitionId,
-            long epoch,
-            long previousCursor,
-            long cursor,
-            EntryMark entry,
-            DirectBuffer outcomes,
-            int offset,
-            int outcomeCount) {
-        this(pairId, partitionId, epoch, previousCursor, cursor, entry, outcomes, offset, outcomeCount, false);
-    }
-}
+        boolean entryIncomplete,
+        long firstAmbiguousSequence) {}

@@ -10,7 +10,6 @@ import java.util.function.IntConsumer;
  * @param lossListener receives a pairId when outcomes that may have been served turn out to be lost
  */
 record StreamServices(
-        LostSequences lostSequences,
         Environment environment,
         RunClock clock,
         OutcomeStore store,

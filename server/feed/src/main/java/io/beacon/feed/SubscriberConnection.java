@@ -20,8 +20,6 @@ import io.beacon.protocol.codec.SubscribeDropCopyDecoder;
 import io.beacon.protocol.codec.SubscribeOutcomesDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the untrusted messages of one subscriber, authenticates it, and encodes what its subscriptions send. */
 final class SubscriberConnection implements ConnectionHandler {
-static final int SEND_LIMIT_BYTES = 256 << 10;
+    static final int SEND_LIMIT_BYTES = 256 << 10;
     /** Only responses to requests can take the queue this far past SEND_LIMIT_BYTES. */
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
@@ -42,14 +40,14 @@ static final int SEND_LIMIT_BYTES = 256 << 10;
 
     final SubscriptionSet subscriptions;
 
-private final SubscriberServer server;
+    private final SubscriberServer server;
     private final MessageBuffer message;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final StreamOutcomesEncoder outcomesEncoder = new StreamOutcomesEncoder();
-    
+
     private @Nullable Connection openConnection;
     private ApiKeys.@Nullable Identity identity;
-    
+
     private int pendingListCount;
 
     /** One pair list may be queued in addition to MAX_QUEUED_BYTES, which it can almost fill. */
@@ -60,12 +58,11 @@ private final SubscriberServer server;
 
     private int ageSeconds;
     private int silentSeconds;
-    
 
     SubscriberConnection(SubscriberServer server) {
         this.server = server;
         message = server.message;
-subscriptions = new SubscriptionSet(server, this);
+        subscriptions = new SubscriptionSet(server, this);
     }
 
     @Override
@@ -140,7 +137,7 @@ subscriptions = new SubscriptionSet(server, this);
     }
 
     void onSecond() {
-        
+
         if (identity == null && ++ageSeconds > LOGIN_TIMEOUT_SECONDS) {
             disconnect(DisconnectReason.LOGIN_TIMEOUT, true, "no login within timeoutSeconds=" + LOGIN_TIMEOUT_SECONDS);
         } else if (++silentSeconds > SILENCE_TIMEOUT_SECONDS) {
@@ -150,9 +147,9 @@ subscriptions = new SubscriptionSet(server, this);
                     "neither read nor sent a message within timeoutSeconds=" + SILENCE_TIMEOUT_SECONDS);
         }
         subscriptions.forEachSubscription(OutcomeSubscription::onSecond);
-}
+    }
 
-/** The pair will reuse sequence numbers, so a subscriber must not continue from its position. */
+    /** The pair will reuse sequence numbers, so a subscriber must not continue from its position. */
     void disconnectAfterLoss(int pairId) {
         if (subscriptions.containsPair(pairId)) {
             disconnect(
@@ -241,31 +238,47 @@ subscriptions = new SubscriptionSet(server, this);
                     "the feed has its maximum of subscriptionCount=" + server.subscriptionCount);
             return;
         }
-        DropCopyStart start = firstSequence > 0 ? null : new DropCopyStart(server.environment, server.streams.getLinks(), computeRequestNanos(ageMillis));
-subscriptions.addSubscription(new OutcomeSubscription(server, this, pairId, firstSequence, previousTimestampNanos, start));
-}
+        DropCopyStart start = firstSequence > 0
+                ? null
+                : new DropCopyStart(server.environment, server.streams.getLinks(), computeRequestNanos(ageMillis));
+        subscriptions.addSubscription(
+                new OutcomeSubscription(server, this, pairId, firstSequence, previousTimestampNanos, start));
+    }
 
-/** Returns the monotonic time from which a drop copy from sequence 0 starts. */
-private long computeRequestNanos(int ageMillis) {
-long arrivalNanos = server.stalls.getEarliestArrivalNanos();
-return ageMillis <= 0 ? arrivalNanos : lastHeartbeatNanos.orElse(arrivalNanos) - TimeUnit.MILLISECONDS.toNanos(ageMillis);
-}
+    /** Returns the monotonic time from which a drop copy from sequence 0 starts. */
+    private long computeRequestNanos(int ageMillis) {
+        long arrivalNanos = server.stalls.getEarliestArrivalNanos();
+        return ageMillis <= 0
+                ? arrivalNanos
+                : lastHeartbeatNanos.orElse(arrivalNanos) - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+    }
 
-/** Sends outcomeCount outcomes of block, or those among them that belong to a drop copy. Returns the length of all in bytes. */
-int sendOutcomes(Block block, long firstSequence, int outcomeCount) {
-int length = outcomeCount * OUTCOME_LENGTH;
-if (identity != null && identity.readOnly()) {
-server.dropCopy.sendOutcomes(getConnection(), identity.accountId(), block, firstSequence, firstSequence + outcomeCount);
-} else {
-// The elements of the group are the outcome records themselves, so they follow as the payload.
-message.beginMessage(outcomesEncoder).pairId(block.pairId).partitionId(block.partitionId).epoch(block.epoch).outcomesCount(outcomeCount);
-getConnection().send(message.getBuffer(), message.getLength(), block.outcomes, block.getOffset(firstSequence), length);
-}
-silentSeconds = 0;
-return length;
-}
+    /** Sends outcomeCount outcomes of block, or those among them that belong to a drop copy. Returns the length of all in bytes. */
+    int sendOutcomes(Block block, long firstSequence, int outcomeCount) {
+        int length = outcomeCount * OUTCOME_LENGTH;
+        if (identity != null && identity.readOnly()) {
+            server.dropCopy.sendOutcomes(
+                    getConnection(), identity.accountId(), block, firstSequence, firstSequence + outcomeCount);
+        } else {
+            // The elements of the group are the outcome records themselves, so they follow as the payload.
+            message.beginMessage(outcomesEncoder)
+                    .pairId(block.pairId)
+                    .partitionId(block.partitionId)
+                    .epoch(block.epoch)
+                    .outcomesCount(outcomeCount);
+            getConnection()
+                    .send(
+                            message.getBuffer(),
+                            message.getLength(),
+                            block.outcomes,
+                            block.getOffset(firstSequence),
+                            length);
+        }
+        silentSeconds = 0;
+        return length;
+    }
 
-void disconnect(DisconnectReason reason, boolean retryable, String text) {
+    void disconnect(DisconnectReason reason, boolean retryable, String text) {
         subscriptions.removeAllSubscriptions();
         message.beginMessage(new DisconnectEncoder())
                 .reason(reason)

@@ -1,17 +1,15 @@
 package io.beacon.feed;
 
 import io.beacon.cluster.AccessConfirmation;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.PairListMessage;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** The subscriber connections of a feed. Each poll sends a bounded number of bytes, round robin. */
@@ -22,14 +20,14 @@ final class SubscriberServer {
     final Environment environment;
     final PairStreams streams;
     final ApiKeys apiKeys;
-final AccessConfirmation access;
-final StallDetector stalls;
+    final AccessConfirmation access;
+    final StallDetector stalls;
     final MessageBuffer message = new MessageBuffer();
     final PairListMessage pairList = new PairListMessage();
     final DropCopy dropCopy = new DropCopy(message);
 
     /** The subscriptions that wait for a block from disk, longest wait first. */
-final Set<OutcomeSubscription> readQueue = new LinkedHashSet<>();
+    final Set<OutcomeSubscription> readQueue = new LinkedHashSet<>();
 
     private final int maxConnectionCount;
     private final List<SubscriberConnection> connections = new ArrayList<>();
@@ -45,12 +43,14 @@ final Set<OutcomeSubscription> readQueue = new LinkedHashSet<>();
         this.apiKeys = apiKeys;
         this.maxConnectionCount = maxConnectionCount;
         access = new AccessConfirmation(environment, streams.getLinks(), streams::getCatalog);
-stalls = new StallDetector(environment);
-streams.getLinks().setAccessListener(this::disconnectRevokedKeys);
+        stalls = new StallDetector(environment);
+        streams.getLinks().setAccessListener(this::disconnectRevokedKeys);
         environment.scheduleRepeating(
                 TimeUnit.SECONDS.toNanos(1), () -> connections.forEach(SubscriberConnection::onSecond));
         environment.scheduleRepeating(
-                OutcomeSubscription.WAIT_CHECK_NANOS, () -> connections.forEach(connection -> connection.subscriptions.forEachSubscription(OutcomeSubscription::checkWait)));
+                OutcomeSubscription.WAIT_CHECK_NANOS,
+                () -> connections.forEach(
+                        connection -> connection.subscriptions.forEachSubscription(OutcomeSubscription::checkWait)));
     }
 
     ConnectionHandler createHandler() {
@@ -119,9 +119,8 @@ streams.getLinks().setAccessListener(this::disconnectRevokedKeys);
     private boolean continueOldestReads() {
         int previousCount = readQueue.size();
         int sentBytes = 0;
-        for (OutcomeSubscription subscription : readQueue.stream()
-                .limit(OutcomeStore.MAX_PENDING_READ_COUNT)
-                .toList()) {
+        for (OutcomeSubscription subscription :
+                readQueue.stream().limit(OutcomeStore.MAX_PENDING_READ_COUNT).toList()) {
             if (readQueue.contains(subscription) && sentBytes < MAX_BYTES_PER_POLL) {
                 sentBytes += subscription.continueRead();
             }

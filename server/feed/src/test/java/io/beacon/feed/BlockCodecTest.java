@@ -1,7 +1,5 @@
 package io.beacon.feed;
 
-import java.util.zip.CRC32C;
-import java.nio.ByteOrder;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,7 +9,9 @@ import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
 import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,26 +54,28 @@ class BlockCodecTest {
     }
 
     /** The header of the stored block, with a valid checksum, claims more outcomes than its payload has. */
-@ParameterizedTest
-@CsvSource({"1", "40"})
-void shouldRejectAPayloadThatIsShorterThanItsColumns(int nonZeroByteInterval) throws IOException {
-ExpandableArrayBuffer encoded = new ExpandableArrayBuffer();
-Block block = createBlock(300, nonZeroByteInterval);
-int length = codec.encodeBlock(block, encoded, 0);
-encoded.putInt(40, 301, ByteOrder.LITTLE_ENDIAN);
-CRC32C checksum = new CRC32C();
-checksum.update(encoded.byteArray(), 8, length - 8);
-encoded.putInt(4, (int) checksum.getValue(), ByteOrder.LITTLE_ENDIAN);
-BlockLocation location = new BlockLocation(block.pairId, block.firstSequence, 301, 1, 0, length);
+    @ParameterizedTest
+    @CsvSource({"1", "40"})
+    void shouldRejectAPayloadThatIsShorterThanItsColumns(int nonZeroByteInterval) throws IOException {
+        ExpandableArrayBuffer encoded = new ExpandableArrayBuffer();
+        Block block = createBlock(300, nonZeroByteInterval);
+        int length = codec.encodeBlock(block, encoded, 0);
+        encoded.putInt(40, 301, ByteOrder.LITTLE_ENDIAN);
+        CRC32C checksum = new CRC32C();
+        checksum.update(encoded.byteArray(), 8, length - 8);
+        encoded.putInt(4, (int) checksum.getValue(), ByteOrder.LITTLE_ENDIAN);
+        BlockLocation location = new BlockLocation(block.pairId, block.firstSequence, 301, 1, 0, length);
 
-try (DiskFile file = disk.openDisk().openFile(PATH)) {
-file.write(ByteBuffer.wrap(encoded.byteArray(), 0, length), 0);
+        try (DiskFile file = disk.openDisk().openFile(PATH)) {
+            file.write(ByteBuffer.wrap(encoded.byteArray(), 0, length), 0);
 
-assertThatThrownBy(() -> codec.readBlock(file, location, new Block(1))).isInstanceOf(IOException.class).hasMessageContaining("columnsLength=");
-}
-}
+            assertThatThrownBy(() -> codec.readBlock(file, location, new Block(1)))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageContaining("columnsLength=");
+        }
+    }
 
-private static Block createBlock(int outcomeCount, int nonZeroByteInterval) {
+    private static Block createBlock(int outcomeCount, int nonZeroByteInterval) {
         SplittableRandom random = new SplittableRandom(outcomeCount);
         Block block = new Block(outcomeCount);
         block.pairId = 7;

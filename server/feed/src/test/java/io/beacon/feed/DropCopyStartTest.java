@@ -13,7 +13,6 @@ import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyStartTest {
     private final FeedFixture fixture = new FeedFixture(1);
@@ -134,7 +132,7 @@ class DropCopyStartTest {
 
     @Test
     void shouldStartAtTheJournalsEndWithoutAnOwner() {
-fixture.startLeader();
+        fixture.startLeader();
         fixture.startFeed();
         fixture.addEntries(100);
         fixture.world.getNetwork().cut("partition", FeedFixture.FEED.host());
@@ -148,7 +146,7 @@ fixture.startLeader();
 
     @Test
     void shouldStartOnATradingPairWhoseOwnerIsUnreachable() {
-fixture.startLeader();
+        fixture.startLeader();
         fixture.startFeed();
         fixture.addEntries(100);
         fixture.world.getNetwork().cut("partition", FeedFixture.FEED.host());
@@ -184,7 +182,6 @@ fixture.startLeader();
     }
 
     @Test
-    
     void shouldNotSkipAFeedsPauseForARequestWithoutAnAge() {
         fixture.startFeed();
         fixture.runMillis(300);
@@ -205,21 +202,21 @@ fixture.startLeader();
     }
 
     @Test
-void shouldNotReplayAPauseThatEndedBeforeTheRequest() {
-fixture.startFeed();
-fixture.feedProcess.pause();
-fixture.addEntries(100);
-fixture.runMillis(300);
-fixture.feedProcess.resume();
-fixture.runMillis(100);
+    void shouldNotReplayAPauseThatEndedBeforeTheRequest() {
+        fixture.startFeed();
+        fixture.feedProcess.pause();
+        fixture.addEntries(100);
+        fixture.runMillis(300);
+        fixture.feedProcess.resume();
+        fixture.runMillis(100);
 
-TestConnection subscriber = subscribeFromNow(0);
-fixture.runMillis(300);
+        TestConnection subscriber = subscribeFromNow(0);
+        fixture.runMillis(300);
 
-assertThat(readPositions(subscriber)).containsExactly(fixture.partition.outcomes.size() + 1L);
-}
+        assertThat(readPositions(subscriber)).containsExactly(fixture.partition.outcomes.size() + 1L);
+    }
 
-@Test
+    @Test
     void shouldKeepADropCopyThatOnlyReads() {
         fixture.startFeed();
         TestConnection subscriber = subscribeFromNow(0);

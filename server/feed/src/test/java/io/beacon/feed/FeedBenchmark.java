@@ -6,6 +6,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -189,7 +190,9 @@ public final class FeedBenchmark {
                             EntryMark.NONE,
                             samples,
                             offset,
-                            batchOutcomeCount));
+                            batchOutcomeCount,
+                            false,
+                            Cursors.NO_AMBIGUOUS_SEQUENCE));
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.beacon.feed;
 
-import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +24,7 @@ import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedHost;
@@ -121,24 +121,28 @@ final class FeedFixture {
     void publishCatalog(Catalog catalog) {
         MessageBuffer message = new MessageBuffer();
         message.beginMessage(new CatalogUpdateEncoder()).json(Json.formatJson(catalog));
-startCoordinator(message);
-}
+        startCoordinator(message);
+    }
 
-/** Starts a coordinator that answers each heartbeat as the leader, which confirms the feed's keys. */
-void startLeader() {
-MessageBuffer message = new MessageBuffer();
-message.beginMessage(new RelayedLeaderHeartbeatEncoder());
-startCoordinator(message);
-}
+    /** Starts a coordinator that answers each heartbeat as the leader, which confirms the feed's keys. */
+    void startLeader() {
+        MessageBuffer message = new MessageBuffer();
+        message.beginMessage(new RelayedLeaderHeartbeatEncoder());
+        startCoordinator(message);
+    }
 
-private void startCoordinator(MessageBuffer response) {
-world.startProcess(COORDINATOR.host(), environment -> environment.listen(COORDINATOR.getInternalAddress(), ConnectionKind.INTERNAL,
-() -> (connection, buffer, offset, length) -> {
-if (Messages.getTemplateId(buffer, offset) != RelayedLeaderHeartbeatEncoder.TEMPLATE_ID) {
-connection.send(response.getBuffer(), response.getLength());
-}
-}));
-}
+    private void startCoordinator(MessageBuffer response) {
+        world.startProcess(
+                COORDINATOR.host(),
+                environment -> environment.listen(
+                        COORDINATOR.getInternalAddress(),
+                        ConnectionKind.INTERNAL,
+                        () -> (connection, buffer, offset, length) -> {
+                            if (Messages.getTemplateId(buffer, offset) != RelayedLeaderHeartbeatEncoder.TEMPLATE_ID) {
+                                connection.send(response.getBuffer(), response.getLength());
+                            }
+                        }));
+    }
 
     void startEpoch() {
         int previousCount = partition.outcomes.size();

@@ -48,6 +48,30 @@ class SubscriberHistoryTest {
         assertThat(readRetryableFlags(subscriber)).containsExactly(BooleanType.FALSE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNeedATimestampAfterAnAcceptedLoss(boolean ownerIsCutOff) {
+        FeedFixture fixture = startCluster(0, 100);
+        fixture.startLeader();
+        if (ownerIsCutOff) {
+            fixture.world.getNetwork().cut("partition", FeedFixture.FEED.host());
+        }
+        assertThat(readRetryableFlags(subscribeToDropCopy(fixture, 50, 0))).isEmpty();
+        fixture.partition.recordAcceptedLoss();
+        fixture.startEpoch();
+        fixture.addEntries(100);
+        DropCopyPositionDecoder position = readLastPosition(subscribeToDropCopy(fixture, 1, 0));
+
+        TestConnection withoutTimestamp = subscribeToDropCopy(fixture, 50, 0);
+        TestConnection withTimestamp =
+                subscribeToDropCopy(fixture, position.nextSequence(), position.previousTimestampNanos());
+
+        assertThat(withoutTimestamp.getFrames(StreamOutcomesDecoder.TEMPLATE_ID))
+                .isEmpty();
+        assertThat(readRetryableFlags(withoutTimestamp)).containsExactly(BooleanType.FALSE);
+        assertThat(readRetryableFlags(withTimestamp)).isEmpty();
+    }
+
     /** Another feed may be ahead of the owner, by following the journal, or of this one, after a move to a slower clock. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -98,6 +98,10 @@ final class TestPartition implements LogWriter.Listener {
         writer = journal.takeOver(pair.pairId(), previousEpoch, member.index(), 1 + previousEpoch, this);
     }
 
+    void recordAcceptedLoss() {
+        journal.recordAcceptedLoss();
+    }
+
     boolean isIdle() {
         return epoch != 0 && replayer.getState().getAppliedSequence() == writer.getNextSequence() - 1;
     }
@@ -216,7 +220,17 @@ final class TestPartition implements LogWriter.Listener {
                 feed,
                 subscriptionId,
                 new StreamBatch(
-                        pair.pairId(), member.index(), batchEpoch, cursor, cursor + count, entry, payload, 0, count));
+                        pair.pairId(),
+                        member.index(),
+                        batchEpoch,
+                        cursor,
+                        cursor + count,
+                        entry,
+                        payload,
+                        0,
+                        count,
+                        false,
+                        getState().getHistoryBounds().getFirstAmbiguousSequence()));
         cursor += count;
     }
 }

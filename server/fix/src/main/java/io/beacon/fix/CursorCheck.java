@@ -1,5 +1,7 @@
 package io.beacon.fix;
 
+import io.beacon.gateway.PairCursor;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,7 +18,7 @@ final class CursorCheck {
     private final int sessionId;
     private final TradingState state;
     private final Consumer<PairRebuild> onRebuilt;
-    private final Map<Integer, Long> unverifiedCursors = new HashMap<>();
+    private final Map<Integer, PairCursor> unverifiedCursors = new HashMap<>();
     private final Set<Integer> divergedPairIds = new HashSet<>();
     private final Map<Integer, PairRebuild> rebuildsByPairId = new TreeMap<>();
     private boolean loginInvalid;
@@ -38,24 +40,25 @@ final class CursorCheck {
         return loginInvalid;
     }
 
-    long selectCursor(int pairId, long cursor, long chainEnd, long chainEndTimestampNanos) {
-        if (cursor > chainEnd
-                || (cursor == chainEnd && differsFromCursor(pairId, chainEndTimestampNanos))
-                || divergedPairIds.contains(pairId)) {
-            rebuildsByPairId.put(pairId, new PairRebuild(sessionId, state, pairId, cursor));
+    long selectReplayCursor(PairCursor cursor, PairCursor chainEnd, long firstAmbiguousSequence) {
+        int pairId = cursor.pairId();
+        if (cursor.findError(chainEnd, firstAmbiguousSequence) != null || divergedPairIds.contains(pairId)) {
+            rebuildsByPairId.put(pairId, new PairRebuild(sessionId, state, pairId, cursor.sequence()));
             return 0;
-        } else if (cursor < chainEnd) {
+        } else if (cursor.sequence() > 0 && cursor.sequence() < chainEnd.sequence()) {
             unverifiedCursors.put(pairId, cursor);
-            return cursor - 1;
+            return cursor.sequence() - 1;
         }
-        return cursor; // A logon without missed reports needs no feed.
+        return cursor.sequence(); // A logon without missed reports needs no feed.
     }
 
     /** Returns false for an outcome that must not be reported. */
     boolean checkOutcome(int pairId, OutcomeDecoder outcome) {
-        Long cursor = unverifiedCursors.remove(pairId);
+        PairCursor cursor = unverifiedCursors.remove(pairId);
         if (cursor != null) {
-            if (outcome.sequence() != cursor || differsFromCursor(pairId, outcome.timestampNanos())) {
+            if (outcome.sequence() != cursor.sequence()
+                    || (cursor.timestampNanos() != Cursors.NO_TIMESTAMP
+                            && cursor.timestampNanos() != outcome.timestampNanos())) {
                 divergedPairIds.add(pairId);
                 loginInvalid = true;
             }
@@ -71,12 +74,6 @@ final class CursorCheck {
             onRebuilt.accept(rebuild);
         }
         return true;
-    }
-
-    /** A timestamp of 0 is unknown. */
-    private boolean differsFromCursor(int pairId, long timestampNanos) {
-        long cursorNanos = state.getCursorTimestampNanos(pairId);
-        return cursorNanos != 0 && timestampNanos != 0 && timestampNanos != cursorNanos;
     }
 
     /** The replay has ended. */

@@ -20,6 +20,7 @@ import io.beacon.protocol.codec.RefusalReason;
 import java.util.Deque;
 import java.util.LinkedList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -233,8 +234,8 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
-    public long selectCursor(int pairId, long requestedCursor, long chainEnd, long chainEndTimestampNanos) {
-        return cursorCheck.selectCursor(pairId, requestedCursor, chainEnd, chainEndTimestampNanos);
+    public OptionalLong selectReplayCursor(PairCursor requested, PairCursor chainEnd, long firstAmbiguousSequence) {
+        return OptionalLong.of(cursorCheck.selectReplayCursor(requested, chainEnd, firstAmbiguousSequence));
     }
 
     @Override

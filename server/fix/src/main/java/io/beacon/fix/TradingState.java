@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.beacon.gateway.LoginRequest;
 import io.beacon.gateway.PairCursor;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.Rejections;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
@@ -142,7 +143,7 @@ final class TradingState {
             case CORE_LOGIN -> {
                 List<PairCursor> cursors = new ArrayList<>();
                 for (int count = record.readInt(); count > 0; count--) {
-                    cursors.add(new PairCursor(record.readInt(), record.readLong()));
+                    cursors.add(new PairCursor(record.readInt(), record.readLong(), Cursors.NO_TIMESTAMP));
                 }
                 applyLogin(record.readLong(), cursors);
             }
@@ -152,7 +153,8 @@ final class TradingState {
 
     LoginRequest createLoginRequest(String apiKey, boolean cancelOnDisconnect) {
         List<PairCursor> cursors = new ArrayList<>();
-        cursorsByPairId.forEach((pairId, sequence) -> cursors.add(new PairCursor(pairId, sequence)));
+        cursorsByPairId.forEach(
+                (pairId, sequence) -> cursors.add(new PairCursor(pairId, sequence, getCursorTimestampNanos(pairId))));
         return new LoginRequest(
                 apiKey,
                 cancelOnDisconnect,

@@ -64,6 +64,7 @@ final class BinaryAdapter {
         private final Connection connection;
         private final Session session;
         private long replaySinceNanos;
+        private boolean sendsCursorTimestamps;
 
         Client(Connection connection) {
             this.connection = connection;
@@ -71,7 +72,8 @@ final class BinaryAdapter {
         }
 
         @Override
-        public void onLogin(LoginRequest request) {
+        public void onLogin(LoginRequest request, boolean hasTimestamps) {
+            sendsCursorTimestamps = hasTimestamps;
             session.startLogin(request.withReplaySinceNanos(replaySinceNanos));
         }
 
@@ -128,7 +130,7 @@ final class BinaryAdapter {
 
         @Override
         public void sendLoginAccepted(Session acceptedSession, List<PairCursor> cursors) {
-            encoder.sendLoginAccepted(connection, acceptedSession, cursors);
+            encoder.sendLoginAccepted(connection, acceptedSession, cursors, sendsCursorTimestamps);
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.beacon.gateway;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CancelOrderDecoder;
 import io.beacon.protocol.codec.EntryType;
@@ -27,7 +28,8 @@ import org.agrona.sbe.MessageDecoderFlyweight;
  */
 final class BinaryDecoder {
     interface Listener {
-        void onLogin(LoginRequest request);
+        /** hasTimestamps is whether the elements of the cursors group have that field, even if the group is empty. */
+        void onLogin(LoginRequest request, boolean hasTimestamps);
 
         /** The fields are valid only during the call. */
         void onCommand(CommandFields fields);
@@ -75,7 +77,7 @@ final class BinaryDecoder {
             case ReplaceOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeReplaceOrder());
             case MassCancelDecoder.TEMPLATE_ID -> listener.onCommand(decodeMassCancel());
             case ListOrdersDecoder.TEMPLATE_ID -> listener.onCommand(decodeListOrders());
-            case LoginDecoder.TEMPLATE_ID -> listener.onLogin(decodeLogin(buffer, offset + length));
+            case LoginDecoder.TEMPLATE_ID -> decodeLogin(buffer, offset + length, listener);
             case HeartbeatDecoder.TEMPLATE_ID -> listener.onHeartbeat();
             case ReadinessCheckDecoder.TEMPLATE_ID -> listener.onReadinessCheck();
             case ReplaySinceDecoder.TEMPLATE_ID -> {
@@ -131,7 +133,7 @@ final class BinaryDecoder {
         return fields;
     }
 
-    private LoginRequest decodeLogin(DirectBuffer buffer, int endOffset) throws MalformedFrameException {
+    private void decodeLogin(DirectBuffer buffer, int endOffset, Listener listener) throws MalformedFrameException {
         wrapBlock(login, LoginDecoder.instanceIdEncodingOffset());
         boolean hasInstanceId = header.blockLength() >= LoginDecoder.completeCursorsEncodingOffset();
         if (login.cancelOnDisconnectRaw() > 1) {
@@ -140,19 +142,23 @@ final class BinaryDecoder {
         requireBytes("cursors header", GroupSizeEncodingDecoder.ENCODED_LENGTH, endOffset - login.limit());
         GroupSizeEncodingDecoder group = new GroupSizeEncodingDecoder().wrap(buffer, login.limit());
         if (group.numInGroup() > 0) {
-            requireBytes("cursor", LoginDecoder.CursorsDecoder.sbeBlockLength(), group.blockLength());
+            requireBytes("cursor", LoginDecoder.CursorsDecoder.timestampNanosEncodingOffset(), group.blockLength());
         }
         long groupLength = group.encodedLength() + (long) group.blockLength() * group.numInGroup();
         requireBytes("cursors", groupLength, endOffset - login.limit());
+        boolean hasTimestamps = group.blockLength() >= LoginDecoder.CursorsDecoder.sbeBlockLength();
         List<PairCursor> cursors = new ArrayList<>();
         for (LoginDecoder.CursorsDecoder cursor : login.cursors()) {
-            cursors.add(new PairCursor(cursor.pairId(), cursor.sequence()));
+            cursors.add(new PairCursor(
+                    cursor.pairId(),
+                    cursor.sequence(),
+                    hasTimestamps ? cursor.timestampNanos() : Cursors.NO_TIMESTAMP));
         }
         requireBytes("apiKey length", LoginDecoder.apiKeyHeaderLength(), endOffset - login.limit());
         int availableBytes = endOffset - login.limit() - LoginDecoder.apiKeyHeaderLength();
         long keyLength = Integer.toUnsignedLong(buffer.getInt(login.limit(), LITTLE_ENDIAN));
         requireBytes("apiKey", keyLength, Math.min(availableBytes, MAX_API_KEY_LENGTH));
-        return new LoginRequest(
+        LoginRequest request = new LoginRequest(
                 login.apiKey(),
                 login.cancelOnDisconnectRaw() == 1,
                 login.previousGeneration(),
@@ -163,6 +169,7 @@ final class BinaryDecoder {
                 hasInstanceId ? login.instanceId() : 0,
                 hasInstanceId ? login.attemptNumber() : 0,
                 header.blockLength() >= LoginDecoder.BLOCK_LENGTH && login.completeCursorsRaw() == 1);
+        listener.onLogin(request, hasTimestamps);
     }
 
     private void wrapBlock(MessageDecoderFlyweight decoder, int blockLength) throws MalformedFrameException {

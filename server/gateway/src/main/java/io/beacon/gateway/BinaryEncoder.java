@@ -65,16 +65,20 @@ final class BinaryEncoder {
         sendMessage(connection);
     }
 
-    void sendLoginAccepted(Connection connection, Session session, List<PairCursor> cursors) {
-        LoginAcceptedEncoder.CursorsEncoder group = message.beginMessage(new LoginAcceptedEncoder())
+    void sendLoginAccepted(Connection connection, Session session, List<PairCursor> cursors, boolean withTimestamps) {
+        LoginAcceptedEncoder login = message.beginMessage(new LoginAcceptedEncoder())
                 .sessionId(session.getSessionId())
                 .accountId(session.getAccountId())
                 .generation(session.getGeneration())
                 .firstRequestSequence(session.getNextRequestSequence())
-                .maxUnresolvedCount(session.getMaxUnresolvedCount())
-                .cursorsCount(cursors.size());
+                .maxUnresolvedCount(session.getMaxUnresolvedCount());
+        LoginAcceptedEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
         for (PairCursor cursor : cursors) {
             group.next().pairId(cursor.pairId()).sequence(cursor.sequence());
+        }
+        if (withTimestamps) {
+            LoginAcceptedEncoder.CursorTimestampsEncoder timestamps = login.cursorTimestampsCount(cursors.size());
+            cursors.forEach(cursor -> timestamps.next().timestampNanos(cursor.timestampNanos()));
         }
         sendMessage(connection);
     }

@@ -2,6 +2,7 @@ package io.beacon.gateway;
 
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
@@ -19,6 +20,7 @@ final class MissedOutcomes implements FeedLinks.Reader {
     /**
      * The outcomes in (cursor, lastSequence] of a pair, from the first one that is not older than minTimestampNanos. That one
      * follows all that are older than stopTimestampNanos. With exactCursor, cursor must be the sequence of an outcome in the chain.
+     * Unless cursorTimestampNanos is 0, that outcome is read too, and must have this timestamp.
      */
     record Range(
             int pairId,
@@ -26,7 +28,8 @@ final class MissedOutcomes implements FeedLinks.Reader {
             long lastSequence,
             long minTimestampNanos,
             long stopTimestampNanos,
-            boolean exactCursor) {
+            boolean exactCursor,
+            long cursorTimestampNanos) {
         /** fence is the outcome of a SESSION_FENCE, which bounds the decreases of the pair's timestamps. */
         static Range createReplayRange(int pairId, OutcomeDecoder fence, long minTimestampNanos) {
             long decreaseNanos = minTimestampNanos > fence.filledQuantity() ? 0 : fence.remainingQuantity();
@@ -36,7 +39,8 @@ final class MissedOutcomes implements FeedLinks.Reader {
                     fence.previousSessionSequence(),
                     minTimestampNanos,
                     minTimestampNanos - decreaseNanos,
-                    false);
+                    false,
+                    Cursors.NO_TIMESTAMP);
         }
     }
 
@@ -62,7 +66,7 @@ final class MissedOutcomes implements FeedLinks.Reader {
         this.range = range;
         this.maxSlotCount = maxSlotCount;
         this.progressListener = progressListener;
-        cursor = range.cursor();
+        cursor = range.cursorTimestampNanos() == Cursors.NO_TIMESTAMP ? range.cursor() : range.cursor() - 1;
         payload = resources.feedLinks().outcomeDecoder;
         read = resources.feedLinks().openRead(range.pairId(), this);
         read.sendRequest();
@@ -72,10 +76,10 @@ final class MissedOutcomes implements FeedLinks.Reader {
         return outcomes.isEmpty() && cursor == range.lastSequence();
     }
 
-    /** Returns the range's exact cursor once the chain is known to skip it, or null. The range then yields no outcome. */
+    /** Returns the range's exact cursor once the chain is known to lack its outcome, or null. The range then yields no outcome. */
     @Nullable
     PairCursor findInvalidCursor() {
-        return cursorInvalid ? new PairCursor(range.pairId(), range.cursor()) : null;
+        return cursorInvalid ? new PairCursor(range.pairId(), range.cursor(), range.cursorTimestampNanos()) : null;
     }
 
     int getSlotCount() {
@@ -103,7 +107,7 @@ final class MissedOutcomes implements FeedLinks.Reader {
 
     @Override
     public void encodeRequest(MessageBuffer message, int requestId) {
-        requestedCount = maxSlotCount - outcomes.getSlotCount();
+        requestedCount = maxSlotCount - outcomes.getSlotCount() + (cursor < range.cursor() ? 1 : 0);
         message.beginMessage(new ReadSessionOutcomesEncoder())
                 .pairId(range.pairId())
                 .requestId(requestId)
@@ -132,12 +136,16 @@ final class MissedOutcomes implements FeedLinks.Reader {
             outcome.wrap(payload.getOutcomes(), outcomeOffset);
             // A refusal rests on the absence of an ack, so the chain links are checked instead of the batch's cursors.
             if (outcome.sequence() > cursor && outcome.previousSessionSequence() <= cursor) {
-                if (range.exactCursor() && outcome.previousSessionSequence() < cursor) {
+                if (contradictsCursor()) {
                     cursorInvalid = true;
                     progressListener.run();
                     return;
                 }
-                storeOutcome(batch);
+                if (outcome.sequence() > range.cursor()) {
+                    storeOutcome(batch);
+                }
+                cursor = outcome.sequence();
+                requestedCount--;
             }
         }
         boolean feedIsWalking = endOffset == 0 && batch.previousCursor() == cursor && batch.cursor() == cursor;
@@ -155,6 +163,14 @@ final class MissedOutcomes implements FeedLinks.Reader {
         progressListener.run();
     }
 
+    /** Returns whether outcome, which is the next of the chain, shows that the range's cursor is from another history. */
+    private boolean contradictsCursor() {
+        if (cursor < range.cursor()) {
+            return outcome.sequence() != range.cursor() || outcome.timestampNanos() != range.cursorTimestampNanos();
+        }
+        return range.exactCursor() && outcome.previousSessionSequence() < cursor;
+    }
+
     private void storeOutcome(OutcomeBatchDecoder batch) {
         Slot slot = slotPool.acquireSlot();
         slot.storeOutcome(range.pairId(), batch.partitionId(), batch.epoch(), outcome.buffer(), outcome.offset());
@@ -163,7 +179,5 @@ final class MissedOutcomes implements FeedLinks.Reader {
             default -> 0;
         };
         outcomes.addLast(slot);
-        cursor = outcome.sequence();
-        requestedCount--;
     }
 }

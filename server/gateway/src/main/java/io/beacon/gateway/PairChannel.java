@@ -83,6 +83,10 @@ final class PairChannel implements PairSubscription.Listener {
         return subscription.getOwnerPartitionId();
     }
 
+    long getFirstAmbiguousSequence() {
+        return subscription.getFirstAmbiguousSequence();
+    }
+
     boolean hasOwner() {
         return subscription.canSendCommands();
     }

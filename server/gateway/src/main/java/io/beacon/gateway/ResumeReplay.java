@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -65,7 +66,8 @@ final class ResumeReplay {
     /** chainEnds has every pair on which the session has outcomes, and for which the client has sent no cursor. */
     void searchUnnamedPairs(List<PairCursor> chainEnds) {
         List<MissedOutcomes> added = chainFactory.apply(chainEnds.stream()
-                .map(end -> new MissedOutcomes.Range(end.pairId(), 0, end.sequence(), 0, 0, false))
+                .map(end ->
+                        new MissedOutcomes.Range(end.pairId(), 0, end.sequence(), 0, 0, false, Cursors.NO_TIMESTAMP))
                 .toList());
         chains.addAll(added);
         unnamedChains.addAll(added);

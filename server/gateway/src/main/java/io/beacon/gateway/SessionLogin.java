@@ -1,6 +1,7 @@
 package io.beacon.gateway;
 
 import io.beacon.cluster.Feature;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
@@ -8,9 +9,10 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * deferred until after LoginAccepted.
  */
 final class SessionLogin {
-    private static final long NO_CURSOR = -1;
 
     /** The connection position of a login that its nonce or its previous generation orders. */
     private static final long NEWEST_POSITION = Long.MAX_VALUE;
@@ -31,7 +32,7 @@ final class SessionLogin {
     private final ShardResources resources;
     private final Session session;
     private final LoginRequest request;
-    private final Long2LongHashMap cursorsByPairId = new Long2LongHashMap(NO_CURSOR);
+    private final Int2ObjectHashMap<PairCursor> cursorsByPairId = new Int2ObjectHashMap<>();
     private final List<PairCursor> unnamedCursors = new ArrayList<>();
     private final List<MissedOutcomes.Range> missedRanges = new ArrayList<>();
     private final SlotQueue deferredReports = new SlotQueue();
@@ -51,7 +52,7 @@ final class SessionLogin {
         this.request = request;
         resources = manager.getResources();
         for (PairCursor cursor : request.cursors()) {
-            cursorsByPairId.put(cursor.pairId(), cursor.sequence());
+            cursorsByPairId.put(cursor.pairId(), cursor);
         }
     }
 
@@ -149,37 +150,54 @@ final class SessionLogin {
     }
 
     void onFenceOutcome(SessionPair sessionPair, OutcomeDecoder fence) {
-        long chainEnd = fence.previousSessionSequence();
         int pairId = sessionPair.channel.getPairId();
-        long cursor = cursorsByPairId.get(pairId);
-        if (cursor > 0) {
-            cursor = session.getTransport().selectCursor(pairId, cursor, chainEnd, fence.orderId());
-        }
-        if (cursor > chainEnd) {
-            session.disconnect(
-                    DisconnectReason.PROTOCOL_ERROR,
-                    "cursor is past the session's last outcome: pairId=" + pairId + ", sequence=" + cursor
-                            + ", lastSequence=" + chainEnd);
+        PairCursor chainEnd = new PairCursor(pairId, fence.previousSessionSequence(), fence.orderId());
+        PairCursor cursor = cursorsByPairId.get(pairId);
+        if (cursor != null && !tryAddMissedRange(cursor, chainEnd, sessionPair.channel.getFirstAmbiguousSequence())) {
             return;
         }
         sessionPair.recordFence(fence);
-        if (chainEnd == 0) {
+        if (chainEnd.sequence() == 0) {
             session.removeUnusedPair(pairId);
-        } else if (cursor == NO_CURSOR) {
-            unnamedCursors.add(new PairCursor(pairId, chainEnd));
+        } else if (cursor == null) {
+            unnamedCursors.add(chainEnd);
             if (request.replaySinceNanos() > 0) {
                 missedRanges.add(MissedOutcomes.Range.createReplayRange(pairId, fence, request.replaySinceNanos()));
             }
-        } else if (cursor < chainEnd) {
-            // A login without state may name any sequence, and a transport that changes the cursor verifies it itself.
-            boolean exactCursor = request.previousGeneration() > 0 && cursor == cursorsByPairId.get(pairId);
-            missedRanges.add(new MissedOutcomes.Range(pairId, cursor, chainEnd, 0, 0, exactCursor));
         }
         pendingFencePairIds.remove(pairId);
         manager.getLoginScheduler().releaseFence(pairId);
         if (pendingFencePairIds.isEmpty()) {
             startReplay();
         }
+    }
+
+    /** Disconnects and returns false if cursor is not a position in the session's chain, as far as the fence shows. */
+    private boolean tryAddMissedRange(PairCursor cursor, PairCursor chainEnd, long firstAmbiguousSequence) {
+        OptionalLong selected = session.getTransport().selectReplayCursor(cursor, chainEnd, firstAmbiguousSequence);
+        String error = selected.isPresent() ? null : cursor.findError(chainEnd, firstAmbiguousSequence);
+        if (error != null) {
+            session.disconnect(DisconnectReason.PROTOCOL_ERROR, error);
+            return false;
+        }
+        long sequence = selected.orElse(cursor.sequence());
+        if (sequence < chainEnd.sequence()) {
+            // A login without state may name any sequence. The outcome at an old cursor may need a regeneration, so it
+            // is read only if
+            // the pair has discarded a history.
+            boolean exactCursor = selected.isEmpty() && request.previousGeneration() > 0;
+            boolean readsCursor =
+                    selected.isEmpty() && sequence > 0 && firstAmbiguousSequence != Cursors.NO_AMBIGUOUS_SEQUENCE;
+            missedRanges.add(new MissedOutcomes.Range(
+                    cursor.pairId(),
+                    sequence,
+                    chainEnd.sequence(),
+                    0,
+                    0,
+                    exactCursor,
+                    readsCursor ? cursor.timestampNanos() : Cursors.NO_TIMESTAMP));
+        }
+        return true;
     }
 
     void deferReport(int pairId, int partitionId, long epoch, DirectBuffer buffer, int offset) {

@@ -3,6 +3,7 @@ package io.beacon.gateway;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.List;
+import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 
 /**
@@ -25,9 +26,14 @@ public interface SessionTransport {
         return positiveRandomNonce;
     }
 
-    /** Returns the sequence after which a pair's replay starts. A result above chainEnd ends the login. */
-    default long selectCursor(int pairId, long requestedCursor, long chainEnd, long chainEndTimestampNanos) {
-        return requestedCursor;
+    /**
+     * A transport whose client cannot discard a cursor checks the history itself, and returns the sequence after which the pair's replay
+     * starts. By default, a cursor that may be from a discarded history ends the login.
+     *
+     * @param chainEnd the session's last outcome on the pair
+     */
+    default OptionalLong selectReplayCursor(PairCursor requested, PairCursor chainEnd, long firstAmbiguousSequence) {
+        return OptionalLong.empty();
     }
 
     /** Returns whether the gateway itself keeps the cursors, so that they name the pair of every unresolved command. */

@@ -162,7 +162,7 @@ class MalformedInputTest {
         int commandCount;
 
         @Override
-        public void onLogin(LoginRequest request) {
+        public void onLogin(LoginRequest request, boolean hasTimestamps) {
             loginCount += request.findError() == null ? 1 : 0;
         }
 

@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeBatchEncoder;
@@ -64,6 +65,7 @@ final class OutcomeBatches {
             }
         }
         message.beginMessage(new OutcomeBatchEncoder())
+                .firstAmbiguousSequence(Cursors.NO_AMBIGUOUS_SEQUENCE)
                 .entrySequence(0)
                 .entryTimestampNanos(0)
                 .pairId(pair.pairId)

@@ -4,7 +4,6 @@ import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
 import io.beacon.feed.FeedNode;
 import io.beacon.feed.FeedSettings;
-import io.beacon.feed.LostSequences;
 import io.beacon.websocket.MarketDataServer;
 import io.beacon.websocket.MarketDataSettings;
 import java.util.concurrent.CompletableFuture;
@@ -45,13 +44,13 @@ final class FeedRole implements NodeRole {
 
         CompletableFuture<FeedNode> startedNode = new CompletableFuture<>();
         AtomicReference<@Nullable MarketDataServer> marketData = new AtomicReference<>();
-        LostSequences lostSequences = new LostSequences();
+
         context.startRestartingEnvironment("market-data", environment -> {
             MarketDataServer server =
                     new MarketDataServer(environment, context::getCatalog, context.getMember(), marketDataSettings);
             server.setCatalogCheck(
                     () -> startedNode.isDone() && startedNode.join().isCatalogCurrent());
-            server.setLostSequences(lostSequences);
+
             server.start();
             marketData.set(server);
         });
@@ -59,7 +58,7 @@ final class FeedRole implements NodeRole {
             FeedNode node = new FeedNode(
                     environment, context.getCatalog(), context.getMember(), context.createApiKeys(), settings);
             node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
-            node.setLostSequences(lostSequences);
+
             node.setMarketDataProblemSource(() -> {
                 MarketDataServer server = marketData.get();
                 return server == null ? null : server.getDegradedReason();

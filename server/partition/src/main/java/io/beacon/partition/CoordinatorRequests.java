@@ -14,6 +14,7 @@ import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
 import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.CommittedEntryDecoder;
 import io.beacon.protocol.codec.DelegateCheckpointsDecoder;
 import io.beacon.protocol.codec.FollowPairDecoder;
@@ -98,6 +99,12 @@ final class CoordinatorRequests {
                     request.pairId(),
                     request.requiredLogId(),
                     new EntryMark(request.requiredSequence(), request.requiredTimestampNanos()));
+            PairDefinition definition = request.lossAccepted() == BooleanType.TRUE
+                    ? context.getCatalog().findPair(request.pairId())
+                    : null;
+            if (definition != null) {
+                context.getJournal(definition).recordAcceptedLoss();
+            }
             pair.requestTakeover(
                     request.observedEpoch(),
                     new EntryMark(request.observedSequence(), request.observedTimestampNanos()),

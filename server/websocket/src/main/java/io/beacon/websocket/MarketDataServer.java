@@ -7,7 +7,6 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairIndex;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.feed.FeedResources;
-import io.beacon.feed.LostSequences;
 import io.beacon.protocol.Records;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
@@ -47,7 +46,7 @@ public final class MarketDataServer {
     final DeferredRequests deferredRequests = new DeferredRequests();
     final PairIndex pairs;
     int subscriptionCount;
-    LostSequences lostSequences = new LostSequences();
+
     final MessageLog.Retention retention;
     final FeedResources followerResources;
 
@@ -79,11 +78,6 @@ public final class MarketDataServer {
     /** Sets the source of {@link io.beacon.feed.FeedNode#isCatalogCurrent}. */
     public void setCatalogCheck(BooleanSupplier check) {
         catalogCheck = check;
-    }
-
-    /** Shares the record with the {@link io.beacon.feed.FeedNode} of this process. */
-    public void setLostSequences(LostSequences shared) {
-        lostSequences = shared;
     }
 
     /** See {@link FeedResources#getDegradedReason}. */
@@ -197,9 +191,7 @@ public final class MarketDataServer {
             levelCount += book.getLevelCount();
             String failure = book.getFailure();
             if (failure != null) {
-                if (book.hasLostEntries()) {
-                    lostSequences.recordLoss(book.pair.getPairId(), book.getSequence());
-                }
+
                 levelCount -= book.getLevelCount();
                 book.close();
                 books.remove(index--);

@@ -2,6 +2,7 @@ package io.beacon.websocket;
 
 import io.beacon.cluster.DecimalPair;
 import io.beacon.feed.BookFollower;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.Side;
 import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.JsonOutput;
@@ -101,13 +102,16 @@ final class PublishedBook implements BookFollower.Listener {
         return follower.getFailure();
     }
 
-    boolean hasLostEntries() {
-        return follower.hasLostEntries();
+    /** See {@link BookFollower#isCursorCurrent}. */
+    boolean isCursorCurrent(long sequence, long historyId) {
+        return follower.isCursorCurrent(sequence, historyId);
     }
 
-    /** Returns whether a subscriber may have sequence from lost entries. */
-    boolean mayBeLost(long sequence) {
-        return server.lostSequences.isAmbiguous(pair.getPairId(), sequence);
+    /** Writes the fields with which a subscriber can continue after sequence. */
+    JsonOutput writeCursor(long sequence) {
+        output.writeInteger(Field.SEQUENCE, sequence);
+        long historyId = follower.getHistoryId(sequence);
+        return historyId == Cursors.NO_TIMESTAMP ? output : output.writeIdentifier(Field.HISTORY_ID, historyId);
     }
 
     boolean isClosed() {
@@ -215,10 +219,8 @@ final class PublishedBook implements BookFollower.Listener {
     }
 
     private JsonOutput beginLogMessage(String type, MessageLog log) {
-        return output.beginMessage(type)
-                .writeString(Field.SYMBOL, pair.getSymbol())
-                .writeInteger(Field.SEQUENCE, getSequence())
-                .writeInteger(Field.PREVIOUS_SEQUENCE, log.getLastSequence());
+        output.beginMessage(type).writeString(Field.SYMBOL, pair.getSymbol());
+        return writeCursor(getSequence()).writeInteger(Field.PREVIOUS_SEQUENCE, log.getLastSequence());
     }
 
     private void writeTrade(Trade trade) {

@@ -22,6 +22,7 @@ import io.beacon.cluster.PairIndex;
 import io.beacon.gateway.CommandFields;
 import io.beacon.gateway.LoginRequest;
 import io.beacon.gateway.PairCursor;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
@@ -34,19 +35,25 @@ import io.beacon.websocketprotocol.Labels;
 import io.beacon.websocketprotocol.MessageException;
 import io.beacon.websocketprotocol.PairMessages;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a parsed message to a login or a command. It checks representation; the matcher checks ranges. */
 final class RequestDecoder {
     private static final int NO_PAIR_ID = -1;
     private static final int UNKNOWN_PAIR_ID = Integer.MAX_VALUE;
-    private static final long COMMAND_FIELDS = Field.createSet(TYPE, REQUEST_ID, SYMBOL);
-    private static final long NEW_ORDER_FIELDS =
-            Field.createSet(SIDE, ORDER_TYPE, SELF_TRADE_PREVENTION, CLIENT_ORDER_ID, PRICE, QUANTITY);
-    private static final long REPLACE_FIELDS = Field.createSet(CLIENT_ORDER_ID, NEW_CLIENT_ORDER_ID, PRICE, QUANTITY);
-    private static final long LOGIN_FIELDS = Field.createSet(
+    private static final Set<Field> NEW_ORDER_FIELDS = EnumSet.of(
+            TYPE, REQUEST_ID, SYMBOL, SIDE, ORDER_TYPE, SELF_TRADE_PREVENTION, CLIENT_ORDER_ID, PRICE, QUANTITY);
+    private static final Set<Field> REPLACE_FIELDS =
+            EnumSet.of(TYPE, REQUEST_ID, SYMBOL, CLIENT_ORDER_ID, NEW_CLIENT_ORDER_ID, PRICE, QUANTITY);
+    private static final Set<Field> ORDER_REFERENCE_FIELDS = EnumSet.of(TYPE, REQUEST_ID, SYMBOL, CLIENT_ORDER_ID);
+    private static final Set<Field> MASS_CANCEL_FIELDS = EnumSet.of(TYPE, REQUEST_ID, SYMBOL, SIDE);
+    private static final Set<Field> ALL_PAIRS_LIST_FIELDS = EnumSet.of(TYPE, REQUEST_ID, Field.PAIR_COUNT);
+    private static final Set<Field> ALL_PAIRS_CANCEL_FIELDS = EnumSet.of(TYPE, REQUEST_ID, Field.PAIR_COUNT, SIDE);
+    private static final Set<Field> LOGIN_FIELDS = EnumSet.of(
             TYPE,
             API_KEY,
             CANCEL_ON_DISCONNECT,
@@ -54,6 +61,7 @@ final class RequestDecoder {
             FIRST_UNRESOLVED_REQUEST_ID,
             UNRESOLVED_COUNT,
             CURSORS,
+            Field.CURSOR_TIMESTAMPS,
             Field.REPLAY_SINCE_NANOS,
             Field.INSTANCE_ID,
             Field.ATTEMPT_NUMBER,
@@ -74,13 +82,17 @@ final class RequestDecoder {
         int generation = (int) input.getOptionalInteger(PREVIOUS_GENERATION, RequestSequences.MAX_GENERATION);
         long firstRequestId = input.getOptionalInteger(FIRST_UNRESOLVED_REQUEST_ID, RequestSequences.MAX_COUNTER);
         List<PairCursor> cursors = new ArrayList<>();
+        Map<String, Long> timestamps = input.getCursorTimestamps();
         for (Map.Entry<String, Long> cursor : input.getCursors().entrySet()) {
             DecimalPair pair = pairs.findPair(cursor.getKey());
             if (pair == null) {
                 throw MessageException.createForField(
                         ErrorCode.UNKNOWN_PAIR, CURSORS, "has a symbol that this gateway does not know");
             }
-            cursors.add(new PairCursor(pair.getPairId(), cursor.getValue()));
+            cursors.add(new PairCursor(
+                    pair.getPairId(),
+                    cursor.getValue(),
+                    timestamps.getOrDefault(cursor.getKey(), Cursors.NO_TIMESTAMP)));
         }
         return new LoginRequest(
                 input.getString(API_KEY),
@@ -101,15 +113,15 @@ final class RequestDecoder {
             case "new_order" -> decodeNewOrder(beginCommand(EntryType.NEW_ORDER, requestSequence, NEW_ORDER_FIELDS));
             case "replace" -> decodeReplace(beginCommand(EntryType.REPLACE, requestSequence, REPLACE_FIELDS));
             case "cancel" -> {
-                beginCommand(EntryType.CANCEL, requestSequence, CLIENT_ORDER_ID.bit);
+                beginCommand(EntryType.CANCEL, requestSequence, ORDER_REFERENCE_FIELDS);
                 fields.clientOrderId = input.getIdentifier(CLIENT_ORDER_ID);
             }
             case "mass_cancel" -> {
-                beginCommand(EntryType.MASS_CANCEL, requestSequence, SIDE.bit);
+                beginCommand(EntryType.MASS_CANCEL, requestSequence, MASS_CANCEL_FIELDS);
                 fields.side = input.getConstant(SIDE, Labels.SIDES, Side.NONE).value();
             }
             case "list_orders" -> {
-                beginCommand(EntryType.LIST_ORDERS, requestSequence, CLIENT_ORDER_ID.bit);
+                beginCommand(EntryType.LIST_ORDERS, requestSequence, ORDER_REFERENCE_FIELDS);
                 fields.clientOrderId = input.getOptionalIdentifier(CLIENT_ORDER_ID);
             }
             default ->
@@ -129,7 +141,7 @@ final class RequestDecoder {
             throw MessageException.createForField(
                     ErrorCode.INVALID_FIELD, TYPE, "must be mass_cancel or list_orders with pair_count");
         }
-        input.requireOnlyFields(TYPE.bit | REQUEST_ID.bit | Field.PAIR_COUNT.bit | (massCancel ? SIDE.bit : 0));
+        input.requireOnlyFields(massCancel ? ALL_PAIRS_CANCEL_FIELDS : ALL_PAIRS_LIST_FIELDS);
         if (pair == null) {
             throw MessageException.createForField(
                     ErrorCode.UNKNOWN_PAIR, Field.PAIR_COUNT, "is above the number of pairs");
@@ -145,8 +157,9 @@ final class RequestDecoder {
                 EntryType.CANCEL, requestSequence, error.code == ErrorCode.UNKNOWN_PAIR ? UNKNOWN_PAIR_ID : NO_PAIR_ID);
     }
 
-    private DecimalPair beginCommand(EntryType type, long requestSequence, long typeFields) throws MessageException {
-        input.requireOnlyFields(COMMAND_FIELDS | typeFields);
+    private DecimalPair beginCommand(EntryType type, long requestSequence, Set<Field> typeFields)
+            throws MessageException {
+        input.requireOnlyFields(typeFields);
         DecimalPair pair = PairMessages.decodePair(input, pairs);
         fields.reset(type, requestSequence, pair.getPairId());
         return pair;

@@ -13,8 +13,10 @@ import io.beacon.websocketprotocol.PairMessages;
 import io.beacon.websocketprotocol.WebSocketStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,8 +33,9 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     /** Only answers to requests can take the queue this far past SEND_LIMIT_BYTES. */
     private static final int MAX_QUEUED_BYTES = 512 << 10;
 
-    private static final long SUBSCRIPTION_FIELDS =
-            Field.createSet(Field.TYPE, Field.SYMBOL, Field.CHANNEL, Field.AFTER_SEQUENCE);
+    private static final Set<Field> TYPE_FIELD = EnumSet.of(Field.TYPE);
+    private static final Set<Field> SUBSCRIPTION_FIELDS =
+            EnumSet.of(Field.TYPE, Field.SYMBOL, Field.CHANNEL, Field.AFTER_SEQUENCE, Field.HISTORY_ID);
 
     private final MarketDataServer server;
     private final JsonInput input;
@@ -120,7 +123,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
                 case "unsubscribe" -> changeSubscription(false);
                 case "heartbeat" -> output.beginMessage("heartbeat").sendMessage(stream);
                 case "list_pairs" -> {
-                    input.requireOnlyFields(Field.TYPE.bit);
+                    input.requireOnlyFields(TYPE_FIELD);
                     checkLimits(pairListLimiter, MAX_PAIR_LISTS_PER_SECOND);
                     statuses.requireCurrentCatalog();
                     confirmPairs(this::sendPairList);
@@ -243,6 +246,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             long afterSequence = input.hasField(Field.AFTER_SEQUENCE)
                     ? input.getInteger(Field.AFTER_SEQUENCE, JsonInput.MAX_SAFE_INTEGER)
                     : Subscription.NO_SEQUENCE;
+            long historyId = input.getOptionalIdentifier(Field.HISTORY_ID);
             removeSubscription(pair, channel);
             if (subscribe && channel.equals(StatusSubscriptions.CHANNEL)) {
                 requireSubscriptionCapacity();
@@ -254,7 +258,8 @@ final class SubscriberConnection implements WebSocketStream.Listener {
                 PublishedBook book = server.openBook(pair);
                 server.subscriptionCount++;
                 book.subscriberCount++;
-                subscriptions.add(new Subscription(book, channel.equals("book"), afterSequence, output, stream));
+                subscriptions.add(
+                        new Subscription(book, channel.equals("book"), afterSequence, historyId, output, stream));
             } else {
                 beginAnswer("unsubscribed", pair, channel).sendMessage(stream);
             }

@@ -21,6 +21,7 @@ final class Subscription {
     private final JsonOutput output;
     private final WebSocketStream stream;
     private final long startNanos;
+    private final long historyId;
     /** The subscriber has everything up to here, possibly from a feed that is ahead of this one. */
     private long afterSequence;
     /** -1 until the subscription has been confirmed. */
@@ -29,10 +30,17 @@ final class Subscription {
     private long nextBidPrice = -1;
     private long nextAskPrice = -1;
 
-    Subscription(PublishedBook book, boolean levels, long afterSequence, JsonOutput output, WebSocketStream stream) {
+    Subscription(
+            PublishedBook book,
+            boolean levels,
+            long afterSequence,
+            long historyId,
+            JsonOutput output,
+            WebSocketStream stream) {
         this.book = book;
         this.levels = levels;
         this.afterSequence = afterSequence;
+        this.historyId = historyId;
         this.output = output;
         this.stream = stream;
         startNanos = book.getNanos();
@@ -77,7 +85,7 @@ final class Subscription {
     }
 
     private byte[] confirmSubscription() {
-        nextIndex = afterSequence == NO_SEQUENCE || afterSequence > book.getSequence() || book.mayBeLost(afterSequence)
+        nextIndex = afterSequence == NO_SEQUENCE || !book.isCursorCurrent(afterSequence, historyId)
                 ? -1
                 : log.findIndexAfter(afterSequence);
         boolean resumed = nextIndex >= 0;
@@ -87,18 +95,16 @@ final class Subscription {
             nextBidPrice = levels ? 0 : -1;
             nextAskPrice = nextBidPrice;
         }
-        return output.beginMessage("subscribed")
+        output.beginMessage("subscribed")
                 .writeString(Field.SYMBOL, book.pair.getSymbol())
                 .writeString(Field.CHANNEL, getChannel())
-                .writeBoolean(Field.RESUMED, resumed)
-                .writeInteger(Field.SEQUENCE, afterSequence)
-                .copyMessage();
+                .writeBoolean(Field.RESUMED, resumed);
+        return book.writeCursor(afterSequence).copyMessage();
     }
 
     private byte[] createSnapshotMessage() {
-        output.beginMessage("snapshot")
-                .writeString(Field.SYMBOL, book.pair.getSymbol())
-                .writeInteger(Field.SEQUENCE, book.getSequence());
+        output.beginMessage("snapshot").writeString(Field.SYMBOL, book.pair.getSymbol());
+        book.writeCursor(book.getSequence());
         nextBidPrice = book.writeLevels(true, nextBidPrice);
         nextAskPrice = book.writeLevels(false, nextAskPrice);
         return output.writeBoolean(Field.LAST, nextBidPrice < 0 && nextAskPrice < 0)

@@ -23,6 +23,7 @@ import io.beacon.websocketprotocol.MessageException;
 import io.beacon.websocketprotocol.PairMessages;
 import io.beacon.websocketprotocol.WebSocketStream;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.LinkedList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -97,7 +98,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
                     session.recordOutput();
                 }
                 case "list_pairs" -> {
-                    input.requireOnlyFields(Field.TYPE.bit);
+                    input.requireOnlyFields(EnumSet.of(Field.TYPE));
                     answerListPairs();
                 }
                 default -> submitCommand(type);
@@ -164,6 +165,10 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
                 .beginObject(Field.CURSORS);
         for (PairCursor cursor : cursors) {
             output.writeCursor(adapter.pairs.getPair(cursor.pairId()).getSymbol(), cursor.sequence());
+        }
+        output.endObject().beginObject(Field.CURSOR_TIMESTAMPS);
+        for (PairCursor cursor : cursors) {
+            output.writeCursorTimestamp(adapter.pairs.getPair(cursor.pairId()).getSymbol(), cursor.timestampNanos());
         }
         output.endObject().sendMessage(stream);
     }

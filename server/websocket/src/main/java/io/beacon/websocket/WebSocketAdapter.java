@@ -15,10 +15,10 @@ import io.beacon.websocketprotocol.JsonOutput;
  */
 public final class WebSocketAdapter {
     /** A login's other fields, with a key of the maximum length. */
-    private static final int LOGIN_BYTES = 640;
+    private static final int LOGIN_BYTES = 672;
 
-    /** A symbol of 32 characters, a sequence of 16 digits, and their punctuation. */
-    private static final int CURSOR_BYTES = 56;
+    /** Twice a symbol of 32 characters, a sequence of 16 digits, a timestamp of 19, and their punctuation. */
+    private static final int CURSOR_BYTES = 116;
 
     final Environment environment;
     final GatewayShard shard;

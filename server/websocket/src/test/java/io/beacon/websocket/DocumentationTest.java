@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the transcripts of the reference pages. A page must show every message in full, except for volatile values. */
 class DocumentationTest {
-    private static final List<String> VOLATILE_FIELDS = List.of("timestamp_nanos", "gateway_id");
+    private static final List<String> VOLATILE_FIELDS = List.of("timestamp_nanos", "gateway_id", "history_id");
 
     private final SimulatedVenue venue = new SimulatedVenue(1);
 
@@ -34,10 +34,12 @@ class DocumentationTest {
         JsonClient client = venue.connectClient(role, 1);
         List<String> expected = new ArrayList<>();
         List<String> actual = new ArrayList<>();
+        String historyId = "";
+        String timestamp = "";
         for (String line : Files.readAllLines(Path.of("../..", "docs", pageName))) {
             String json = line.substring(Math.max(0, line.indexOf('{'))).replace("API_KEY", venue.createKey(1));
             if (line.startsWith("> {")) {
-                client.sendText(json);
+                client.sendText(json.replace("HISTORY_ID", historyId).replace("TIMESTAMP", timestamp));
             } else if (line.startsWith("* {") || line.startsWith("+ {")) {
                 tradersByPrefix.get(line.charAt(0)).sendText(json);
                 venue.runForMillis(50);
@@ -46,7 +48,10 @@ class DocumentationTest {
                 client = venue.connectClient(role, role == Role.FEED ? 2 : 0);
             } else if (line.startsWith("< {")) {
                 expected.add(maskVolatileValues(JsonClient.parseJson(json)));
-                actual.add(maskVolatileValues(client.readMessage()));
+                JsonNode message = client.readMessage();
+                historyId = message.path("history_id").asText(historyId);
+                timestamp = message.path("timestamp_nanos").asText(timestamp);
+                actual.add(maskVolatileValues(message));
             }
         }
         venue.runForMillis(100);

@@ -3,18 +3,18 @@ package io.beacon.websocket;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MarketDataLossTest {
     @Test
@@ -41,21 +41,79 @@ class MarketDataLossTest {
     @ValueSource(booleans = {false, true})
     void shouldNotResumeAtALostSequenceThatWasReused(boolean restartsFeeds) {
         SimulatedVenue venue = new SimulatedVenue(1);
-        long lostSequence = loseSecondBid(venue, feed -> {
-                    if (restartsFeeds) {
-                        venue.getProcess(Role.FEED, feed.index()).kill();
-                        venue.startMember(feed);
-                    }
-                })
-                .getBookSequence();
-        long newSequence = placeLaterBids(venue);
+        MarketView lost = loseSecondBid(venue, feed -> {
+            if (restartsFeeds) {
+                venue.getProcess(Role.FEED, feed.index()).kill();
+                venue.startMember(feed);
+            }
+        });
+        MarketView current = placeLaterBids(venue);
 
-        assertThat(isResumed(venue, "book", lostSequence)).isFalse();
-        assertThat(isResumed(venue, "book", newSequence)).isTrue();
+        assertThat(isResumed(venue, "book", lost.getBookSequence())).isFalse();
+        assertThat(isResumed(venue, "book", lost.getBookSequence(), lost.historyId))
+                .isFalse();
+        assertThat(isResumed(venue, "book", current.getBookSequence(), lost.historyId))
+                .isFalse();
+        assertThat(isResumed(venue, "book", current.getBookSequence(), current.historyId))
+                .isTrue();
+    }
+
+    /** The session's cursor is its last outcome, or has missed reports after it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldResumeASessionOnlyWithTheTimestampOfTheCurrentHistory(boolean missesReports) {
+        SimulatedVenue venue = new SimulatedVenue(1);
+        loseSecondBid(venue, feed -> {});
+        JsonNode ack = placeBid(venue, 2, "300.00");
+        if (missesReports) {
+            JsonClient seller = venue.logIn(3);
+            seller.sendOrder("BTC-USD", "sell", 1, "300.00", "1");
+            seller.expectMessage("{'type':'accepted'}");
+        }
+        long timestampNanos = ack.required("timestamp_nanos").asLong();
+
+        resumeSession(venue, 2, ack, 0).expectDisconnect("protocol_error", false);
+        resumeSession(venue, 2, ack, timestampNanos - 1).expectDisconnect("protocol_error", false);
+        JsonClient resumed = resumeSession(venue, 2, ack, timestampNanos);
+
+        if (missesReports) {
+            resumed.expectMessage("{'type':'fill'}");
+        }
+        resumed.expectMessage("{'type':'login_accepted'}");
     }
 
     @Test
-    @ExpectedToFail(value = "a cursor does not name its history", withExceptions = BrokenPromiseException.class)
+    void shouldNeedAnIdentifierOnlyForTheSequencesAfterARestore() throws IOException {
+        SimulatedVenue venue = new SimulatedVenue(1);
+        JsonNode earlierAck = placeBid(venue, 1, "100.00");
+        for (Member journal : venue.catalog.getMembers(Role.JOURNAL)) {
+            venue.getProcess(Role.JOURNAL, journal.index()).kill();
+            venue.world
+                    .getHost(journal.host())
+                    .getDisk()
+                    .openDisk()
+                    .openFile("journal/wal/restored")
+                    .close();
+            venue.startMember(journal);
+        }
+        for (Member partition : venue.catalog.getMembers(Role.PARTITION)) {
+            venue.getProcess(Role.PARTITION, partition.index()).kill();
+            venue.startMember(partition);
+        }
+        venue.runForMillis(10_000);
+        JsonNode laterAck = placeBid(venue, 2, "200.00");
+        MarketView view = placeLaterBids(venue);
+
+        resumeSession(venue, 1, earlierAck, 0).expectMessage("{'type':'login_accepted'}");
+        resumeSession(venue, 2, laterAck, 0).expectDisconnect("protocol_error", false);
+        assertThat(isResumed(venue, "trades", earlierAck.required("sequence").asLong()))
+                .isTrue();
+        assertThat(isResumed(venue, "trades", view.getBookSequence())).isFalse();
+        assertThat(isResumed(venue, "trades", view.getBookSequence(), view.historyId))
+                .isTrue();
+    }
+
+    @Test
     void shouldNotResumeAtAReusedSequenceOnAnEmptiedFeed() {
         SimulatedVenue venue = new SimulatedVenue(1);
         long lostSequence = loseSecondBid(venue, feed -> {
@@ -89,8 +147,8 @@ class MarketDataLossTest {
         client.expectMessage("{'type':'refused','code':'unavailable'}");
     }
 
-    /** Returns the book's sequence afterwards. The feed retains the updates, because it has a subscriber. */
-    private static long placeLaterBids(SimulatedVenue venue) {
+    /** The feed retains the updates, because it has a subscriber. */
+    private static MarketView placeLaterBids(SimulatedVenue venue) {
         MarketView view = new MarketView(venue, 1);
         view.waitUntilComplete();
         for (int sessionId = 3; sessionId < 10; sessionId++) {
@@ -98,13 +156,17 @@ class MarketDataLossTest {
         }
         venue.runForMillis(100);
         assertThat(view.updateLevels()).containsKey("buy 300.00");
-        return view.getBookSequence();
+        return view;
     }
 
     private static boolean isResumed(SimulatedVenue venue, String channel, long afterSequence) {
+        return isResumed(venue, channel, afterSequence, null);
+    }
+
+    private static boolean isResumed(SimulatedVenue venue, String channel, long afterSequence, String historyId) {
         JsonClient client = venue.connectClient(Role.FEED, 1);
         client.sendText("{'type':'subscribe','symbol':'BTC-USD','channel':'" + channel + "','after_sequence':"
-                + afterSequence + "}");
+                + afterSequence + (historyId == null ? "" : ",'history_id':'" + historyId + "'") + "}");
         return client.expectMessage("{'type':'subscribed'}").required("resumed").booleanValue();
     }
 
@@ -134,9 +196,18 @@ class MarketDataLossTest {
         return view;
     }
 
-    private static void placeBid(SimulatedVenue venue, int sessionId, String price) {
+    /** Resumes the session's first login from ack. A timestampNanos of 0 is omitted. */
+    private static JsonClient resumeSession(SimulatedVenue venue, int sessionId, JsonNode ack, long timestampNanos) {
+        JsonClient client = venue.connectClient(Role.GATEWAY, 0);
+        client.sendText("{'type':'login','api_key':'" + venue.createKey(sessionId)
+                + "','previous_generation':1,'cursors':{'BTC-USD':" + ack.required("sequence") + "}"
+                + (timestampNanos == 0 ? "" : ",'cursor_timestamps':{'BTC-USD':'" + timestampNanos + "'}") + "}");
+        return client;
+    }
+
+    private static JsonNode placeBid(SimulatedVenue venue, int sessionId, String price) {
         JsonClient client = venue.logIn(sessionId);
         client.sendOrder("BTC-USD", "buy", 1, price, "1");
-        client.expectMessage("{'type':'accepted'}");
+        return client.expectMessage("{'type':'accepted'}");
     }
 }

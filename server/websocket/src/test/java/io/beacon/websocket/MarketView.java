@@ -13,13 +13,24 @@ import java.util.TreeMap;
 /** Rebuilds the book and the trades of BTC-USD by the rules of docs/market-data.md, and checks every message. */
 final class MarketView {
     private static final Set<String> PUBLIC_FIELDS = Set.of(
-            "type", "symbol", "channel", "resumed", "sequence", "previous_sequence", "last", "bids", "asks", "trades");
+            "type",
+            "symbol",
+            "channel",
+            "resumed",
+            "sequence",
+            "history_id",
+            "previous_sequence",
+            "last",
+            "bids",
+            "asks",
+            "trades");
 
     final Map<Long, String> tradesBySequence = new TreeMap<>();
     JsonClient client;
     int snapshotMessageCount;
     int updatesDuringSnapshotCount;
     int resumeCount;
+    String historyId;
 
     private final SimulatedVenue venue;
     private final Map<String, BigDecimal> levels = new TreeMap<>();
@@ -71,6 +82,7 @@ final class MarketView {
                 .as("fields of %s", message.get("code"))
                 .isSubsetOf(PUBLIC_FIELDS);
         long sequence = message.required("sequence").longValue();
+        historyId = message.path("history_id").textValue();
         switch (message.required("type").asText()) {
             case "subscribed" -> {
                 String channel = message.required("channel").asText();

@@ -16,7 +16,6 @@ import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.feed.FeedNode;
 import io.beacon.feed.FeedSettings;
-import io.beacon.feed.LostSequences;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.gateway.GatewayShard;
 import io.beacon.journal.JournalNode;
@@ -51,7 +50,6 @@ final class SimulatedVenue {
 
     private final Map<Member, SimulatedProcess> processes = new HashMap<>();
     private final Map<Member, Catalog> feedCatalogs = new HashMap<>();
-    private final Map<Member, LostSequences> lostSequencesByFeed = new HashMap<>();
     private final InMemoryEnsemble ensemble = new InMemoryEnsemble();
     private final String webSocketOverrides;
     private final String marketDataOverrides;
@@ -153,7 +151,6 @@ final class SimulatedVenue {
     }
 
     void startMember(Member member) {
-        lostSequencesByFeed.put(member, new LostSequences());
         SimulatedProcess process = world.startProcess(member.host(), environment -> startNode(environment, member));
         processes.put(member, process);
         if (member.role() == Role.JOURNAL) {
@@ -164,7 +161,6 @@ final class SimulatedVenue {
             process.startEnvironment(environment -> {
                 marketDataServers[member.index()] = new MarketDataServer(
                         environment, () -> feedCatalogs.getOrDefault(member, catalog), member, settings);
-                marketDataServers[member.index()].setLostSequences(lostSequencesByFeed.get(member));
                 marketDataServers[member.index()].start();
             });
         }
@@ -182,7 +178,6 @@ final class SimulatedVenue {
             case FEED -> {
                 FeedNode feed = new FeedNode(environment, catalog, member, apiKeys, FeedSettings.createDefault());
                 feed.setCatalogListener(received -> feedCatalogs.put(member, received));
-                feed.setLostSequences(lostSequencesByFeed.get(member));
                 feed.setMarketDataProblemSource(() -> {
                     MarketDataServer server = marketDataServers[member.index()];
                     return server == null ? null : server.getDegradedReason();

@@ -3,9 +3,6 @@ package io.beacon.cli;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.coordinator.admin.AdminClient;
-import io.beacon.coordinator.admin.AdminException;
-import io.beacon.coordinator.admin.ClusterStatus;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -67,10 +64,11 @@ final class ExportCommand {
             try (RowWriter rows = new RowWriter(spec.commandLine().getOut(), format, columns);
                     JournalScanner scanner = new JournalScanner(file, catalog, timeoutSeconds)) {
                 pairs.forEach(pair -> export.exportPair(scanner, pair, rows));
-}
-// The list of all pairs depends on the catalog's journal group, which also holds the session registry.
-new CompletenessCheck(file, catalog, timeoutSeconds).confirmPairs(pairNames.isEmpty() ? catalog.pairs() : pairs);
-}
+            }
+            // The list of all pairs depends on the catalog's journal group, which also holds the session registry.
+            new CompletenessCheck(file, catalog, timeoutSeconds)
+                    .confirmPairs(pairNames.isEmpty() ? catalog.pairs() : pairs);
+        }
     }
 
     @Command(name = "trades", description = "Print the trades of a time range, pair by pair.")
@@ -149,12 +147,21 @@ new CompletenessCheck(file, catalog, timeoutSeconds).confirmPairs(pairNames.isEm
                             description =
                                     "Print the book after the command that caused this outcome. Default: the current book.")
                     @Nullable
-                    Long sequence)
+                    Long sequence,
+            @Option(
+                            names = "--time",
+                            paramLabel = "TIME",
+                            converter = Timestamps.class,
+                            description =
+                                    "The exact time of that outcome. Required for a sequence that a restore may have reused.")
+                    @Nullable
+                    Instant time)
             throws IOException {
+        options.requireUsage(time == null || sequence != null, "--time needs --sequence");
         options.requireUsage(sequence == null || sequence >= 1, "--sequence must be at least 1: sequence=" + sequence);
         options.exportPairs(List.of(pairName), BookQuery.COLUMNS, (scanner, pair, rows) -> {
             long entrySequence =
-                    sequence == null ? Long.MAX_VALUE : BookQuery.findEntrySequence(scanner, pair, sequence);
+                    sequence == null ? Long.MAX_VALUE : BookQuery.findEntrySequence(scanner, pair, sequence, time);
             scanner.scanPair(pair, new BookQuery(pair, entrySequence, rows));
         });
     }

@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import java.util.function.Predicate;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -83,8 +83,9 @@ class FullRestartTest {
     }
 
     @Test
-    void shouldServeEveryPairAfterARestoreToSmallerBooksWithLessMemory() {restoreSmallerBooks(member -> true);
-}
+    void shouldServeEveryPairAfterARestoreToSmallerBooksWithLessMemory() {
+        restoreSmallerBooks(member -> true);
+    }
 
     @Test
     @ExpectedToFail(
@@ -114,16 +115,18 @@ class FullRestartTest {
     }
 
     @Test
-void shouldServeEveryPairAfterARestoreToSmallerBooksUnderARunningLeader() {
-restoreSmallerBooks(member -> member.role() != Role.COORDINATOR);
-}
+    void shouldServeEveryPairAfterARestoreToSmallerBooksUnderARunningLeader() {
+        restoreSmallerBooks(member -> member.role() != Role.COORDINATOR);
+    }
 
-private void restoreSmallerBooks(Predicate<Member> isRestarted) {
+    private void restoreSmallerBooks(Predicate<Member> isRestarted) {
         run.world.runFor(3 * SECOND);
         run.simulation.monitor.recordEntryLoss();
         run.simulation.workload.getLiveTraders().forEach(trader -> trader.stopProcess(false));
         partitions.forEach(partition -> run.world.getHost(partition.host()).setDirectMemoryLimitBytes(2 << 20));
-        run.cluster.catalog.members().stream().filter(isRestarted).forEach(member -> run.injectFault(member, NodeFault.KILL, SECOND));
+        run.cluster.catalog.members().stream()
+                .filter(isRestarted)
+                .forEach(member -> run.injectFault(member, NodeFault.KILL, SECOND));
         for (int index = 0; index < initialJournals.size(); index++) {
             run.cluster.getDisk(run.journals.get(index)).restoreImage(initialJournals.get(index));
         }
@@ -134,7 +137,7 @@ private void restoreSmallerBooks(Predicate<Member> isRestarted) {
         checkOwners();
     }
 
-private void restartCoordinators() {
+    private void restartCoordinators() {
         for (Member coordinator : run.cluster.catalog.getMembers(Role.COORDINATOR)) {
             run.injectFault(coordinator, NodeFault.KILL, SECOND);
         }

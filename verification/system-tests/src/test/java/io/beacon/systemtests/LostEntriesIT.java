@@ -88,8 +88,10 @@ class LostEntriesIT {
             TestCommands.CommandResult export = TestCommands.runCommand(cluster.file, "export", "book", "BTC-USD");
             assertThat(export.exitCode()).as(export.output()).isEqualTo(1);
             assertThat(export.output()).contains("has lost committed entries");
-assertExportFailsWithoutLeader(cluster, "the stored outcomes contradict the journal");
-cluster.processes.awaitReady(() -> TestCommands.runCommand(cluster.file, "key", "list").exitCode() == 0 ? null : "no leader", TIMEOUT);
+            assertExportFailsWithoutLeader(cluster, "the stored outcomes contradict the journal");
+            cluster.processes.awaitReady(
+                    () -> TestCommands.runCommand(cluster.file, "key", "list").exitCode() == 0 ? null : "no leader",
+                    TIMEOUT);
             assertThat(TestCommands.runCommand(cluster.file, "journal", "accept-loss")
                             .output())
                     .contains("BTC-USD: lastLostSequence=");
@@ -98,7 +100,7 @@ cluster.processes.awaitReady(() -> TestCommands.runCommand(cluster.file, "key", 
             placeOrders(cluster, apiKey, 21, 22, 23, 24);
             assertThat(readOrderIds(cluster, apiKey, 6)).containsExactly(1L, 2L, 21L, 22L, 23L, 24L);
             assertThat(cluster.runReplay("BTC-USD").exitCode()).isZero();
-assertExportFailsWithoutLeader(cluster, "has been restored or has lost entries");
+            assertExportFailsWithoutLeader(cluster, "has been restored or has lost entries");
         }
     }
 
@@ -121,15 +123,15 @@ assertExportFailsWithoutLeader(cluster, "has been restored or has lost entries")
     }
 
     private static void assertExportFailsWithoutLeader(TestCluster cluster, String expectedProblem) {
-cluster.getMembers(Role.COORDINATOR).forEach(cluster.processes::pauseMember);
-TestCommands.CommandResult export = TestCommands.runCommand(cluster.file, "export", "book", "BTC-USD");
-cluster.getMembers(Role.COORDINATOR).forEach(cluster.processes::resumeMember);
+        cluster.getMembers(Role.COORDINATOR).forEach(cluster.processes::pauseMember);
+        TestCommands.CommandResult export = TestCommands.runCommand(cluster.file, "export", "book", "BTC-USD");
+        cluster.getMembers(Role.COORDINATOR).forEach(cluster.processes::resumeMember);
 
-assertThat(export.exitCode()).as(export.output()).isEqualTo(1);
-assertThat(export.output()).contains(expectedProblem);
-}
+        assertThat(export.exitCode()).as(export.output()).isEqualTo(1);
+        assertThat(export.output()).contains(expectedProblem);
+    }
 
-/** Returns the last outcome sequence of pair 1 in the feed's complete blocks. See docs/formats/feed.md. */
+    /** Returns the last outcome sequence of pair 1 in the feed's complete blocks. See docs/formats/feed.md. */
     private static long readStoredSequence(TestCluster cluster) {
         Member feed = cluster.getMembers(Role.FEED).get(0);
         long lastSequence = 0;

@@ -205,6 +205,10 @@ public final class JournalLosses {
         return acceptancesByGroup.getOrDefault(group, Acceptance.NONE);
     }
 
+    public boolean hasAcceptance(int group) {
+        return acceptancesByGroup.containsKey(group);
+    }
+
     /** Returns a new acceptance for each group with evidence. The clock of an entry's owner may be ahead of epochNanos. */
     Map<Integer, Acceptance> createAcceptances(long epochNanos) {
         Map<Integer, Acceptance> created = new TreeMap<>();

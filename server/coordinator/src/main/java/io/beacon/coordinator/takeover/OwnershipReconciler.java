@@ -135,7 +135,7 @@ public final class OwnershipReconciler {
     /** Returns whether the pair needs no further action until one of its reports or verdicts changes. */
     private boolean reconcilePair(PairView pair) {
         if (context.losses.findStopReason(pair) != null) {
-pair.clearLastSize(); // It may describe a book with the lost orders.
+            pair.clearLastSize(); // It may describe a book with the lost orders.
             recoveries.remove(pair);
             pair.copies.forEach(copy -> context.instructions.sendRelease(copy, pair.highestEpoch + 1, clock));
             return false;
@@ -354,7 +354,7 @@ pair.clearLastSize(); // It may describe a book with the lost orders.
         }
         // The validity counts from the target's last report, which may be one timeout old.
         long maxDelayNanos = context.failures.getTimeoutNanos() + target.pingResponses.getMeanResponseTimeNanos();
-        context.instructions.sendTakeOver(target, pair, context.losses.getNewestGroupEntry(pair), 2 * maxDelayNanos);
+        context.instructions.sendTakeOver(target, pair, context.losses, 2 * maxDelayNanos);
     }
 
     private String describeCause(PairView pair, @Nullable PairCopy stalledOwner) {

@@ -80,19 +80,17 @@ public final class PairView {
                 : new PairSizes.PairSize(lastOwner.partition.getId(), lastOwner.sizeBytes, lastOwner.requiredBytes);
     }
 
-
     /** The size is unknown until an owner reports it again. */
-public void clearLastSize() {
-storedSize = PairSizes.PairSize.UNKNOWN;
-if (lastOwner != null) {
-lastOwner.sizeBytes = 0;
-lastOwner.requiredBytes = 0;
-}
-}
+    public void clearLastSize() {
+        storedSize = PairSizes.PairSize.UNKNOWN;
+        if (lastOwner != null) {
+            lastOwner.sizeBytes = 0;
+            lastOwner.requiredBytes = 0;
+        }
+    }
 
-/** Returns null if the partition has a copy of the pair, or the memory for one. */
-    public @Nullable
-    String describeMissingMemory(PartitionView partition) {
+    /** Returns null if the partition has a copy of the pair, or the memory for one. */
+    public @Nullable String describeMissingMemory(PartitionView partition) {
 
         return findCopy(partition) != null || getRequiredBytes() <= partition.ownerAvailableBytes
                 ? null

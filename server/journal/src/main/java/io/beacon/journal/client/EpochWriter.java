@@ -12,6 +12,7 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryEncoder;
+import io.beacon.protocol.codec.HistoryBreak;
 import io.beacon.protocol.codec.JournalAppendEncoder;
 import io.beacon.protocol.codec.JournalCommitNoticeEncoder;
 import io.beacon.runtime.Connection;
@@ -109,6 +110,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         new EpochEntryEncoder()
                 .wrap(entry, 0)
                 .entryType(EntryType.EPOCH_START)
+                .historyBreak(pairId < JournalClient.CATALOG_LOG_ID ? channel.historyBreak : HistoryBreak.NONE)
                 .epoch(promise.epoch())
                 .incarnation(incarnation)
                 .partitionId(promise.partitionId())

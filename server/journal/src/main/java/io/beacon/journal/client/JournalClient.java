@@ -9,6 +9,7 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
+import io.beacon.protocol.codec.HistoryBreak;
 import io.beacon.replay.EntrySource;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
@@ -163,6 +164,11 @@ public final class JournalClient implements EntrySource {
         writers.requiredEntry = entry;
     }
 
+    /** Makes every later EPOCH_START of a pair record that an operator has accepted a loss of this group. */
+    public void recordAcceptedLoss() {
+        writers.historyBreak = HistoryBreak.ACCEPTED_LOSS;
+    }
+
     /** Passes whether the log still holds entry, which was committed. It waits for the journal without a timeout. */
     public Environment.Cancellable verifyEntry(int pairId, EntryMark entry, Consumer<Boolean> onResult) {
         List<LogReader> opened = new ArrayList<>();
@@ -191,11 +197,11 @@ public final class JournalClient implements EntrySource {
     }
 
     /** Returns whether a connected replica has reported, in response to a read, a restore or an accepted loss of the group. */
-public boolean mayHaveDiscardedEntries() {
-return readers.hasRaisedGeneration();
-}
+    public boolean mayHaveDiscardedEntries() {
+        return readers.hasRaisedGeneration();
+    }
 
-/** The listener runs whenever a connection to a replica opens. */
+    /** The listener runs whenever a connection to a replica opens. */
     public void addReconnectListener(Runnable listener) {
         readers.addReconnectListener(listener);
     }

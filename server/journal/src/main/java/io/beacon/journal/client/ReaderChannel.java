@@ -95,10 +95,10 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
     }
 
     boolean hasRaisedGeneration() {
-return Arrays.stream(reportedGenerations).flatMapToLong(Arrays::stream).anyMatch(generation -> generation > 0);
-}
+        return Arrays.stream(reportedGenerations).flatMapToLong(Arrays::stream).anyMatch(generation -> generation > 0);
+    }
 
-void removeReader(int readerId) {
+    void removeReader(int readerId) {
         readersById.remove(readerId);
     }
 

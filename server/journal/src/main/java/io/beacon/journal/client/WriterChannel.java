@@ -11,6 +11,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.HistoryBreak;
 import io.beacon.protocol.codec.JournalAckDecoder;
 import io.beacon.protocol.codec.JournalAcksDecoder;
 import io.beacon.protocol.codec.JournalAppendProbeEncoder;
@@ -104,6 +105,9 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     private int encodedLength;
 
     RequiredEntry requiredEntry = RequiredEntry.NONE;
+
+    /** What the writers of pairs record in EPOCH_START. */
+    HistoryBreak historyBreak = HistoryBreak.NONE;
 
     public WriterChannel(Environment environment, Supplier<List<Member>> replicas, JournalClientSettings settings) {
         this.environment = environment;
@@ -324,6 +328,9 @@ public final class WriterChannel implements ReplicaLinks.Listener {
                 relay.forwardVector(replicaIndex, grant.incarnationVector());
                 Endpoint endpoint = endpointsByOwnerId.get(grant.ownerId());
                 if (endpoint != null) {
+                    if (grant.maxDiskGeneration() > 0 && historyBreak == HistoryBreak.NONE) {
+                        historyBreak = HistoryBreak.RESTORE;
+                    }
                     LogPosition end = new LogPosition(grant.lastSequence(), grant.lastEpoch());
                     endpoint.onFenceGranted(
                             replicaIndex,

@@ -12,6 +12,7 @@ final class PairProgress {
     long appliedSequence;
     EntryMark lastEntry = EntryMark.NONE;
     long epoch;
+    long firstAmbiguousSequence;
     int rulesVersion;
     int rulesRevision;
     long statusRevision;
@@ -30,6 +31,7 @@ final class PairProgress {
         appliedSequence = state.getAppliedSequence();
         lastEntry = state.getLastEntryMark();
         epoch = state.getEpoch();
+        firstAmbiguousSequence = state.getHistoryBounds().getFirstAmbiguousSequence();
         rulesVersion = state.getRulesVersion();
         rulesRevision = state.getRulesRevision();
         statusRevision = state.getStatusRevision();

@@ -181,6 +181,10 @@ public final class PairReplica {
         return progress.appliedSequence;
     }
 
+    public long getFirstAmbiguousSequence() {
+        return progress.firstAmbiguousSequence;
+    }
+
     public long getEpoch() {
         return progress.epoch;
     }

@@ -2,6 +2,8 @@ package io.beacon.partition.publisher;
 
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.matcher.PairReplica;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.RecordQueue;
@@ -9,7 +11,6 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchEncoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and sends the OutcomeBatch frames of one pair in one epoch. */
@@ -24,7 +25,7 @@ final class BatchWriter {
     private final PairAdmission admission;
     private final int maxFrameOutcomeCount;
     private final OutcomeBatchEncoder batchEncoder = new OutcomeBatchEncoder();
-    private LongSupplier appliedSequence = () -> 0;
+    private @Nullable PairReplica replica;
 
     BatchWriter(
             PartitionContext context,
@@ -42,8 +43,8 @@ final class BatchWriter {
         maxFrameOutcomeCount = 1 << context.getSettings().queueChunkShift();
     }
 
-    void setAppliedSequenceSource(LongSupplier source) {
-        appliedSequence = source;
+    void setReplica(PairReplica source) {
+        replica = source;
     }
 
     boolean canSend(Subscription subscription) {
@@ -103,6 +104,8 @@ final class BatchWriter {
                 .epoch(epoch)
                 .previousCursor(subscription.sentCursor)
                 .cursor(subscription.scannedCursor)
+                .firstAmbiguousSequence(
+                        replica == null ? Cursors.UNKNOWN_SEQUENCE : replica.getFirstAmbiguousSequence())
                 .entrySequence(entry.sequence())
                 .entryTimestampNanos(entry.timestampNanos())
                 .creditLimit(admission.getOrderCreditLimit())
@@ -129,7 +132,7 @@ final class BatchWriter {
         return sequence < outcomes.getNextSequence()
                 ? EntryMark.readOutcomeMark(outcomes.getBuffer(sequence), outcomes.getOffset(sequence))
                         .equals(entry)
-                : entry.sequence() > appliedSequence.getAsLong();
+                : entry.sequence() > (replica == null ? 0 : replica.getAppliedSequence());
     }
 
     private boolean containsResult(long firstSequence, int outcomeCount) {

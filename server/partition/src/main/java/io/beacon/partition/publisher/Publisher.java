@@ -2,6 +2,7 @@ package io.beacon.partition.publisher;
 
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
+import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
@@ -13,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,9 +66,9 @@ public final class Publisher {
         writer = new BatchWriter(context, resources, pairId, outcomes, epoch, admission);
     }
 
-    /** source returns the last entry whose outcomes have all been queued. */
-    void setAppliedSequenceSource(LongSupplier source) {
-        writer.setAppliedSequenceSource(source);
+    /** A publisher of past outcomes has no replica. */
+    void setReplica(PairReplica replica) {
+        writer.setReplica(replica);
     }
 
     /**

@@ -30,7 +30,7 @@ public final class PublisherSchedule {
         this.replica = replica;
         this.publisher = publisher;
         this.regeneration = regeneration;
-        publisher.setAppliedSequenceSource(replica::getAppliedSequence);
+        publisher.setReplica(replica);
         startNanos = context.getNanos();
     }
 

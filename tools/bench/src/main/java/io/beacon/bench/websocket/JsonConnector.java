@@ -4,6 +4,7 @@ import io.beacon.client.ClientContext;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.PairIndex;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.RequestSequences;
@@ -194,19 +195,24 @@ public final class JsonConnector implements ClientContext.Connector {
         private void decodeLoginAccepted() throws MessageException {
             int generation = (int) input.getInteger(Field.GENERATION, RequestSequences.MAX_GENERATION);
             Map<String, Long> cursors = input.getCursors();
-            LoginAcceptedEncoder.CursorsEncoder group = frame.beginMessage(new LoginAcceptedEncoder())
+            LoginAcceptedEncoder login = frame.beginMessage(new LoginAcceptedEncoder())
                     .sessionId((int) input.getInteger(Field.SESSION_ID, Integer.MAX_VALUE))
                     .accountId((int) input.getInteger(Field.ACCOUNT_ID, Integer.MAX_VALUE))
                     .generation(generation)
                     .firstRequestSequence(RequestSequences.createRequestSequence(generation, 1))
-                    .maxUnresolvedCount((int) input.getInteger(Field.MAX_UNRESOLVED_COUNT, Integer.MAX_VALUE))
-                    .cursorsCount(cursors.size());
+                    .maxUnresolvedCount((int) input.getInteger(Field.MAX_UNRESOLVED_COUNT, Integer.MAX_VALUE));
+            LoginAcceptedEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
             for (Map.Entry<String, Long> cursor : cursors.entrySet()) {
                 DecimalPair pair = pairs.findPair(cursor.getKey());
                 if (pair == null) {
                     throw MessageException.createForField(ErrorCode.UNKNOWN_PAIR, Field.CURSORS, "has an unknown pair");
                 }
                 group.next().pairId(pair.getPairId()).sequence(cursor.getValue());
+            }
+            Map<String, Long> timestampsBySymbol = input.getCursorTimestamps();
+            LoginAcceptedEncoder.CursorTimestampsEncoder timestamps = login.cursorTimestampsCount(cursors.size());
+            for (String symbol : cursors.keySet()) {
+                timestamps.next().timestampNanos(timestampsBySymbol.getOrDefault(symbol, Cursors.NO_TIMESTAMP));
             }
         }
     }

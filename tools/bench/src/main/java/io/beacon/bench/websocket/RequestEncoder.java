@@ -15,6 +15,8 @@ import io.beacon.protocol.codec.Side;
 import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.JsonOutput;
 import io.beacon.websocketprotocol.Labels;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 
 /** The inverse of {@link RequestDecoder}: writes a client's frame of the binary protocol as JSON. */
@@ -43,9 +45,14 @@ final class RequestEncoder {
                         RequestSequences.getCounter(login.firstUnresolvedRequestSequence()))
                 .writeInteger(Field.UNRESOLVED_COUNT, login.unresolvedCount())
                 .beginObject(Field.CURSORS);
+        Map<String, Long> timestampsBySymbol = new LinkedHashMap<>();
         for (LoginDecoder.CursorsDecoder cursor : login.cursors()) {
-            output.writeCursor(pairs.getPair(cursor.pairId()).getSymbol(), cursor.sequence());
+            String symbol = pairs.getPair(cursor.pairId()).getSymbol();
+            output.writeCursor(symbol, cursor.sequence());
+            timestampsBySymbol.put(symbol, cursor.timestampNanos());
         }
+        output.endObject().beginObject(Field.CURSOR_TIMESTAMPS);
+        timestampsBySymbol.forEach(output::writeCursorTimestamp);
         String apiKey = login.apiKey();
         output.endObject().writeString(Field.API_KEY, apiKey);
         return apiKey;

@@ -1,0 +1,64 @@
+package io.beacon.matching;
+
+import io.beacon.protocol.Cursors;
+import io.beacon.protocol.codec.EpochEntryDecoder;
+import io.beacon.protocol.codec.HistoryBreak;
+import java.nio.ByteBuffer;
+
+/**
+ * What tells a pair's history from one that its journal group has discarded. No outcome depends on it. It is not part of the state
+ * hash, because release 0.3.0 omits it from the checkpoints that it writes.
+ */
+public final class HistoryBounds {
+    private long firstAmbiguousSequence = Cursors.NO_AMBIGUOUS_SEQUENCE;
+    private long epochTimestampNanos = Cursors.NO_TIMESTAMP;
+
+    HistoryBounds() {}
+
+    /** Returns the lowest outcome sequence that a discarded history may have used for another outcome. */
+    public long getFirstAmbiguousSequence() {
+        return firstAmbiguousSequence;
+    }
+
+    /**
+     * Returns a timestamp that identifies the current epoch among those of all histories: that of its EPOCH_START, or of its last
+     * PAIR_CONFIGURATION. It is NO_TIMESTAMP while the pair's snapshots have version 8, which cannot store it.
+     */
+    public long getEpochTimestampNanos() {
+        return epochTimestampNanos;
+    }
+
+    /** Returns the bound that an EPOCH_START with the raw value historyBreak and this outcome sequence sets. */
+    public static long computeFirstAmbiguousSequence(int historyBreak, long sequence) {
+        if (historyBreak == HistoryBreak.ACCEPTED_LOSS.value()) {
+            return 1;
+        }
+        return historyBreak == HistoryBreak.RESTORE.value() ? sequence : Cursors.NO_AMBIGUOUS_SEQUENCE;
+    }
+
+    boolean hasAmbiguousSequence() {
+        return firstAmbiguousSequence != Cursors.NO_AMBIGUOUS_SEQUENCE;
+    }
+
+    void applyEpochStart(long entry, long sequence, int rulesVersion) {
+        int historyBreak = NativeMemory.getUnsignedByte(entry + EpochEntryDecoder.historyBreakEncodingOffset());
+        firstAmbiguousSequence =
+                Math.min(firstAmbiguousSequence, computeFirstAmbiguousSequence(historyBreak, sequence));
+        recordTimestamp(entry, rulesVersion);
+    }
+
+    void recordTimestamp(long entry, int rulesVersion) {
+        if (rulesVersion >= 4 || hasAmbiguousSequence()) {
+            epochTimestampNanos = NativeMemory.getLong(entry + EpochEntryDecoder.timestampNanosEncodingOffset());
+        }
+    }
+
+    void writeFields(ByteBuffer fields) {
+        fields.putLong(firstAmbiguousSequence).putLong(epochTimestampNanos);
+    }
+
+    void readFields(ByteBuffer fields) {
+        firstAmbiguousSequence = fields.getLong();
+        epochTimestampNanos = fields.getLong();
+    }
+}
