@@ -116,6 +116,12 @@ public final class FixGateway {
                 RETAINED_ENTRY_COUNT, defaults.maxQueuedBytes(), READ_ENTRY_COUNT, defaults.memoryChunkShift());
     }
 
+    private static void requireUnrevokedKey(AccessLists access, int sessionId) throws LogonHandler.LogonException {
+        if (access.isRevoked(sessionId)) {
+            throw new LogonHandler.LogonException("KEY_REVOKED retryable=false: sessionId=" + sessionId, true);
+        }
+    }
+
     private final class Logons implements LogonHandler {
         @Override
         public int authenticateLogon(InboundMessage logon) throws LogonException {
@@ -136,9 +142,7 @@ public final class FixGateway {
                 LOG.info("refusing a Logon: sessionId={}: {}", identity.sessionId(), text);
                 throw new LogonException(text, false);
             }
-            if (access.isRevoked(identity.sessionId())) {
-                throw new LogonException("KEY_REVOKED retryable=false: sessionId=" + identity.sessionId(), true);
-            }
+            requireUnrevokedKey(access, identity.sessionId());
             for (int tag : new int[] {CustomTags.CANCEL_ON_DISCONNECT, CustomTags.INCLUDE_OUTCOMES}) {
                 if (!logon.getValue(tag).matches("[YN]?")) {
                     throw new LogonException("PROTOCOL_ERROR retryable=false: tag " + tag + " must be Y or N", true);
@@ -150,6 +154,15 @@ public final class FixGateway {
                         true);
             }
             return identity.sessionId();
+        }
+
+        @Override
+        public boolean pollKeyConfirmation(int sessionId, long logonNanos) throws LogonException {
+            AccessLists access = getOrStartBackend().node().pollCurrentAccessLists(logonNanos);
+            if (access != null) {
+                requireUnrevokedKey(access, sessionId);
+            }
+            return access != null;
         }
 
         @Override

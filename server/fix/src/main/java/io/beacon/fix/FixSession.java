@@ -39,6 +39,8 @@ final class FixSession {
     private static final int JOURNAL_TIMEOUT_MILLIS = 1000;
 
     private final FixConnection connection;
+    private final LogonHandler logonHandler;
+    private final long logonNanos;
     private final JournalClient journal;
     private final int sessionId;
     private final int commitTimeoutMillis;
@@ -64,6 +66,8 @@ final class FixSession {
     private long processedMessageCount;
     private long lastProgressCount;
     private boolean logonAnswered;
+    private boolean keyConfirmed;
+    private boolean awaitingFences;
     private boolean stateLoaded;
     private boolean closing;
 
@@ -80,7 +84,9 @@ final class FixSession {
         this.sessionId = sessionId;
         this.logon = logon;
         commitTimeoutMillis = acceptor.settings.logonTimeoutMillis();
-        journal = acceptor.logonHandler.getJournal();
+        logonHandler = acceptor.logonHandler;
+        logonNanos = acceptor.getMonotonicNanos();
+        journal = logonHandler.getJournal();
         journal.probeWriterLinks();
         stored = acceptor.sessionCache.openSession(journal, sessionId);
         log = stored.log;
@@ -183,6 +189,7 @@ final class FixSession {
     /** Returns whether the session waits for the cluster or for its last output, and is subject to the logon timeout. */
     boolean isWaiting() {
         return !stateLoaded
+                || !keyConfirmed
                 || (closing && !isWaitingForReader())
                 || output.isReadingLog()
                 || application.isReadingLog();
@@ -249,10 +256,14 @@ final class FixSession {
 
     /** Commits what this round has produced. Returns true if other pollers now have work. */
     boolean poll() {
+        boolean keyChecked = !keyConfirmed && pollKeyConfirmation();
+        if (keyChecked && !keyConfirmed) {
+            return false;
+        }
         if (!logonAnswered) {
             return false;
         }
-        boolean workCreated = !draining && application.poll();
+        boolean workCreated = (!draining && application.poll()) || keyChecked;
         output.continueOutput();
         boolean checkpointContinued = stored.isWritingCheckpoint();
         stored.commitChanges();
@@ -371,11 +382,29 @@ final class FixSession {
         if (!protocol.isLoggedOn()) {
             closeAfterOutput();
         }
-        output.setSuspended(!closing && application.hasCancelOnDisconnect());
+        awaitingFences = !closing && application.hasCancelOnDisconnect();
+        updateSuspension();
     }
 
     void releaseLogonAnswer() {
-        output.setSuspended(false);
+        awaitingFences = false;
+        updateSuspension();
+    }
+
+    /** Returns true once the key is confirmed, or the connection is closed. */
+    private boolean pollKeyConfirmation() {
+        try {
+            keyConfirmed = logonHandler.pollKeyConfirmation(sessionId, logonNanos);
+            updateSuspension();
+            return keyConfirmed;
+        } catch (LogonHandler.LogonException e) {
+            connection.abortConnection(String.valueOf(e.getMessage()));
+            return true;
+        }
+    }
+
+    private void updateSuspension() {
+        output.setSuspended(awaitingFences || !keyConfirmed);
     }
 
     /** The stored state is current. */

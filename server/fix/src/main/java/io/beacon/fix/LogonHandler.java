@@ -24,6 +24,14 @@ interface LogonHandler {
     /** Returns the sessionId. */
     int authenticateLogon(InboundMessage logon) throws LogonException;
 
+    /**
+     * Returns whether the session's key is known to have been valid at logonNanos or later. The caller asks again in each poll. A gateway
+     * that reaches only the journal could otherwise resend a session's reports to a revoked key.
+     */
+    default boolean pollKeyConfirmation(int sessionId, long logonNanos) throws LogonException {
+        return true;
+    }
+
     JournalClient getJournal();
 
     FixApplication createApplication(FixSession session, InboundMessage logon);

@@ -175,6 +175,19 @@ class OrderEntryTest extends VenueTest {
     }
 
     @Test
+    void shouldNotAnswerARevokedKeyOnARunningGatewayThatReachesOnlyTheJournal() {
+        client.disconnect();
+        List.of("coordinator-0", "partition-0", "partition-1")
+                .forEach(host -> venue.world.getNetwork().cut("gateway-1", host));
+        venue.waitUntil(venue.callAdmin(admin -> admin.revokeKey(1))::isDone);
+
+        RawClient revoked = sendLogon(1, venue.createKey(1, 1), 2, "");
+        revoked.sendMessage("2", "7=1|16=0");
+
+        revoked.expectClose();
+    }
+
+    @Test
     void shouldRefuseTheLogonOfAKeyInARevokedRange() {
         assertThat(venue.<Boolean>callAdmin(
                         admin -> admin.revokeUnregisteredKeys().isCompletedExceptionally()))

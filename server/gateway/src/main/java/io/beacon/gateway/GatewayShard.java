@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.cluster.AccessConfirmation;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
@@ -38,6 +39,7 @@ public final class GatewayShard {
     private final SessionManager sessionManager;
     private final BinaryAdapter binaryAdapter;
     private final PeerGateways peerGateways;
+    private final AccessConfirmation accessConfirmation;
     private volatile Catalog newestCatalog;
 
     /** Creates the only shard of a gateway, which then serves its links on the same environment. */
@@ -68,6 +70,7 @@ public final class GatewayShard {
         resources.feedLinks().attachPartitionLinks(router.getPartitionLinks());
         sessionManager = new SessionManager(resources, router, apiKeys);
         binaryAdapter = new BinaryAdapter(sessionManager);
+        accessConfirmation = new AccessConfirmation(environment, router.getPartitionLinks(), this::getCatalog);
         peerGateways = new PeerGateways(environment, router, resources.sessionTable(), self, catalog);
     }
 
@@ -114,6 +117,13 @@ public final class GatewayShard {
     /** Returns the newest lists, or null until a partition has had its turn to send newer ones. Any thread may call it. */
     public @Nullable AccessLists findConfirmedAccessLists() {
         return router.getPartitionLinks().findConfirmedAccessLists();
+    }
+
+    /** Returns lists that were current at sinceNanos or later, or null while they await their confirmation. */
+    public @Nullable AccessLists pollCurrentAccessLists(long sinceNanos) {
+        return accessConfirmation.pollConfirmation(sinceNanos)
+                ? router.getPartitionLinks().getAccessLists()
+                : null;
     }
 
     public int getGatewayId() {
