@@ -7,7 +7,7 @@ const clientOrderId = String(Date.now());
 const socket = new WebSocket(process.argv[2] ?? "ws://127.0.0.1:10004");
 let lastRequestId = 0;
 let heartbeatTimer;
-process.exitCode = 1; // Until the cancel is accepted.
+process.exitCode = 1; // Until the order has ended.
 
 const sendMessage = (message) => socket.send(JSON.stringify(message));
 const sendCommand = (command) => sendMessage({ ...command, symbol, request_id: ++lastRequestId });
@@ -42,7 +42,12 @@ socket.on("message", (data) => {
     case "refused":
     case "rejected":
     case "disconnect":
-      console.error(`${message.type} ${message.code}: ${message.message}`);
+      if (message.code === "unknown_order") {
+        console.log("the order ended before the cancel");
+        process.exitCode = 0;
+      } else {
+        console.error(`${message.type} ${message.code}: ${message.message}`);
+      }
       socket.close();
       break;
   }

@@ -52,6 +52,25 @@ class WebSocketClientsIT {
 
     @Test
     void shouldRunTheNodeExample() throws Exception {
+        assertExampleOutput(
+                "accepted new_order",
+                "accepted list_orders",
+                "open_order buy 0.25000000 BTC-USD at 100.50",
+                "accepted cancel");
+    }
+
+    @Test
+    void shouldEndTheNodeExampleSuccessfullyIfItsOrderFills() throws Exception {
+        placeSellOrder(1, "BTC-USD", "100", "0.25");
+
+        assertExampleOutput(
+                "accepted new_order",
+                "fill buy 0.25000000 BTC-USD at 100.00",
+                "accepted list_orders",
+                "the order ended before the cancel");
+    }
+
+    private static void assertExampleOutput(String... expectedLines) throws Exception {
         Prerequisites.requireProgram(
                 Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
                         .anyMatch(entry -> Files.isExecutable(Path.of(entry, "node"))),
@@ -71,11 +90,7 @@ class WebSocketClientsIT {
         }
 
         assertThat(new String(example.getInputStream().readAllBytes(), UTF_8).lines())
-                .containsExactly(
-                        "accepted new_order",
-                        "accepted list_orders",
-                        "open_order buy 0.25000000 BTC-USD at 100.50",
-                        "accepted cancel");
+                .containsExactly(expectedLines);
         assertThat(example.waitFor()).isZero();
     }
 
@@ -112,12 +127,17 @@ class WebSocketClientsIT {
     }
 
     private static void placeOrder(int clientOrderId) throws Exception {
+        placeSellOrder(clientOrderId, "ETH-USD", "2000.25", "1.5");
+    }
+
+    private static void placeSellOrder(int clientOrderId, String symbol, String price, String quantity)
+            throws Exception {
         Client trader = new Client(Role.GATEWAY);
         trader.sendText("{'type':'login','api_key':'"
                 + cluster.admin.createKey(2, false).key() + "'}");
         trader.readMessage("login_accepted");
-        trader.sendText("{'type':'new_order','request_id':1,'symbol':'ETH-USD','side':'sell','client_order_id':"
-                + clientOrderId + ",'price':'2000.25','quantity':'1.5'}");
+        trader.sendText("{'type':'new_order','request_id':1,'symbol':'" + symbol + "','side':'sell','client_order_id':"
+                + clientOrderId + ",'price':'" + price + "','quantity':'" + quantity + "'}");
         trader.readMessage("accepted");
         trader.socket.sendClose(WebSocket.NORMAL_CLOSURE, "").get();
     }
