@@ -83,6 +83,7 @@ public final class CoordinatorNode {
     /** Sets the catalog from this node's disk, and the receiver of each later one. Call it before start. */
     public void setStoredCatalog(Catalog stored, Consumer<Catalog> listener) {
         context.adoptCatalog(stored);
+        context.traffic.setStoredCatalog(stored);
         catalogListener = listener;
     }
 

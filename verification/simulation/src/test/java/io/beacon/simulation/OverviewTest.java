@@ -10,7 +10,9 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.Overview;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.TradingStatus;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The figures that the console gets from the leader during and after an incident. */
@@ -77,6 +79,37 @@ class OverviewTest {
         stopMembers(run.cluster.catalog.getMembers(Role.COORDINATOR), 1);
         run.world.runFor(6 * SECOND);
         assertThat(getOverview().historyStartEpochMillis()).isEqualTo(killEpochMillis + 1_000);
+    }
+
+    @Test
+    void shouldRecordAnOutageThatLastsFromTheClustersRestart() {
+        stopQuorum(30);
+        stopMembers(run.cluster.catalog.getMembers(Role.PARTITION), 1);
+        stopMembers(run.cluster.catalog.getMembers(Role.COORDINATOR), 1);
+        run.world.runFor(40 * SECOND);
+
+        assertThat(getOverview().outages()).singleElement().satisfies(outage -> assertThat(
+                        outage.endEpochMillis() - outage.startEpochMillis())
+                .isBetween(27_000L, 35_000L));
+    }
+
+    @Test
+    void shouldReportNoOtherReasonThanTheCutoverDuringADrain() {
+        Set<String> reasons = new HashSet<>();
+        for (int drainIndex = 0; drainIndex < 10; drainIndex++) {
+            int ownerId = getOverview().status().findPair(PAIR_ID).ownerPartitionId();
+            var unusedStart = run.cluster.callAdmin(admin -> admin.setDraining(ownerId, true));
+            for (int sampleIndex = 0; sampleIndex < 2000; sampleIndex++) {
+                run.world.runFor(MILLISECOND / 10);
+                reasons.add(getOverview().status().findPair(PAIR_ID).unavailableReason());
+            }
+            assertThat(getOverview().status().findPair(PAIR_ID).ownerPartitionId())
+                    .isNotIn(ownerId, -1);
+            var unusedEnd = run.cluster.callAdmin(admin -> admin.setDraining(ownerId, false));
+            run.world.runFor(2 * SECOND);
+        }
+
+        assertThat(reasons).isSubsetOf(null, "in cutover");
     }
 
     private CommandFlow startFlow() {

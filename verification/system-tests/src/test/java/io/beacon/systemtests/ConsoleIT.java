@@ -80,9 +80,7 @@ class ConsoleIT {
                 ScriptedVenue venue = new ScriptedVenue("BTC-USD", "no route to pairId=12")) {
             browser.driver.get(venue.getUrl());
             browser.waitForText("#problems", "journal-19 is not ready: no route to P12-USD.");
-            browser.clickElement("#sign-in");
-            browser.typeText("#token", "00");
-            browser.clickElement("#sign-in-form .primary");
+            submitToken(browser, "00");
             browser.waitForText("#sign-in", "Sign out");
             String row = FIRST_ROW + ":nth-child(2)";
             String symbol = browser.getText(row + " td");
@@ -127,5 +125,88 @@ class ConsoleIT {
                     .containsPattern("P51-USD, P91-USD\\s+partition-11 → 13, 14\\s+takeover")
                     .containsPattern("P12-USD\\s+partition-11 → 12\\s+takeover");
         }
+    }
+
+    @Test
+    void shouldAbortOnlyOneMigrationOnARepeatedClick() throws Exception {
+        try (Browser browser = new Browser();
+                ScriptedVenue venue = new ScriptedVenue("BTC-USD", "no space left")) {
+            venue.migratingPairIds.add(8);
+            browser.driver.get(venue.getUrl());
+            browser.waitForText("#migration", "P8-USD");
+            submitToken(browser, "00");
+            browser.waitForText("#sign-in", "Sign out");
+
+            new Actions(browser.driver)
+                    .click(browser.driver.findElement(By.cssSelector("[data-action=abort]")))
+                    .perform();
+            browser.waitForText("#notice", "Requested the abort");
+            venue.waitForRendering();
+            new Actions(browser.driver).click().perform();
+            venue.waitForRendering();
+
+            assertThat(venue.abortPaths).containsExactly("/v1/pairs/7/abort");
+        }
+    }
+
+    @Test
+    void shouldListAPairThatTradesBeforeIdleOnes() throws Exception {
+        try (Browser browser = new Browser();
+                ScriptedVenue venue = new ScriptedVenue("BTC-USD", "no space left")) {
+            venue.idle = true;
+            browser.driver.get(venue.getUrl());
+            browser.waitForText(FIRST_ROW, "BTC-USD");
+
+            venue.setPairRate(300, 50);
+
+            assertThat(browser.getText(FIRST_ROW + ":nth-child(2) td")).isEqualTo("P300-USD");
+        }
+    }
+
+    @Test
+    void shouldShowTheProblemsOfAClusterWithoutACatalog() throws Exception {
+        try (Browser browser = new Browser();
+                ScriptedVenue venue = new ScriptedVenue("BTC-USD", "no space left")) {
+            venue.catalogCommitted = false;
+            browser.driver.get(venue.getUrl());
+
+            browser.waitForText("#problems", "journal-19 is not ready");
+            assertThat(browser.getText("#nodes")).containsPattern("zookeepers\\s+1 of 1");
+            assertThat(browser.takeErrors()).isEmpty();
+        }
+    }
+
+    @Test
+    void shouldNotCountADelistedPairAsStopped() throws Exception {
+        try (Browser browser = new Browser();
+                ScriptedVenue venue = new ScriptedVenue("BTC-USD", "no space left")) {
+            venue.stoppedDelistedPairIds.add(3);
+            browser.driver.get(venue.getUrl());
+            browser.waitForText(FIRST_ROW, "BTC-USD");
+
+            assertThat(browser.getText("body")).doesNotContain("cannot trade");
+        }
+    }
+
+    @Test
+    void shouldListFurtherMatchesAndExplainAMalformedToken() throws Exception {
+        try (Browser browser = new Browser();
+                ScriptedVenue venue = new ScriptedVenue("BTC-USD", "no space left")) {
+            browser.driver.get(venue.getUrl());
+            browser.waitForText(FIRST_ROW, "BTC-USD");
+            browser.typeText("#pair-filter", "usd");
+            browser.waitForText("#pairs", "50 of 400");
+            browser.clickElement("[data-action=list-more]");
+            browser.waitForText("#pairs", "100 of 400");
+
+            submitToken(browser, "token: 00");
+            browser.waitForText("#sign-in-error", "hexadecimal digits");
+        }
+    }
+
+    private static void submitToken(Browser browser, String token) {
+        browser.clickElement("#sign-in");
+        browser.typeText("#token", token);
+        browser.clickElement("#sign-in-form .primary");
     }
 }

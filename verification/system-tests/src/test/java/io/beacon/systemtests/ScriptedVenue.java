@@ -12,6 +12,7 @@ import io.beacon.coordinator.admin.ClusterStatus.PartitionStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
 import io.beacon.coordinator.api.ConsoleFiles;
+import io.beacon.coordinator.status.FailoverLog;
 import io.beacon.monitoring.HttpResult;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.MigrationPhase;
@@ -22,8 +23,10 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -43,6 +46,11 @@ final class ScriptedVenue implements AutoCloseable {
     final List<Overview.Takeover> takeovers =
             new CopyOnWriteArrayList<>(List.of(new Overview.Takeover(12, "P12-USD", 11, 12, NOW_MILLIS - 300_000)));
     final Map<Integer, Integer> worstP99MicrosByPairId = new ConcurrentHashMap<>();
+    final List<String> abortPaths = new CopyOnWriteArrayList<>();
+    final Set<Integer> migratingPairIds = new CopyOnWriteArraySet<>(Set.of(HOT_PAIR_ID));
+    final Set<Integer> stoppedDelistedPairIds = new CopyOnWriteArraySet<>();
+    volatile boolean catalogCommitted = true;
+    volatile boolean idle;
     volatile boolean tokenRequired;
 
     /** operatorText appears as a problem, as a replica's reason and in each explanation. */
@@ -58,9 +66,14 @@ final class ScriptedVenue implements AutoCloseable {
         return "http://" + FreePorts.LOOPBACK_HOST + ":" + server.getAddress().getPort() + "/";
     }
 
-    /** Returns once the page has rendered the rate, which its request after next implies. */
+    /** Returns once the page has rendered the rate. */
     void setPairRate(int pairId, long commandsPerSecond) throws InterruptedException {
         ratesByPairId.put(pairId, commandsPerSecond);
+        waitForRendering();
+    }
+
+    /** The page has rendered the current state once it sends its request after next. */
+    void waitForRendering() throws InterruptedException {
         overviewRequests.drainPermits();
         overviewRequests.acquire(2);
     }
@@ -76,6 +89,10 @@ final class ScriptedVenue implements AutoCloseable {
 
     private void handleExchange(HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath();
+        if (path.endsWith("/abort")) {
+            abortPaths.add(path);
+            migratingPairIds.removeIf(pairId -> path.equals("/v1/pairs/" + pairId + "/abort"));
+        }
         HttpResult result = ConsoleFiles.findFile(path);
         if (result == null) {
             Object body = path.equals("/v1/overview") ? createOverview() : createHistory(path.equals("/v1/traffic"));
@@ -94,16 +111,18 @@ final class ScriptedVenue implements AutoCloseable {
 
     private Overview createOverview() {
         overviewRequests.release();
-        List<PairStatus> pairs =
-                IntStream.rangeClosed(0, 400).mapToObj(this::createPair).toList();
+        List<PairStatus> pairs = IntStream.rangeClosed(0, catalogCommitted ? 400 : -1)
+                .mapToObj(this::createPair)
+                .toList();
         List<NodeStatus> nodes = new ArrayList<>();
         addNodes(nodes, "gateway", 20);
         addNodes(nodes, "partition", 42);
         addNodes(nodes, "journal", 24);
         addNodes(nodes, "feed", 4);
         addNodes(nodes, "coordinator", 3);
-        List<MigrationRecord> migrations =
-                IntStream.range(0, 50).mapToObj(this::createMigration).toList();
+        List<MigrationRecord> migrations = IntStream.range(0, catalogCommitted ? 50 : 0)
+                .mapToObj(this::createMigration)
+                .toList();
         ClusterStatus status = new ClusterStatus(
                 false,
                 "coordinator-0",
@@ -116,7 +135,9 @@ final class ScriptedVenue implements AutoCloseable {
                         .mapToObj(partitionId -> createPartition(partitionId, pairs))
                         .toList(),
                 pairs,
-                migrations.subList(0, 1));
+                migrations.stream().filter(migration -> !migration.isFinished()).toList());
+        FailoverLog failovers = new FailoverLog();
+        takeovers.forEach(failovers::addTakeover);
         return new Overview(
                 NOW_MILLIS,
                 status,
@@ -134,12 +155,15 @@ final class ScriptedVenue implements AutoCloseable {
                                         0))
                         .toList(),
                 migrations,
+                3,
                 List.of(new Overview.MigrationImpact(100, 84_000, 4800, 14_000)),
                 takeovers,
+                failovers.listFailovers(),
                 List.of(),
                 List.of(),
                 NOW_MILLIS - 3_600_000,
                 20,
+                List.of("zookeeper-0"),
                 LongStream.range(0, 8).map(group -> 300 * group).boxed().toList());
     }
 
@@ -153,6 +177,7 @@ final class ScriptedVenue implements AutoCloseable {
     }
 
     private PairStatus createPair(int pairId) {
+        boolean delisted = stoppedDelistedPairIds.contains(pairId);
         boolean hot = pairId == HOT_PAIR_ID;
         int partitionId = pairId % SHARED_PARTITION_COUNT;
         return new PairStatus(
@@ -162,11 +187,11 @@ final class ScriptedVenue implements AutoCloseable {
                 partitionId,
                 partitionId,
                 EPOCH,
-                true,
-                null,
-                "OPEN",
+                !delisted,
+                delisted ? "no owner yet" : null,
+                delisted ? "DELISTED" : "OPEN",
                 hot,
-                hot ? 200_000 : ratesByPairId.getOrDefault(pairId, 2000 + pairId * 37L % 1900),
+                hot ? 200_000 : ratesByPairId.getOrDefault(pairId, idle ? 0 : 2000 + pairId * 37L % 1900),
                 0,
                 1,
                 hot ? 2_100_000 : 4000,
@@ -225,7 +250,7 @@ final class ScriptedVenue implements AutoCloseable {
                 operatorText,
                 startNanos,
                 startNanos,
-                index == 0
+                migratingPairIds.contains(pairId)
                         ? progress
                         : progress.withEnd(MigrationPhase.ABORTED, "NO_PROGRESS", startNanos + 2_400_000_000L));
     }

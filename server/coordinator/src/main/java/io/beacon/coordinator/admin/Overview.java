@@ -8,9 +8,11 @@ import java.util.List;
  *
  * @param epochMillis the coordinator's wall clock
  * @param venue the traffic of all trading pairs together; its pairId is -1
- * @param migrations the newest migrations, newest first
+ * @param migrations the newest migrations, and the last few of each trigger, newest first
+ * @param recentMigrationCount the migrations that are active, or ended in the last 10 minutes
  * @param impacts for each of migrations that this coordinator has observed
  * @param takeovers the newest takeovers that this coordinator has observed, one item for each pair
+ * @param failovers the takeovers, grouped by former owner and time, newest first
  * @param outages the newest outages that this coordinator has observed, oldest first
  * @param halts like outages, for pairs that an operator had halted or restricted to cancels
  * @param historyStartEpochMillis when this coordinator started to observe traffic, takeovers, outages and halts
@@ -22,16 +24,19 @@ public record Overview(
         Traffic venue,
         List<Traffic> pairs,
         List<MigrationRecord> migrations,
+        int recentMigrationCount,
         List<MigrationImpact> impacts,
         List<Takeover> takeovers,
+        List<Failover> failovers,
         List<Outage> outages,
         List<Outage> halts,
         long historyStartEpochMillis,
         int runningGatewayCount,
+        List<String> zookeeperNames,
         List<Long> commitStallMicros) {
 
     /**
-     * A period of at least a second in which some pair could not trade, to within a second.
+     * A period of at least a second in which each of some pairs could not trade, to within a second.
      *
      * @param endEpochMillis 0 while it lasts
      * @param symbols the first few of its pairCount pairs
@@ -39,6 +44,20 @@ public record Overview(
      */
     public record Outage(
             long startEpochMillis, long endEpochMillis, int pairCount, List<String> symbols, String reason) {}
+
+    /**
+     * The takeovers of the pairs that left one partition at one time.
+     *
+     * @param partitionIds their new owners
+     * @param pairCount their number, without the session registry
+     * @param symbols the first few of them
+     */
+    public record Failover(
+            long startEpochMillis,
+            int formerPartitionId,
+            List<Integer> partitionIds,
+            int pairCount,
+            List<String> symbols) {}
 
     /** A pair's owner in a new term, and when this coordinator first heard from it. */
     public record Takeover(int pairId, String symbol, int formerPartitionId, int partitionId, long epochMillis) {}

@@ -26,9 +26,11 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.compression.StandardCompressionOptions;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContentCompressor;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -58,6 +60,9 @@ public final class AdminServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
     private static final int MAX_BODY_BYTES = 16 << 10;
     private static final int IDLE_TIMEOUT_SECONDS = 300;
+
+    /** Above the length of any response that holds a key. */
+    private static final int MIN_COMPRESSED_BYTES = 16 << 10;
 
     private final EventLoopGroup group =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("admin-http", true), NioIoHandler.newFactory());
@@ -103,6 +108,8 @@ public final class AdminServer implements AutoCloseable {
                                         new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
                                         new HttpServerCodec(),
                                         new HttpServerKeepAliveHandler(),
+                                        new HttpContentCompressor(
+                                                MIN_COMPRESSED_BYTES, StandardCompressionOptions.gzip()),
                                         new HttpObjectAggregator(MAX_BODY_BYTES),
                                         new RequestHandler());
                         if (tls != null) {

@@ -3,67 +3,78 @@ package io.beacon.coordinator.status;
 import io.beacon.coordinator.admin.Overview.Outage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/** The newest periods in which some pair could not trade. */
+/** The newest periods in which pairs could not trade. The pairs of one record stopped and continued in the same samples. */
 final class OutageLog {
     static final int MAX_OUTAGE_COUNT = 50;
-    private static final int MAX_SYMBOL_COUNT = 3;
+    static final int MAX_SYMBOL_COUNT = 3;
     private static final int MAX_REASON_COUNT = 5;
 
-    private final Deque<Outage> outages = new ArrayDeque<>();
-    private final Set<String> outageSymbols = new LinkedHashSet<>();
-    private final Set<String> outageReasons = new LinkedHashSet<>();
+    private record OpenOutage(long startEpochMillis, Set<String> symbols, Set<String> reasons) {
+        Outage createRecord(Collection<String> recordSymbols, long endEpochMillis) {
+            return new Outage(
+                    startEpochMillis,
+                    endEpochMillis,
+                    recordSymbols.size(),
+                    recordSymbols.stream().limit(MAX_SYMBOL_COUNT).toList(),
+                    String.join("; ", reasons));
+        }
+    }
+
+    private final Deque<Outage> endedOutages = new ArrayDeque<>();
+    private final List<OpenOutage> openOutages = new ArrayList<>();
     private Set<String> previousSymbols = Set.of();
     private long previousSampleEpochMillis;
 
     /**
-     * Adds the pairs that cannot trade at this instant. An outage lasts while some pair is in two consecutive samples, so
-     * a sample that falls into a cutover starts none.
+     * Adds the pairs that cannot trade at this instant. A pair counts once it is in two consecutive samples, so a sample
+     * that falls into a cutover starts no outage.
      */
     void addSample(long epochMillis, Map<String, String> reasonsBySymbol) {
-        List<String> symbols = new ArrayList<>(reasonsBySymbol.keySet());
-        symbols.retainAll(previousSymbols);
-        Outage open = outageSymbols.isEmpty() ? null : outages.removeLast();
-        if (open == null && !symbols.isEmpty()) {
-            open = new Outage(
-                    previousSampleEpochMillis,
-                    0,
-                    0,
-                    symbols.stream().limit(MAX_SYMBOL_COUNT).toList(),
-                    "");
-        }
-        for (String symbol : symbols) {
-            outageSymbols.add(symbol);
-            if (outageReasons.size() < MAX_REASON_COUNT) {
-                outageReasons.add(reasonsBySymbol.getOrDefault(symbol, ""));
-            }
-        }
-        if (open != null) {
-            long endEpochMillis = symbols.isEmpty() ? epochMillis : 0;
-            outages.addLast(new Outage(
-                    open.startEpochMillis(),
-                    endEpochMillis,
-                    outageSymbols.size(),
-                    open.symbols(),
-                    String.join("; ", outageReasons)));
-            if (outages.size() > MAX_OUTAGE_COUNT) {
-                outages.removeFirst();
-            }
-        }
-        if (symbols.isEmpty()) {
-            outageSymbols.clear();
-            outageReasons.clear();
-        }
+        Set<String> newSymbols = new LinkedHashSet<>(reasonsBySymbol.keySet());
+        newSymbols.retainAll(previousSymbols);
+        openOutages.forEach(open -> newSymbols.removeAll(open.symbols()));
+        openOutages.add(new OpenOutage(previousSampleEpochMillis, newSymbols, new LinkedHashSet<>()));
+        openOutages.forEach(open -> updateOutage(open, epochMillis, reasonsBySymbol));
+        openOutages.removeIf(open -> open.symbols().isEmpty());
         previousSymbols = reasonsBySymbol.keySet();
         previousSampleEpochMillis = epochMillis;
     }
 
+    /** Returns the newest ended outages and the newest open ones, oldest first. */
     List<Outage> listOutages() {
-        return List.copyOf(outages);
+        Stream<Outage> openRecords = openOutages.stream()
+                .skip(Math.max(0, openOutages.size() - MAX_OUTAGE_COUNT))
+                .map(open -> open.createRecord(open.symbols(), 0));
+        return Stream.concat(endedOutages.stream(), openRecords)
+                .sorted(Comparator.comparingLong(Outage::startEpochMillis))
+                .toList();
+    }
+
+    private void updateOutage(OpenOutage open, long epochMillis, Map<String, String> reasonsBySymbol) {
+        List<String> endedSymbols = new ArrayList<>();
+        for (String symbol : open.symbols()) {
+            String reason = reasonsBySymbol.get(symbol);
+            if (reason == null) {
+                endedSymbols.add(symbol);
+            } else if (open.reasons().size() < MAX_REASON_COUNT) {
+                open.reasons().add(reason);
+            }
+        }
+        if (!endedSymbols.isEmpty()) {
+            endedSymbols.forEach(open.symbols()::remove);
+            endedOutages.addLast(open.createRecord(endedSymbols, epochMillis));
+            if (endedOutages.size() > MAX_OUTAGE_COUNT) {
+                endedOutages.removeFirst();
+            }
+        }
     }
 }

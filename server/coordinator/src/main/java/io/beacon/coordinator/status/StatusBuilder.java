@@ -1,5 +1,6 @@
 package io.beacon.coordinator.status;
 
+import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.Leader;
@@ -63,7 +64,8 @@ public final class StatusBuilder {
     }
 
     public Overview buildOverview() {
-        List<MigrationRecord> migrations = context.migrations.getNewestRecords(OVERVIEW_MIGRATION_COUNT);
+        List<MigrationRecord> migrations = context.traffic.incidents.migrations.appendOlderRecords(
+                context.migrations.getNewestRecords(OVERVIEW_MIGRATION_COUNT));
         long[] commitStallMicros = new long[context.view.getCatalog().getJournalGroupCount()];
         for (PairView pair : context.view.pairs) {
             PairCopy owner = failures.findOwner(pair);
@@ -78,25 +80,32 @@ public final class StatusBuilder {
                 context.traffic.venue.getLatest(),
                 listPairs().stream().map(pair -> pair.traffic.getLatest()).toList(),
                 migrations,
+                context.traffic.incidents.migrations.getMigrationCount()
+                        + context.migrations.getActiveRecords().size(),
                 migrations.stream()
                         .map(migration -> context.traffic.findImpact(migration.migrationId()))
                         .filter(Objects::nonNull)
                         .toList(),
                 context.traffic.incidents.listTakeovers(),
+                context.traffic.incidents.failovers.listFailovers(),
                 context.traffic.incidents.outages.listOutages(),
                 context.traffic.incidents.halts.listOutages(),
                 context.traffic.startEpochMillis,
                 (int) listGateways().filter(failures::isRunning).count(),
+                context.view.getCatalog().getMembers(Role.ZOOKEEPER).stream()
+                        .map(Member::getName)
+                        .toList(),
                 Arrays.stream(commitStallMicros).boxed().toList());
     }
 
-    /** Returns the reason for each pair that cannot trade, by symbol. Pairs and gateways that are starting do not count. */
+    /** Returns the reason for each pair that cannot trade, by symbol. New pairs and gateways that are starting do not count. */
     Map<String, String> findStoppedPairs() {
         Map<String, String> reasonsBySymbol = new LinkedHashMap<>();
-        for (PairView pair : context.view.pairs) {
-            if (pair.lastOwner != null
-                    && pair.definition.isTradingPair()
-                    && !hasTradingStatus(pair, TradingStatus.DELISTED)) {
+        for (PairView pair : listPairs()) {
+            boolean starting = pair.lastOwner == null
+                    && !context.traffic.storedPairIds.get(pair.getId())
+                    && failures.hasJournalQuorum(pair.definition.journalGroup());
+            if (!starting && pair.definition.isTradingPair() && !hasTradingStatus(pair, TradingStatus.DELISTED)) {
                 String reason =
                         gatewaysLost ? "no gateway is running" : getUnavailableReason(pair, failures.findOwner(pair));
                 if (reason != null) {
@@ -271,13 +280,13 @@ public final class StatusBuilder {
                     ? null
                     : owner.partition.member.getName() + " cannot commit to journal group " + group;
         }
+        if (isInCutover(pair)) {
+            return "in cutover";
+        }
         PairCopy successor = failures.findRunningCopy(pair, PairRole.TAKING_OVER);
 
         if (successor != null) {
             return successor.partition.member.getName() + " is taking over";
-        }
-        if (failures.findRunningCopy(pair, PairRole.SEALED) != null) {
-            return "in cutover";
         }
         String cause = pair.describeMissingSuccessor(
                 context.view.partitions.stream().filter(failures::isReady).toList());
@@ -291,5 +300,19 @@ public final class StatusBuilder {
         return home == null || failures.isReady(home)
                 ? "no owner yet"
                 : "no owner, and the home partition, " + home.member.getName() + ", is not ready";
+    }
+
+    /** The two partitions' reports arrive in any order, so a handoff can leave the pair without a reported owner. */
+    private boolean isInCutover(PairView pair) {
+        MigrationRecord migration = context.migrations.findActiveRecord(pair.getId());
+        return failures.findRunningCopy(pair, PairRole.SEALED) != null
+                || (migration != null
+                        && isRunning(migration.sourcePartitionId())
+                        && isRunning(migration.targetPartitionId()));
+    }
+
+    private boolean isRunning(int partitionId) {
+        PartitionView partition = context.view.findPartition(partitionId);
+        return partition != null && failures.isRunning(partition);
     }
 }

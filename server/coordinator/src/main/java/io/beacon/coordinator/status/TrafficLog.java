@@ -1,5 +1,6 @@
 package io.beacon.coordinator.status;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview.MigrationImpact;
@@ -7,6 +8,7 @@ import io.beacon.coordinator.view.PairView;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.runtime.metrics.LatencyBuckets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -22,12 +24,21 @@ public final class TrafficLog {
     final IncidentLog incidents = new IncidentLog();
     final long startEpochMillis;
 
+    /** The pairs that existed before this process started. Any other pair without a known owner is only starting. */
+    final BitSet storedPairIds = new BitSet();
+
     private final CoordinatorContext context;
     private final Map<Long, MigrationImpact> impactsByMigrationId = new TreeMap<>();
 
     public TrafficLog(CoordinatorContext context) {
         this.context = context;
         startEpochMillis = context.clock.getEpochNanos() / 1_000_000;
+    }
+
+    public void setStoredCatalog(Catalog stored) {
+        if (stored.isCommitted()) {
+            stored.pairs().forEach(pair -> storedPairIds.set(pair.pairId()));
+        }
     }
 
     public void applyReport(GatewayTrafficDecoder report) {
@@ -65,6 +76,7 @@ public final class TrafficLog {
             pair.traffic.closeSecond(nowEpochNanos / 1_000_000, rate);
             incidents.addTakeover(pair.lastTakeover);
         }
+        incidents.migrations.addSample(nowEpochNanos, context.migrations.getRecords());
         venue.closeSecond(nowEpochNanos / 1_000_000, venueRate);
         incidents.outages.addSample(nowEpochNanos / 1_000_000, status.findStoppedPairs());
         incidents.halts.addSample(nowEpochNanos / 1_000_000, status.findHaltedPairs());

@@ -22,6 +22,7 @@ export function hasToken() {
 
 /** Throws ApiError, and stores nothing, if the coordinator refuses the token. */
 export async function signIn(token) {
+  if (!/^[0-9a-f]+$/.test(token)) throw new ApiError(401, "A token has only lower-case hexadecimal digits. Paste it without quotes or other text.");
   await sendRequest(baseUrl, "v1/traffic", { token });
   sessionStorage.setItem(TOKEN_KEY, token);
 }

@@ -2,9 +2,7 @@
 import { createBadge, createElement, createTable } from "./dom.js";
 import { formatAge, formatConstant, formatMillis, formatSentence } from "./format.js";
 import { createRefusedCount, createResultBadge } from "./migrations.js";
-import { createLatency, createPairLink, formatPairs, formatPartition, formatRoute, getEndMillis, getStartMillis } from "./model.js";
-
-const MAX_ROW_COUNT = 100;
+import { createLatency, createPairLink, formatPartition, formatRoute, getEndMillis, getStartMillis } from "./model.js";
 
 export function renderHistory(model) {
   const rows = [
@@ -17,9 +15,9 @@ export function renderHistory(model) {
       impact: migration.impact,
       reason: [createBadge("", formatConstant(migration.trigger)), " ", formatSentence(migration.explanation)],
     })),
-    ...model.takeovers.map((takeover) => ({
+    ...model.failovers.map((takeover) => ({
       startMillis: takeover.startMillis,
-      pairs: formatPairs(takeover.pairs),
+      pairs: takeover.subject,
       route: takeover.route,
       result: createBadge("warn", "takeover"),
       reason: `${formatPartition(takeover.formerPartitionId)} failed or stopped serving.`,
@@ -31,10 +29,10 @@ export function renderHistory(model) {
       duration: formatAge(outage.durationMillis),
       reason: formatSentence(outage.reason),
     })),
-  ].sort((first, second) => second.startMillis - first.startMillis).slice(0, MAX_ROW_COUNT);
+  ].sort((first, second) => second.startMillis - first.startMillis);
   return [
     createElement("h2", {}, "History"),
-    rows.length === 0 ? createElement("p", { class: "muted" }, "None yet.") : createTable([
+    rows.length === 0 ? createElement("p", { class: "muted" }, model.status.leader ? "None yet." : "None that this follower knows.") : createTable([
       ["Start, UTC", "", (row) => formatDateTime(row.startMillis)],
       ["Pairs", "", (row) => row.pairs],
       ["Route", "", (row) => row.route ?? "–"],

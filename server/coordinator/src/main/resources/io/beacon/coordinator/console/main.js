@@ -3,7 +3,7 @@ import * as api from "./api.js";
 import { createElement, updateChildren } from "./dom.js";
 import { formatQuantity, formatTime } from "./format.js";
 import { renderHistory } from "./history.js";
-import { renderCharts, renderMigrations } from "./migrations.js";
+import { renderCharts, renderMigrations, selectMigrations } from "./migrations.js";
 import { countTradingPairs, createModel, formatPartition, formatRoute } from "./model.js";
 import { listProblems, renderProblems } from "./problems.js";
 import { formatProblemSummary, renderClusterState, renderSummary } from "./summary.js";
@@ -25,6 +25,7 @@ const state = {
   selectedPairId: null,
   rangeSeconds: 600,
   pairSelection: null,
+  shownMigrations: [],
   /** The pair of the open migrate dialog. */
   dialogPairId: null,
   dialogSourcePartitionId: null,
@@ -44,6 +45,7 @@ const ACTIONS = {
     getElement("pair-filter").value = formatPartition(partitionId);
     getElement("pair-filter").focus();
   },
+  "list-more": () => { state.pairSelection = selectPairs(state.model, state.pairSelection.filter, state.pairSelection.pageCount + 1); },
   migrate: (pairId) => (api.hasToken() ? openMigrateDialog(pairId) : openSignInDialog()),
   abort: (pairId) => (api.hasToken()
     ? runOperation(api.abortMigration(pairId), (migration) => `Requested the abort of the migration of ${migration.symbol}.`)
@@ -76,6 +78,7 @@ async function pollOverview() {
 /** Among pairs that are not hot the choice stays, because their order by rate changes all the time. */
 function chooseChartPair(model) {
   const busiest = model.tradingPairs[0] ?? model.pairs[0];
+  if (!busiest) return null;
   const candidates = [
     state.selectedPairId,
     model.activeMigrations[0]?.pair_id,
@@ -95,9 +98,9 @@ function renderPage() {
   mainElement.classList.toggle("stopped", model.problems.some((problem) => problem.headline));
   // Rows keep their positions under the pointer and the keyboard focus, so that a click reaches the intended pair.
   const filter = getElement("pair-filter").value;
-  if (filter !== state.pairSelection?.filter || !getElement("pairs").matches(":hover, :has(:focus-visible)")) {
-    state.pairSelection = selectPairs(model, filter);
-  }
+  if (filter !== state.pairSelection?.filter) state.pairSelection = selectPairs(model, filter, 1);
+  else if (!hasPointerOrFocus("pairs")) state.pairSelection = selectPairs(model, filter, state.pairSelection.pageCount);
+  state.shownMigrations = selectMigrations(model, hasPointerOrFocus("migration") ? state.shownMigrations : []);
   const stale = mainElement.classList.contains("stale");
   document.title = ["Beacon", stale ? "no data" : formatProblemSummary(model)].filter(Boolean).join(": ");
   const chartWidth = getElement("charts").clientWidth - CHART_PADDING;
@@ -105,14 +108,18 @@ function renderPage() {
     "cluster-state": stale ? [] : renderClusterState(model),
     summary: renderSummary(model, histories.venue),
     problems: renderProblems(model),
-    migration: renderMigrations(model),
-    charts: renderCharts(model, model.pairsById.get(state.chartPairId), histories, state.rangeSeconds, chartWidth),
+    migration: renderMigrations(model, state.shownMigrations),
+    charts: state.chartPairId === null ? [] : renderCharts(model, model.pairsById.get(state.chartPairId), histories, state.rangeSeconds, chartWidth),
     pairs: renderPairs(model, state.pairSelection),
     nodes: renderNodes(model),
     partitions: renderPartitions(model),
     history: renderHistory(model),
   };
   Object.entries(contentById).forEach(([id, content]) => updateChildren(getElement(id), content));
+}
+
+function hasPointerOrFocus(id) {
+  return getElement(id).matches(":hover, :has(:focus-visible)");
 }
 
 function showConnectionError(message) {
@@ -163,7 +170,8 @@ function openMigrateDialog(pairId) {
 
 document.addEventListener("click", (event) => {
   const control = event.target.closest("[data-action]");
-  if (control) {
+  // The page can move between the clicks of a double click, so the second could reach another migration.
+  if (control && !(control.dataset.action === "abort" && event.detail > 1)) {
     ACTIONS[control.dataset.action](Number(control.dataset.id));
     renderPage();
   }

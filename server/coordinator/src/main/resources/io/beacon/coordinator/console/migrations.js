@@ -7,14 +7,23 @@ import {
 import { createLatency, formatRoute, getEndMillis, getStartMillis, isFinished } from "./model.js";
 
 const PHASES = ["prepare", "snapshot", "catch_up", "cutover"];
+const MAX_SHOWN_MIGRATION_COUNT = 16;
 const CHART_RANGES_SECONDS = [60, 600];
 const MIN_CHART_RANGE_SECONDS = 20;
 
-export function renderMigrations(model) {
-  const active = model.activeMigrations.length > 0;
-  const migrations = active ? model.activeMigrations : model.migrations.slice(0, 1);
+/** Returns the migrations to show. Those of pinnedMigrations keep their positions, also once they have ended. */
+export function selectMigrations(model, pinnedMigrations) {
+  const knownMigrations = [...model.activeMigrations, ...model.migrations, ...pinnedMigrations];
+  const migrations = [...pinnedMigrations, ...(model.activeMigrations.length > 0 ? model.activeMigrations : model.migrations.slice(0, 1))];
+  return [...new Set(migrations.map((migration) => migration.migration_id))].slice(0, MAX_SHOWN_MIGRATION_COUNT)
+    .map((migrationId) => knownMigrations.find((migration) => migration.migration_id === migrationId));
+}
+
+/** migrations is a result of selectMigrations. */
+export function renderMigrations(model, migrations) {
+  const activeCount = model.activeMigrations.length;
   return [
-    createElement("h2", {}, active ? `Migrations in progress: ${migrations.length}` : "Last migration"),
+    createElement("h2", {}, activeCount > 0 ? `Migrations in progress: ${activeCount}` : "Last migration"),
     migrations.length === 0 && createElement("p", { class: "muted" }, "None yet."),
     migrations.map((migration) => createMigrationView(migration, model)),
   ];
@@ -46,7 +55,7 @@ export function renderCharts(model, pair, histories, rangeSeconds, width) {
       endTime: outage.endMillis / 1000,
       description: `${outage.subject}: ${formatAge(outage.durationMillis)}. ${formatSentence(outage.reason)}`,
     }))),
-    markers: model.takeovers.flatMap((takeover) => takeover.pairs).filter((takeover) => takeover.pair_id === pair.pair_id)
+    markers: model.takeovers.filter((takeover) => takeover.pair_id === pair.pair_id)
       .map((takeover) => ({ time: takeover.epoch_millis / 1000, label: "takeover" })),
   };
   return [

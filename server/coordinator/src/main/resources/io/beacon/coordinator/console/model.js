@@ -6,10 +6,7 @@ export const LATENCY_LIMIT_MICROS = LATENCY_LIMIT_MILLIS * 1000;
 export const SESSION_REGISTRY_PAIR_ID = 0;
 const MAX_NAMED_PAIR_COUNT = 3;
 const JOURNAL_GROUP_SIZE = 3;
-/** Pairs that leave one partition within this time of each other belong to one takeover. */
-const TAKEOVER_GAP_MILLIS = 5000;
 const RANK_CHANGE_FACTOR = 2;
-const RANK_CHANGE_MIN_RATE = 100;
 
 /** previousModel is null at first. */
 export function createModel(overview, previousModel) {
@@ -28,7 +25,10 @@ export function createModel(overview, previousModel) {
     runningGatewayCount,
     nowMillis: overview.epoch_millis,
     venue: overview.venue,
-    takeovers: groupTakeovers(overview.takeovers),
+    takeovers: overview.takeovers,
+    failovers: overview.failovers.map(convertFailover),
+    zookeeperNames: overview.zookeeper_names,
+    recentMigrationCount: overview.recent_migration_count,
     outages: [
       ...overview.outages.map((outage) => convertOutage(outage, "outage", overview.epoch_millis)),
       ...overview.halts.map((halt) => convertOutage(halt, "halt", overview.epoch_millis)),
@@ -45,25 +45,16 @@ export function createModel(overview, previousModel) {
 
 /** Follows only large changes of the rate, so that ordinary traffic does not reorder the rows. */
 function computeRankedRate(rate, rankedRate = rate) {
-  return Math.max(rate, rankedRate) > RANK_CHANGE_FACTOR * Math.min(rate, rankedRate) + RANK_CHANGE_MIN_RATE ? rate : rankedRate;
+  return Math.max(rate, rankedRate) > RANK_CHANGE_FACTOR * Math.min(rate, rankedRate) ? rate : rankedRate;
 }
 
-/** Returns one item for each failure of a partition, newest first. */
-function groupTakeovers(pairTakeovers) {
-  const groups = [];
-  for (const pair of pairTakeovers.toSorted((first, second) => first.epoch_millis - second.epoch_millis)) {
-    const group = groups.findLast(({ formerPartitionId }) => formerPartitionId === pair.former_partition_id);
-    if (group && pair.epoch_millis - group.pairs.at(-1).epoch_millis < TAKEOVER_GAP_MILLIS
-      && group.pairs.every((other) => other.pair_id !== pair.pair_id)) {
-      group.pairs.push(pair);
-    } else {
-      groups.push({ formerPartitionId: pair.former_partition_id, startMillis: pair.epoch_millis, pairs: [pair] });
-    }
-  }
-  return groups.reverse().map((group) => ({
-    ...group,
-    route: `${formatPartition(group.formerPartitionId)} → ${[...new Set(group.pairs.map((pair) => pair.partition_id))].join(", ")}`,
-  }));
+function convertFailover(failover) {
+  return {
+    startMillis: failover.start_epoch_millis,
+    formerPartitionId: failover.former_partition_id,
+    subject: formatSymbols(failover.symbols, failover.pair_count),
+    route: `${formatPartition(failover.former_partition_id)} → ${failover.partition_ids.join(", ")}`,
+  };
 }
 
 function convertOutage(outage, kind, nowMillis) {
@@ -92,6 +83,7 @@ export function countTradingPairs(pairIds) {
 }
 
 function formatSymbols(symbols, pairCount) {
+  if (pairCount === 0) return "the session registry";
   const namedSymbols = symbols.slice(0, MAX_NAMED_PAIR_COUNT);
   return namedSymbols.join(", ") + (pairCount > namedSymbols.length ? ` and ${pairCount - namedSymbols.length} more` : "");
 }
@@ -99,7 +91,7 @@ function formatSymbols(symbols, pairCount) {
 /** The session registry is named only if it is the only item. */
 export function formatPairs(pairs) {
   const symbols = pairs.filter((pair) => pair.pair_id !== SESSION_REGISTRY_PAIR_ID).map((pair) => pair.symbol);
-  return symbols.length > 0 ? formatSymbols(symbols, symbols.length) : "the session registry";
+  return formatSymbols(symbols, symbols.length);
 }
 
 /** Replaces "pairId=7", "pair 7" and "pairIds=[7, 8]" in a node's message with symbols. */

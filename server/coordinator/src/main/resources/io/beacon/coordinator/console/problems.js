@@ -33,10 +33,14 @@ export function renderProblems({ problems }) {
 function createStop(model, pairs, reason, action) {
   const tradingPairs = pairs.filter((pair) => pair.pair_id !== SESSION_REGISTRY_PAIR_ID);
   const effects = [
-    tradingPairs.length > 0 && (tradingPairs.length === model.tradingPairs.length ? "No pair can trade" : `${formatPairs(tradingPairs)} cannot trade`),
+    tradingPairs.length > 0 && (tradingPairs.length === model.tradingPairs.filter(isListed).length ? "No pair can trade" : `${formatPairs(tradingPairs)} cannot trade`),
     tradingPairs.length < pairs.length && "Nobody can log in",
   ];
   return { pairs: tradingPairs, headline: effects.filter(Boolean).join(". "), text: `${formatSentence(replacePairIds(reason, model))} ${action}` };
+}
+
+function isListed(pair) {
+  return pair.trading_status !== "DELISTED";
 }
 
 function formatStartAction(nodes) {
@@ -44,15 +48,15 @@ function formatStartAction(nodes) {
 }
 
 function listGatewayStops(model) {
-  if (model.runningGatewayCount > 0) return [];
+  if (model.runningGatewayCount > 0 || model.pairs.length === 0) return [];
   const gateways = model.status.nodes.filter((node) => node.role === "gateway");
-  return [createStop(model, model.pairs, "no gateway is running", `${gateways.length === 1 ? formatStartAction(gateways) : "Start the gateways"}.`)];
+  return [createStop(model, model.pairs.filter(isListed), "no gateway is running", `${gateways.length === 1 ? formatStartAction(gateways) : "Start the gateways"}.`)];
 }
 
 /** A cutover takes milliseconds and needs no action, so it is omitted. */
 function listPairStops(model) {
   const groups = listJournalGroups(model);
-  const stoppedPairs = model.status.pairs.filter((pair) => !pair.available && pair.unavailable_reason !== "in cutover");
+  const stoppedPairs = model.status.pairs.filter((pair) => !pair.available && pair.unavailable_reason !== "in cutover" && isListed(pair));
   return [...Map.groupBy(stoppedPairs, (pair) => pair.unavailable_reason)].map(([reason, pairs]) => {
     const { hasQuorum, replicas } = groups[pairs[0].journal_group];
     return createStop(model, pairs, reason, hasQuorum

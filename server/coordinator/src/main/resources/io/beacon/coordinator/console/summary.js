@@ -61,16 +61,16 @@ function createHotCard({ status, tradingPairs }) {
 function createActionCard(model) {
   const title = "What Beacon did";
   const migration = model.activeMigrations[0] ?? model.migrations[0];
-  const takeover = model.takeovers.find(({ startMillis }) => model.nowMillis - startMillis < RECENT_MILLIS);
-  const takeoverHeadline = takeover && `Took over ${formatPairs(takeover.pairs)} ${formatAge(model.nowMillis - takeover.startMillis)} ago`;
+  const takeover = model.failovers.find(({ startMillis }) => model.nowMillis - startMillis < RECENT_MILLIS);
+  const takeoverHeadline = takeover && `Took over ${takeover.subject} ${formatAge(model.nowMillis - takeover.startMillis)} ago`;
   const takeoverLine = takeover && `${takeoverHeadline}.`;
   if (takeover && (!migration || takeover.startMillis > getEndMillis(migration, model))) {
     return createCard(title, "warn", takeoverHeadline, `${takeover.route}, after the owner failed.`);
   }
+  if (!migration && !model.status.leader) return createCard(title, "", "Unknown", "Only the leader has the history of migrations.");
   if (!migration) return createCard(title, "good", "No migration", "The history is empty.");
   const { phase, abort_reason: abortReason, throttle_per_second: throttle } = migration.progress;
-  const recentCount = model.migrations.filter((other) => model.nowMillis - getStartMillis(other) < RECENT_MILLIS).length;
-  const cause = `Trigger: ${formatConstant(migration.trigger)}. ${formatQuantity(recentCount, "migration")} in 10 min.`;
+  const cause = `Trigger: ${formatConstant(migration.trigger)}. ${formatQuantity(model.recentMigrationCount, "migration")} in 10 min.`;
   if (model.activeMigrations.length > 0) {
     return createCard(title, "active", `Moving ${formatPairs(model.activeMigrations)}`,
       `${formatRoute(migration)}, in ${phase === "NONE" ? "request" : formatConstant(phase)}`
@@ -88,6 +88,7 @@ function createActionCard(model) {
 function createImpactCard(model, venueHistory) {
   const { status, pairs, tradingPairs, venue, nowMillis } = model;
   const title = "Did traders notice";
+  if (pairs.length === 0) return createCard(title, "warn", "Unknown", `${status.coordinator} has not read the list of pairs yet.`);
   const period = formatAge(nowMillis - (venueHistory.epoch_millis[0] ?? nowMillis));
   const worst = pairs.reduce((first, second) => (second.traffic.worst_p99_micros > first.traffic.worst_p99_micros ? second : first));
   const worstMicros = worst.traffic.worst_p99_micros;

@@ -4,19 +4,19 @@ import { formatCompactCount, formatConstant, formatCount, formatEpoch, formatQua
 import { countTradingPairs, createLatency, createPairLink, formatPartition, isDegraded, listJournalGroups } from "./model.js";
 
 const LISTED_PAIR_COUNT = 8;
-const MAX_MATCH_COUNT = 50;
+const MATCH_COUNT_PER_PAGE = 50;
 const TILE_PAIR_COUNT = 2;
 const HIGH_UTILIZATION = 0.7;
 
 /** Returns the pairs that match filter, which is a part of a symbol or a partition's name, in display order. */
-export function selectPairs(model, filter) {
+export function selectPairs(model, filter, pageCount) {
   const text = filter.trim().toLowerCase();
   const getRank = (pair) => (pair.hot ? 3 : !pair.available && pair.migration_id === 0 ? 2 : Number(isDegraded(pair)));
   const matches = model.tradingPairs
     .filter((pair) => pair.symbol.toLowerCase().includes(text) || formatPartition(pair.owner_partition_id) === text)
     .sort((first, second) => getRank(second) - getRank(first));
-  const pairIds = matches.slice(0, text ? MAX_MATCH_COUNT : LISTED_PAIR_COUNT).map((pair) => pair.pair_id);
-  return { filter, pairIds, matchCount: matches.length };
+  const pairIds = matches.slice(0, text ? pageCount * MATCH_COUNT_PER_PAGE : LISTED_PAIR_COUNT).map((pair) => pair.pair_id);
+  return { filter, pageCount, pairIds, matchCount: matches.length };
 }
 
 /** selection is a result of selectPairs, possibly for an earlier model. */
@@ -39,6 +39,7 @@ export function renderPairs(model, selection) {
       }, "Migrate")],
     ], rows),
     createElement("p", { class: "muted" }, `${rows.length} of ${selection.matchCount}. Worst p99 and Refused cover 10 min.`),
+    selection.filter.trim() !== "" && rows.length < selection.matchCount && createElement("button", { "data-action": "list-more" }, "Show more"),
   ];
 }
 
@@ -53,7 +54,9 @@ export function renderPartitions(model) {
 }
 
 export function renderNodes(model) {
-  const listNodes = (role) => model.status.nodes.filter((node) => node.role === role);
+  const zookeepers = model.zookeeperNames.map((name) =>
+    ({ role: "zookeeper", ready: !model.status.problems.some((problem) => problem.startsWith(`${name}:`)) }));
+  const listNodes = (role) => [...model.status.nodes, ...zookeepers].filter((node) => node.role === role);
   const groups = listJournalGroups(model).sort((first, second) => first.readyCount - second.readyCount);
   return [
     createElement("h2", {}, "Journal"),
@@ -65,10 +68,10 @@ export function renderNodes(model) {
         replicas.filter((node) => !node.ready).map((node) =>
           createBadge(node.connected ? "warn" : "bad", node.connected ? node.name : `${node.name} down`, node.unavailable_reason))))),
     createElement("h2", {}, "Nodes ready"),
-    ["gateway", "partition", "feed", "coordinator"].map((role) => {
+    ["gateway", "partition", "feed", "coordinator", "zookeeper"].map((role) => {
       const nodes = listNodes(role);
       const readyCount = nodes.filter((node) => node.ready).length;
-      return createElement("div", { class: "node-row" },
+      return nodes.length > 0 && createElement("div", { class: "node-row" },
         createElement("span", {}, `${role}s`),
         createBadge(readyCount === nodes.length ? "good" : "bad", `${readyCount} of ${nodes.length}`));
     }),
@@ -81,8 +84,8 @@ function createPairBadges(pair) {
     pair.migration_id !== 0 && createBadge("active", "moving"),
     !pair.available && createBadge("bad", "unavailable", pair.unavailable_reason),
     pair.available && isDegraded(pair) && createBadge("bad", pair.traffic.refused_count > 0 ? "refusing" : "slow"),
-    pair.available && pair.trading_status !== "OPEN" && createBadge("warn", formatConstant(pair.trading_status)),
-    pair.standby_partition_id >= 0 && createBadge("", "standby", formatPartition(pair.standby_partition_id)),
+    pair.available && createBadge(pair.trading_status === "OPEN" ? "good" : "warn", formatConstant(pair.trading_status)),
+    pair.standby_partition_id >= 0 && createBadge("", "has standby", formatPartition(pair.standby_partition_id)),
   ];
 }
 
