@@ -50,7 +50,7 @@ final class SimulatedCluster {
     private final Map<Member, SimulatedProcess> processes = new LinkedHashMap<>();
     private final Map<Member, JournalNode> journals = new LinkedHashMap<>();
     private final Map<Member, PartitionNode> partitions = new LinkedHashMap<>();
-    private final Map<Member, String> clusterIdsByFeed = new LinkedHashMap<>();
+    
     private final Map<Member, Gateway> gateways = new LinkedHashMap<>();
     private final Map<Member, List<GatewayShard>> gatewayShards = new LinkedHashMap<>();
     private final Map<Member, CoordinatorNode> coordinators = new LinkedHashMap<>();
@@ -245,15 +245,9 @@ final class SimulatedCluster {
         }
     }
 
-    /** A real feed reads the clusterId from its copy of the catalog. */
-    private void startFeed(Environment environment, Member member) {
-        if (getDisk(member).listPaths().isEmpty()) {
-            clusterIdsByFeed.remove(member);
-        }
-        Catalog stored = catalog.withClusterId(clusterIdsByFeed.getOrDefault(member, ClusterIdentity.NONE));
-        FeedNode node = new FeedNode(environment, stored, member, apiKeys, plan.feed());
-        node.setCatalogListener(received -> clusterIdsByFeed.put(member, received.clusterId()));
-        node.start();
+    /** A real member knows its clusterId before it starts. Only a feed's logic uses it, to mark its segments. */
+private void startFeed(Environment environment, Member member) {
+new FeedNode(environment, catalog.withClusterId("0000000000000001"), member, apiKeys, plan.feed()).start();
     }
 
     private void startGatewayShards(SimulatedProcess process, Member member) {
