@@ -17,7 +17,6 @@ import io.beacon.partition.MigrationObserver;
 import io.beacon.partition.PartitionNode;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.runtime.Environment;
-import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.simulatedruntime.InMemoryEnsemble;
 import io.beacon.simulatedruntime.SimulatedDisk;
@@ -50,7 +49,7 @@ final class SimulatedCluster {
     private final Map<Member, SimulatedProcess> processes = new LinkedHashMap<>();
     private final Map<Member, JournalNode> journals = new LinkedHashMap<>();
     private final Map<Member, PartitionNode> partitions = new LinkedHashMap<>();
-    
+
     private final Map<Member, Gateway> gateways = new LinkedHashMap<>();
     private final Map<Member, List<GatewayShard>> gatewayShards = new LinkedHashMap<>();
     private final Map<Member, CoordinatorNode> coordinators = new LinkedHashMap<>();
@@ -246,8 +245,8 @@ final class SimulatedCluster {
     }
 
     /** A real member knows its clusterId before it starts. Only a feed's logic uses it, to mark its segments. */
-private void startFeed(Environment environment, Member member) {
-new FeedNode(environment, catalog.withClusterId("0000000000000001"), member, apiKeys, plan.feed()).start();
+    private void startFeed(Environment environment, Member member) {
+        new FeedNode(environment, catalog.withClusterId("0000000000000001"), member, apiKeys, plan.feed()).start();
     }
 
     private void startGatewayShards(SimulatedProcess process, Member member) {

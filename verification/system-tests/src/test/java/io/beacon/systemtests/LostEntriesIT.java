@@ -1,10 +1,12 @@
 package io.beacon.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.client.BeaconClient;
 import io.beacon.client.FeedClient;
 import io.beacon.client.Order;
+import io.beacon.client.Pair;
 import io.beacon.client.Report;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -17,9 +19,11 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -100,6 +104,7 @@ class LostEntriesIT {
             placeOrders(cluster, apiKey, 21, 22, 23, 24);
             assertThat(readOrderIds(cluster, apiKey, 6)).containsExactly(1L, 2L, 21L, 22L, 23L, 24L);
             assertThat(cluster.runReplay("BTC-USD").exitCode()).isZero();
+            assertCursorsNeedTimestamps(cluster, apiKey);
             assertExportFailsWithoutLeader(cluster, "has been restored or has lost entries");
         }
     }
@@ -120,6 +125,48 @@ class LostEntriesIT {
 
             assertThat(declaration.exitCode()).as(declaration.output()).isZero();
         }
+    }
+
+    /** The client's only cursor is from LoginAccepted, and it resumes with that on a restarted gateway. */
+    private static void assertCursorsNeedTimestamps(TestCluster cluster, String apiKey) throws Exception {
+        try (BeaconClient client =
+                        BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), apiKey, report -> {});
+                FeedClient feeds = new FeedClient(cluster.getClientAddresses(Role.FEED), apiKey)) {
+            Pair pair = client.getPair("BTC-USD");
+            assertThat(TestCommands.runCommand(cluster.file, "cluster", "stop", "gateway-0")
+                            .exitCode())
+                    .isZero();
+            cluster.start();
+            Report ack = client.placeOrder(pair, Order.createLimitOrder(31, Side.BUY, 100, 1))
+                    .join();
+            CompletableFuture<Report> nextReport = new CompletableFuture<>();
+            var unused = feeds.subscribeToOutcomes(1, ack.sequence() + 1, ack.timestampNanos(), nextReport::complete);
+            client.cancelOrder(pair, 31).join();
+
+            assertThat(nextReport.get().sequence()).isEqualTo(ack.sequence() + 1);
+            assertThatThrownBy(() -> feeds.subscribeToOutcomes(1, ack.sequence() + 1, report -> {})
+                            .get())
+                    .hasMessageContaining("previousTimestampNanos");
+            String sequence = Long.toString(ack.sequence());
+            Instant time = Instant.EPOCH.plusNanos(ack.timestampNanos());
+            assertThat(exportBook(cluster, "--sequence", sequence)).isEqualTo(1);
+            assertThat(exportBook(
+                            cluster,
+                            "--sequence",
+                            sequence,
+                            "--time",
+                            time.minusNanos(1).toString()))
+                    .isEqualTo(1);
+            assertThat(exportBook(cluster, "--sequence", sequence, "--time", time.toString()))
+                    .isZero();
+        }
+    }
+
+    /** Returns the exit code. */
+    private static int exportBook(TestCluster cluster, String... options) {
+        String[] arguments = Stream.concat(Stream.of("export", "book", "BTC-USD"), Stream.of(options))
+                .toArray(String[]::new);
+        return TestCommands.runCommand(cluster.file, arguments).exitCode();
     }
 
     private static void assertExportFailsWithoutLeader(TestCluster cluster, String expectedProblem) {
