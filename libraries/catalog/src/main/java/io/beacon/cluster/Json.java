@@ -21,6 +21,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import io.beacon.runtime.Address;
+import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 
 /**
@@ -99,6 +100,7 @@ public final class Json {
         if (!document.isObject()) {
             throw new ConfigurationException(STRICT_SOURCE_NAME, "", "expected a mapping, found " + document);
         }
+        rejectNullPrimitives(document, type);
         try {
             return STRICT_MAPPER.treeToValue(document, type);
         } catch (JsonProcessingException e) {
@@ -123,6 +125,16 @@ public final class Json {
             throw new IllegalArgumentException("invalid JSON for " + type.getSimpleName() + ": the document is null");
         }
         return value;
+    }
+
+    /** Jackson reads null as false or 0, so a read_only of null would create a trading key. */
+    private static void rejectNullPrimitives(JsonNode document, Class<?> recordType) {
+        for (RecordComponent component : recordType.getRecordComponents()) {
+            String key = new PropertyNamingStrategies.SnakeCaseStrategy().translate(component.getName());
+            if (component.getType().isPrimitive() && document.path(key).isNull()) {
+                throw new ConfigurationException(STRICT_SOURCE_NAME, key, "expected a value, found null");
+            }
+        }
     }
 
     private static String writeValue(ObjectWriter writer, Object value) {

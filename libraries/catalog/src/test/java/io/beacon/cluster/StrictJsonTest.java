@@ -21,6 +21,7 @@ class StrictJsonTest {
             {"privileged": false, "privileged": true} | privileged
             {"privileged": "null"}                    | privileged
             {"privileged": "false"}                   | privileged
+            {"privileged": null}                      | privileged
             {"target": "null"}                        | target
             {"target": "7"}                           | target
             {"tick_size": "null"}                     | tick_size
