@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import static io.beacon.cluster.PeerStatuses.MIN_STALL_NANOS;
 import static io.beacon.runtime.PeerLiveness.SLOW_FACTOR;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -30,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionMonitor {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(4);
-    private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(12);
     private static final long MIN_LATE_NANOS = MILLISECONDS.toNanos(20);
     private static final long UNREACHABLE_NANOS = MILLISECONDS.toNanos(400);
 

@@ -190,8 +190,8 @@ final class SimulatedConnection implements Connection {
 
     void updateKeepaliveTimeout() {
         boolean expectsKeepalives =
-                kind == ConnectionKind.INTERNAL && !readPaused && !getProcess().isPaused();
-        boolean peerSilent = peer.silentlyClosed || getPeerProcess().isPaused() || peer.isOutputCut();
+                kind == ConnectionKind.INTERNAL && !readPaused && !environment.isStalled();
+        boolean peerSilent = peer.silentlyClosed || peer.environment.isStalled() || peer.isOutputCut();
         if (keepaliveTimeoutRunning == (expectsKeepalives && peerSilent)) {
             return;
         }

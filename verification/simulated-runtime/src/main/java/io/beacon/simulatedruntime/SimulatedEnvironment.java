@@ -1,5 +1,6 @@
 package io.beacon.simulatedruntime;
 
+import io.beacon.runtime.network.TransportTimeouts;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
@@ -34,7 +35,9 @@ final class SimulatedEnvironment implements Environment {
     private long busyNanos;
     private CpuCost cpuCost = CpuCost.NONE;
     private int receivedFrameCount;
-    private boolean computing;
+    
+/** The CPU time of the round that is running, or 0. */
+private long computingNanos;
 
     SimulatedEnvironment(SimulatedWorld world, SimulatedProcess process) {
         this.world = world;
@@ -144,7 +147,7 @@ final class SimulatedEnvironment implements Environment {
         if (!process.isAlive()) {
             return;
         }
-        if (process.isPaused() || computing || !deferredCallbacks.isEmpty()) {
+        if (process.isPaused() || computingNanos > 0 || !deferredCallbacks.isEmpty()) {
             deferredCallbacks.add(callback);
         } else {
             runCallback(callback);
@@ -153,7 +156,7 @@ final class SimulatedEnvironment implements Environment {
 
     void resume() {
         world.schedule(world.random.nextLong(MAX_ROUND_NANOS), () -> {
-            while (process.isAlive() && !process.isPaused() && !computing && !deferredCallbacks.isEmpty()) {
+            while (process.isAlive() && !process.isPaused() && computingNanos == 0 && !deferredCallbacks.isEmpty()) {
                 requestRound();
                 runCallback(deferredCallbacks.poll());
             }
@@ -210,16 +213,29 @@ final class SimulatedEnvironment implements Environment {
             runRound();
             return;
         }
-        computing = true;
+        setComputingNanos(cpuNanos);
         world.schedule(cpuNanos, () -> {
-            computing = false;
+            setComputingNanos(0);
             busyNanos += cpuNanos;
             deferredCallbacks.addFirst(this::runRound);
             resume();
         });
     }
 
-    private void runRound() {
+    /** Returns whether this thread neither sends nor expects keepalives. */
+boolean isStalled() {
+ return process.isPaused() || computingNanos >= TransportTimeouts.KEEPALIVE_INTERVAL_NANOS;
+}
+
+private void setComputingNanos(long cpuNanos) {
+ boolean wasStalled = isStalled();
+ computingNanos = cpuNanos;
+ if (isStalled() != wasStalled) {
+  world.getNetwork().updateConnections();
+ }
+}
+
+private void runRound() {
         boolean hasMoreWork = pollers.runPollers();
         while (!dirtyPipes.isEmpty()) {
             dirtyPipes.poll().flush();

@@ -30,7 +30,7 @@ class OverloadRecoveryTest {
     private CommandFlow flow;
 
     @ParameterizedTest
-    @ValueSource(ints = {20, 100, 300})
+    @ValueSource(ints = {20, 100, 150})
     void shouldTakeNoIdlePairFromABusyPartitionAndRecoverWhenItsOverloadEnds(int slowdownFactor) {
         startTrading(ACTIVE_PAIR_COUNT);
 
@@ -49,7 +49,17 @@ class OverloadRecoveryTest {
         assertThat(listTakenOverPairIds()).isEmpty();
     }
 
-    @Test
+    /** Frames arrive faster than the partition processes them, so its rounds grow until its links time out. */
+@Test
+void shouldMoveEachPairOfALivelockedPartitionOnceAndRecover() {
+ startTrading(ACTIVE_PAIR_COUNT);
+
+ verifyRecoveryFromOverload(List.of(run.source), 300);
+
+ assertThat(run.cluster.callAdmin(AdminService::getStatus).pairs()).allMatch(pair -> Epochs.getTerm(pair.epoch()) <= (pair.homePartitionId() == run.source.index() ? 2 : 1));
+}
+
+@Test
     void shouldTakeNoPairFromAPartitionThatIsBusyWithItsStart() {
         Simulation simulation = new Simulation(1, choices -> createPlan());
         SimulatedCluster cluster = simulation.cluster;

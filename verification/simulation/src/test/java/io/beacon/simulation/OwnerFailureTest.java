@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
@@ -88,18 +89,29 @@ class OwnerFailureTest {
         assertThat(getPair().epoch()).isEqualTo(epoch);
     }
 
-    @Test
-    void shouldWaitLongerAfterTwoPartitionsHaveStalled() {
-        startRun(WITH_STANDBY);
-        int term = Epochs.getTerm(getPair().epoch());
+@ParameterizedTest
+@CsvSource({"120, 1", "260, 2"})
+void shouldTolerateFourTimesTheLongestRecentPause(int secondPauseMillis, int expectedTakeoverCount) {
+ startRun(WITH_STANDBY);
+ int term = Epochs.getTerm(getPair().epoch());
 
-        for (int stallMillis : new int[] {40, 120, 380}) {
-            run.injectFault(run.cluster.findOwner(PAIR_ID), NodeFault.PAUSE, stallMillis * MILLISECOND);
-            sendCommandsFor(500 * MILLISECOND);
-        }
+ for (int pauseMillis : new int[] {40, secondPauseMillis, 380}) {
+   run.injectFault(run.cluster.findOwner(PAIR_ID), NodeFault.PAUSE, pauseMillis * MILLISECOND);
+   sendCommandsFor(500 * MILLISECOND);
+ }
 
-        assertThat(Epochs.getTerm(getPair().epoch())).isEqualTo(term + 2);
-    }
+ assertThat(Epochs.getTerm(getPair().epoch())).isEqualTo(term + expectedTakeoverCount);
+}
+
+@Test
+void shouldReplaceAnOwnerWhoseEventLoopNeverEndsItsRound() {
+ startRun(WITH_STANDBY);
+
+ run.cluster.getProcess(run.source).setCpuCost(frameCount -> 1_000 * SECOND);
+ sendCommandsFor(3_100 * MILLISECOND);
+
+ assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull().isNotEqualTo(run.source);
+}
 
     @Test
     void shouldWaitForAStalledOwnerThatHasNoStandby() {

@@ -41,7 +41,7 @@ public final class OwnerFaults {
             return new Fault("its commits stalled for " + owner.commitStallNanos / 1_000_000 + " ms", !cutOff);
         }
         if (isReplaceable(owner.partition, owner.pair) && hasWaitingCommands(owner.pair)) {
-            return new Fault("the gateways get no response, so it is slow, stopped or cut off", true);
+            return new Fault("the gateways get no response, so it is slow, stopped or isolated", true);
         }
         return isSlow(owner) && hasWaitingCommands(owner.pair) ? new Fault("it is slow", true) : null;
     }
@@ -61,7 +61,7 @@ public final class OwnerFaults {
 
     /** Returns whether partition has been unresponsive for as long as a needless takeover of the pair would take. */
     public boolean isReplaceable(PartitionView partition, PairView pair) {
-        return partition.verdict.isStalled()
+        return partition.verdict == Verdict.PAUSED
                 && pair.copies.stream().anyMatch(copy -> canSucceed(copy.partition, partition, pair));
     }
 
@@ -85,7 +85,7 @@ public final class OwnerFaults {
             return false;
         }
         return switch (owner.verdict) {
-            case PAUSED, UNRESPONSIVE -> isHealthy(successor, pair) && isWorthTakeover(pair.findCopy(successor), owner);
+            case PAUSED -> isHealthy(successor, pair) && isWorthTakeover(pair.findCopy(successor), owner);
             case SLOW ->
                 isHealthy(successor, pair)
                         && pair.describeMissingMemory(successor) == null

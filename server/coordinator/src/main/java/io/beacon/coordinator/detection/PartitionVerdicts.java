@@ -1,5 +1,6 @@
 package io.beacon.coordinator.detection;
 
+import io.beacon.cluster.PeerStatuses;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
@@ -102,8 +103,7 @@ public final class PartitionVerdicts {
                 Execution previous = classifyExecution(partition);
                 pauseTimeout.recordDelay(partition.process.advanceTick(
                         context.view.respondersByIncarnation.get(partition.incarnation),
-                        partition.stalled,
-                        roundTripNanos));
+                        partition.stalled, computeMinStallNanos(partition), roundTripNanos));
                 changed |= classifyExecution(partition) != previous;
                 tickScheduled = true;
             } else {
@@ -121,7 +121,11 @@ public final class PartitionVerdicts {
         return changed;
     }
 
-    public boolean hasUnresponsivePartition() {
+    private static long computeMinStallNanos(PartitionView partition) {
+return Math.max(partition.stalled ? PeerStatuses.MIN_STALL_NANOS : 0, partition.heartbeats.getSilenceNanos() - CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS);
+}
+
+public boolean hasUnresponsivePartition() {
         return matrix.columns().stream().anyMatch(Column::isUnresponsive);
     }
 

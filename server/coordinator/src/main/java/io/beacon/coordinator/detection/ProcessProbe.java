@@ -31,6 +31,10 @@ public final class ProcessProbe {
     private boolean measuring;
 
     private long waitNanos;
+
+/** How long the partition had stalled before the first ping. */
+private long unprobedNanos;
+
     private long stallNanos;
     private long lastPauseNanos;
     private long runningNanos;
@@ -52,15 +56,17 @@ public final class ProcessProbe {
      * Advances by one tick, and returns the duration of a pause that has ended, or 0.
      *
      * @param stalled whether the gateways get no response from the partition
+     * @param priorStallNanos the lower bound of a stall that has just been noticed
      * @param roundTripNanos the part of a wait that the network explains
      */
-    long advanceTick(@Nullable Connection responder, boolean stalled, long roundTripNanos) {
+    long advanceTick(@Nullable Connection responder, boolean stalled, long priorStallNanos, long roundTripNanos) {
         stallNanos = stalled ? stallNanos + TICK_NANOS : 0;
         if (measuring && pingOutstanding) {
             waitNanos += TICK_NANOS;
             return 0;
         }
-        long pauseNanos = measuring && waitNanos >= MIN_PAUSE_NANOS ? waitNanos : 0;
+        // A long round may have preceded a short pause, so the measured part bounds the other one.
+long pauseNanos = measuring && waitNanos >= MIN_PAUSE_NANOS ? waitNanos + Math.min(unprobedNanos, waitNanos) : 0;
         if (pauseNanos > 0) {
             pauseCount = Math.min(pauseCount + 1, THROTTLED_PAUSE_COUNT);
             lastPauseNanos = pauseNanos;
@@ -73,7 +79,8 @@ public final class ProcessProbe {
             responder.send(ping.getBuffer(), ping.getLength());
         }
         connection = responder;
-        measuring = true;
+        unprobedNanos = measuring ? 0 : priorStallNanos;
+measuring = true;
         pingOutstanding = true;
         waitNanos = -roundTripNanos / TICK_NANOS * TICK_NANOS;
         return pauseNanos;

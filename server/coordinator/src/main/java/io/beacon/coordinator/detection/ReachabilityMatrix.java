@@ -102,15 +102,10 @@ record ReachabilityMatrix(List<Column> columns) {
         if (column.isStalled() && column.execution() == Execution.PAUSED) {
             return Verdict.PAUSED;
         }
-        if (column.hasGatewayMajority(PeerStatus.LATE) && column.execution() == Execution.THROTTLED) {
-            return Verdict.SLOW;
-        }
-        return column.isUnresponsive() && column.heartbeats() == Heartbeats.REGULAR
-                ? Verdict.UNRESPONSIVE
-                : Verdict.HEALTHY;
-    }
+        return column.hasGatewayMajority(PeerStatus.LATE) && column.execution() == Execution.THROTTLED ? Verdict.SLOW : Verdict.HEALTHY;
+}
 
-    /** Returns whether the gateways reach no partition although several run. */
+/** Returns whether the gateways reach no partition although several run. */
     boolean isUnreachabilityShared() {
         return !hasReachablePartition()
                 && columns.stream()

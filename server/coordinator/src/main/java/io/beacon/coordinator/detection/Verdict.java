@@ -7,8 +7,6 @@ public enum Verdict {
     SLOW(0),
     /** Its process has been paused for longer than usual. It may continue, so only a pair with a current copy leaves it. */
     PAUSED(0),
-    /** Most gateways get no response, although its heartbeats show that it completes rounds. */
-    UNRESPONSIVE(60),
     /** It runs, but most gateways cannot reach it. They first get time to report that a pause has ended. */
     CUT_OFF_FROM_GATEWAYS(200),
     /** This coordinator does not hear it, but most gateways get its results. */
@@ -27,8 +25,5 @@ public enum Verdict {
         this.confirmationMillis = confirmationMillis;
     }
 
-    /** Returns whether it serves no command now, but may continue at any moment. */
-    public boolean isStalled() {
-        return this == PAUSED || this == UNRESPONSIVE;
-    }
+
 }

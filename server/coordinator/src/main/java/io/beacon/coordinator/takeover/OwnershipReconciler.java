@@ -167,7 +167,7 @@ public final class OwnershipReconciler {
             return false;
         }
         // An owner that has only stalled becomes the standby, which must remain the first choice.
-        if (owner != null && !owner.partition.verdict.isStalled()) {
+        if (owner != null && owner.partition.verdict != Verdict.PAUSED) {
             suspectPartition(owner.partition);
         }
         orderTakeover(pair, recovery, owner);
@@ -393,7 +393,7 @@ public final class OwnershipReconciler {
         for (int index = 0; index < owner.pair.copies.size(); index++) {
             PairCopy copy = owner.pair.copies.get(index);
             // After a stall, a former owner finds that it is fenced, and keeps its book as a standby.
-            if (copy == owner || !failures.isRunning(copy.partition) || copy.partition.verdict.isStalled()) {
+            if (copy == owner || !failures.isRunning(copy.partition) || copy.partition.verdict == Verdict.PAUSED) {
                 continue;
             }
             // The delay spares a migration's source whose SEALED report is still on its way.

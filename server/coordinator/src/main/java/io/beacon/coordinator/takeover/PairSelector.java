@@ -39,7 +39,7 @@ final class PairSelector {
             if (!state.equals(statesByPartitionId.put(partition.getId(), state))) {
                 partition.copies.forEach(copy -> view.pendingPairs.addPair(copy.pair));
             }
-            hasDoubtfulVerdict |= partition.verdict == Verdict.SLOW || partition.verdict.isStalled();
+            hasDoubtfulVerdict |= partition.verdict == Verdict.SLOW || partition.verdict == Verdict.PAUSED;
         }
         if (hasDoubtfulVerdict && hasMove) {
             view.nodes.forEach(this::addWaitingPairs);

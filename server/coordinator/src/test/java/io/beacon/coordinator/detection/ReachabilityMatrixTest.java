@@ -29,7 +29,7 @@ class ReachabilityMatrixTest {
             OVERDUE,      UNREACHABLE UNREACHABLE,   true,  PAUSED,    PAUSED
             OVERDUE,      UNREACHABLE UNREACHABLE,   true,  RUNNING,   HEALTHY
             REGULAR,      UNRESPONSIVE UNRESPONSIVE, true,  PAUSED,    PAUSED
-            REGULAR,      UNRESPONSIVE UNRESPONSIVE, true,  RUNNING,   UNRESPONSIVE
+            REGULAR,      UNRESPONSIVE UNRESPONSIVE, true,  RUNNING,   HEALTHY
             OVERDUE,      UNRESPONSIVE RESPONSIVE,   true,  PAUSED,    PAUSED
             OVERDUE,      RESPONSIVE RESPONSIVE,     true,  PAUSED,    HEALTHY
             REGULAR,      LATE LATE,                 true,  RUNNING,   HEALTHY
