@@ -14,8 +14,8 @@ public final class PeerStatuses {
     /** The index under which a partition reports whether it hears any gateway. */
     public static final int ANY_GATEWAY_INDEX = -1;
 
-/** The shortest silence for which a gateway reports a partition as UNRESPONSIVE. */
-public static final long MIN_STALL_NANOS = 12_000_000;
+    /** The shortest silence for which a gateway reports a partition as UNRESPONSIVE. */
+    public static final long MIN_STALL_NANOS = 12_000_000;
 
     private static final int ROLE_BITS = 8;
 

@@ -189,8 +189,7 @@ final class SimulatedConnection implements Connection {
     }
 
     void updateKeepaliveTimeout() {
-        boolean expectsKeepalives =
-                kind == ConnectionKind.INTERNAL && !readPaused && !environment.isStalled();
+        boolean expectsKeepalives = kind == ConnectionKind.INTERNAL && !readPaused && !environment.isStalled();
         boolean peerSilent = peer.silentlyClosed || peer.environment.isStalled() || peer.isOutputCut();
         if (keepaliveTimeoutRunning == (expectsKeepalives && peerSilent)) {
             return;

@@ -1,6 +1,5 @@
 package io.beacon.simulatedruntime;
 
-import io.beacon.runtime.network.TransportTimeouts;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
@@ -11,6 +10,7 @@ import io.beacon.runtime.Stage;
 import io.beacon.runtime.Worker;
 import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.loop.PollerList;
+import io.beacon.runtime.network.TransportTimeouts;
 import java.util.ArrayDeque;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -35,9 +35,9 @@ final class SimulatedEnvironment implements Environment {
     private long busyNanos;
     private CpuCost cpuCost = CpuCost.NONE;
     private int receivedFrameCount;
-    
-/** The CPU time of the round that is running, or 0. */
-private long computingNanos;
+
+    /** The CPU time of the round that is running, or 0. */
+    private long computingNanos;
 
     SimulatedEnvironment(SimulatedWorld world, SimulatedProcess process) {
         this.world = world;
@@ -223,19 +223,19 @@ private long computingNanos;
     }
 
     /** Returns whether this thread neither sends nor expects keepalives. */
-boolean isStalled() {
- return process.isPaused() || computingNanos >= TransportTimeouts.KEEPALIVE_INTERVAL_NANOS;
-}
+    boolean isStalled() {
+        return process.isPaused() || computingNanos >= TransportTimeouts.KEEPALIVE_INTERVAL_NANOS;
+    }
 
-private void setComputingNanos(long cpuNanos) {
- boolean wasStalled = isStalled();
- computingNanos = cpuNanos;
- if (isStalled() != wasStalled) {
-  world.getNetwork().updateConnections();
- }
-}
+    private void setComputingNanos(long cpuNanos) {
+        boolean wasStalled = isStalled();
+        computingNanos = cpuNanos;
+        if (isStalled() != wasStalled) {
+            world.getNetwork().updateConnections();
+        }
+    }
 
-private void runRound() {
+    private void runRound() {
         boolean hasMoreWork = pollers.runPollers();
         while (!dirtyPipes.isEmpty()) {
             dirtyPipes.poll().flush();

@@ -31,12 +31,12 @@ class OverloadRecoveryTest {
 
     @ParameterizedTest
     @ValueSource(ints = {20, 100, 150})
-    void shouldTakeNoIdlePairFromABusyPartitionAndRecoverWhenItsOverloadEnds(int slowdownFactor) {
+    void shouldTakeNoPairFromABusyPartitionAndRecoverWhenItsOverloadEnds(int slowdownFactor) {
         startTrading(ACTIVE_PAIR_COUNT);
 
         verifyRecoveryFromOverload(List.of(run.source), slowdownFactor);
 
-        assertThat(listTakenOverPairIds()).isSubsetOf(1, 4, 7);
+        assertThat(listTakenOverPairIds()).isEmpty();
     }
 
     @ParameterizedTest
@@ -50,18 +50,21 @@ class OverloadRecoveryTest {
     }
 
     /** Frames arrive faster than the partition processes them, so its rounds grow until its links time out. */
-@Test
-void shouldMoveEachPairOfALivelockedPartitionOnceAndRecover() {
- startTrading(ACTIVE_PAIR_COUNT);
+    @Test
+    void shouldMoveEachPairOfALivelockedPartitionOnceAndRecover() {
+        startTrading(ACTIVE_PAIR_COUNT);
 
- verifyRecoveryFromOverload(List.of(run.source), 300);
+        verifyRecoveryFromOverload(List.of(run.source), 300);
 
- assertThat(run.cluster.callAdmin(AdminService::getStatus).pairs()).allMatch(pair -> Epochs.getTerm(pair.epoch()) <= (pair.homePartitionId() == run.source.index() ? 2 : 1));
-}
+        assertThat(run.cluster.callAdmin(AdminService::getStatus).pairs())
+                .allMatch(
+                        pair -> Epochs.getTerm(pair.epoch()) <= (pair.homePartitionId() == run.source.index() ? 2 : 1));
+    }
 
-@Test
-    void shouldTakeNoPairFromAPartitionThatIsBusyWithItsStart() {
-        Simulation simulation = new Simulation(1, choices -> createPlan());
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void shouldTakeNoPairFromAPartitionThatIsBusyWithItsStart(long seed) {
+        Simulation simulation = new Simulation(seed, choices -> createPlan());
         SimulatedCluster cluster = simulation.cluster;
         simulation.injector.superviseMembers();
         setCpuCost(cluster, cluster.getMember(Role.PARTITION, 0), 300);

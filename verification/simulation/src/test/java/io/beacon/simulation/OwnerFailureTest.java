@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
@@ -18,6 +17,7 @@ import io.beacon.protocol.codec.Side;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -89,29 +89,29 @@ class OwnerFailureTest {
         assertThat(getPair().epoch()).isEqualTo(epoch);
     }
 
-@ParameterizedTest
-@CsvSource({"120, 1", "260, 2"})
-void shouldTolerateFourTimesTheLongestRecentPause(int secondPauseMillis, int expectedTakeoverCount) {
- startRun(WITH_STANDBY);
- int term = Epochs.getTerm(getPair().epoch());
+    @ParameterizedTest
+    @CsvSource({"120, 1", "260, 2"})
+    void shouldTolerateFourTimesTheLongestRecentPause(int secondPauseMillis, int expectedTakeoverCount) {
+        startRun(WITH_STANDBY);
+        int term = Epochs.getTerm(getPair().epoch());
 
- for (int pauseMillis : new int[] {40, secondPauseMillis, 380}) {
-   run.injectFault(run.cluster.findOwner(PAIR_ID), NodeFault.PAUSE, pauseMillis * MILLISECOND);
-   sendCommandsFor(500 * MILLISECOND);
- }
+        for (int pauseMillis : new int[] {40, secondPauseMillis, 380}) {
+            run.injectFault(run.cluster.findOwner(PAIR_ID), NodeFault.PAUSE, pauseMillis * MILLISECOND);
+            sendCommandsFor(500 * MILLISECOND);
+        }
 
- assertThat(Epochs.getTerm(getPair().epoch())).isEqualTo(term + expectedTakeoverCount);
-}
+        assertThat(Epochs.getTerm(getPair().epoch())).isEqualTo(term + expectedTakeoverCount);
+    }
 
-@Test
-void shouldReplaceAnOwnerWhoseEventLoopNeverEndsItsRound() {
- startRun(WITH_STANDBY);
+    @Test
+    void shouldReplaceAnOwnerWhoseEventLoopNeverEndsItsRound() {
+        startRun(WITH_STANDBY);
 
- run.cluster.getProcess(run.source).setCpuCost(frameCount -> 1_000 * SECOND);
- sendCommandsFor(3_100 * MILLISECOND);
+        run.cluster.getProcess(run.source).setCpuCost(frameCount -> 1_000 * SECOND);
+        sendCommandsFor(3_100 * MILLISECOND);
 
- assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull().isNotEqualTo(run.source);
-}
+        assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull().isNotEqualTo(run.source);
+    }
 
     @Test
     void shouldWaitForAStalledOwnerThatHasNoStandby() {

@@ -7,6 +7,7 @@ import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.HashMap;
 import java.util.Map;
@@ -30,6 +31,9 @@ public final class CommitStalls {
     /** By journal group: when no running partition reached it. Partitions reconnect at different times after that. */
     private final Map<Integer, Long> groupUnreachableNanos = new HashMap<>();
 
+    /** When each partition was last in a round so long that a few of them exceed the timeout. */
+    private final Map<Integer, Long> longRoundNanosByPartitionId = new HashMap<>();
+
     /** The result of {@link #computeTimeoutFactor} in this round. */
     private final Map<Writer, Integer> timeoutFactorsByWriter = new HashMap<>();
 
@@ -41,6 +45,12 @@ public final class CommitStalls {
 
     public void updateQuorums() {
         timeoutFactorsByWriter.clear();
+        for (PartitionView partition : context.view.partitions) {
+            if (partition.heartbeats.getSilenceNanos() >= getTimeoutNanos() / PeerLiveness.SLOW_FACTOR
+                    && partition.delayed) {
+                longRoundNanosByPartitionId.put(partition.getId(), context.clock.getNanos());
+            }
+        }
         for (int group = context.view.getCatalog().getJournalGroupCount() - 1; group >= 0; group--) {
             if (!recordJournalContacts(group)) {
                 groupUnreachableNanos.put(group, context.clock.getNanos());
@@ -97,10 +107,12 @@ public final class CommitStalls {
                         context.settings.commitStallTimeoutMillis());
     }
 
-    /** Returns whether the owner's commits stall for longer than the state of its journal group explains. */
+    /** Returns whether the owner's commits stall for longer than its own rounds and the state of its journal group explain. */
     boolean isStalled(PairCopy owner) {
-        long stallNanos =
-                Math.min(owner.commitStallNanos, context.clock.getNanos() - getQuorumMissingNanos(owner.pair));
+        long explainedNanos = Math.max(
+                getQuorumMissingNanos(owner.pair),
+                longRoundNanosByPartitionId.getOrDefault(owner.partition.getId(), RunClock.NEVER));
+        long stallNanos = Math.min(owner.commitStallNanos, context.clock.getNanos() - explainedNanos);
         return stallNanos >= getTimeoutNanos()
                 && stallNanos
                         >= getTimeoutNanos()

@@ -1,9 +1,9 @@
 package io.beacon.coordinator.detection;
 
-import io.beacon.cluster.PeerStatuses;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.detection.ReachabilityMatrix.Column;
@@ -103,7 +103,9 @@ public final class PartitionVerdicts {
                 Execution previous = classifyExecution(partition);
                 pauseTimeout.recordDelay(partition.process.advanceTick(
                         context.view.respondersByIncarnation.get(partition.incarnation),
-                        partition.stalled, computeMinStallNanos(partition), roundTripNanos));
+                        partition.stalled,
+                        computeMinStallNanos(partition),
+                        roundTripNanos));
                 changed |= classifyExecution(partition) != previous;
                 tickScheduled = true;
             } else {
@@ -122,10 +124,12 @@ public final class PartitionVerdicts {
     }
 
     private static long computeMinStallNanos(PartitionView partition) {
-return Math.max(partition.stalled ? PeerStatuses.MIN_STALL_NANOS : 0, partition.heartbeats.getSilenceNanos() - CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS);
-}
+        return Math.max(
+                partition.stalled ? PeerStatuses.MIN_STALL_NANOS : 0,
+                partition.heartbeats.getSilenceNanos() - CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS);
+    }
 
-public boolean hasUnresponsivePartition() {
+    public boolean hasUnresponsivePartition() {
         return matrix.columns().stream().anyMatch(Column::isUnresponsive);
     }
 

@@ -32,8 +32,8 @@ public final class ProcessProbe {
 
     private long waitNanos;
 
-/** How long the partition had stalled before the first ping. */
-private long unprobedNanos;
+    /** How long the partition had stalled before the first ping. */
+    private long unprobedNanos;
 
     private long stallNanos;
     private long lastPauseNanos;
@@ -66,7 +66,8 @@ private long unprobedNanos;
             return 0;
         }
         // A long round may have preceded a short pause, so the measured part bounds the other one.
-long pauseNanos = measuring && waitNanos >= MIN_PAUSE_NANOS ? waitNanos + Math.min(unprobedNanos, waitNanos) : 0;
+        long pauseNanos =
+                measuring && waitNanos >= MIN_PAUSE_NANOS ? waitNanos + Math.min(unprobedNanos, waitNanos) : 0;
         if (pauseNanos > 0) {
             pauseCount = Math.min(pauseCount + 1, THROTTLED_PAUSE_COUNT);
             lastPauseNanos = pauseNanos;
@@ -80,7 +81,7 @@ long pauseNanos = measuring && waitNanos >= MIN_PAUSE_NANOS ? waitNanos + Math.m
         }
         connection = responder;
         unprobedNanos = measuring ? 0 : priorStallNanos;
-measuring = true;
+        measuring = true;
         pingOutstanding = true;
         waitNanos = -roundTripNanos / TICK_NANOS * TICK_NANOS;
         return pauseNanos;

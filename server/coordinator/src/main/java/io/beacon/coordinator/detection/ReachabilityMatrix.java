@@ -102,10 +102,12 @@ record ReachabilityMatrix(List<Column> columns) {
         if (column.isStalled() && column.execution() == Execution.PAUSED) {
             return Verdict.PAUSED;
         }
-        return column.hasGatewayMajority(PeerStatus.LATE) && column.execution() == Execution.THROTTLED ? Verdict.SLOW : Verdict.HEALTHY;
-}
+        return column.hasGatewayMajority(PeerStatus.LATE) && column.execution() == Execution.THROTTLED
+                ? Verdict.SLOW
+                : Verdict.HEALTHY;
+    }
 
-/** Returns whether the gateways reach no partition although several run. */
+    /** Returns whether the gateways reach no partition although several run. */
     boolean isUnreachabilityShared() {
         return !hasReachablePartition()
                 && columns.stream()

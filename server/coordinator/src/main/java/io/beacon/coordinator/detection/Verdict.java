@@ -24,6 +24,4 @@ public enum Verdict {
     Verdict(long confirmationMillis) {
         this.confirmationMillis = confirmationMillis;
     }
-
-
 }
