@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 import protocol as p
+from price_band import BandReference
 from protocol import Outcome
 from scans import MAX_STEP_COUNT, ScanScheduler
 
@@ -15,7 +16,7 @@ from scans import MAX_STEP_COUNT, ScanScheduler
  ACCOUNT_DISABLED) = range(1, 32)
 OPEN, CANCEL_ONLY, HALTED, DELISTED = range(4)
 MAX_CHECKED_ORDER_COUNT = 4096
-LAST_ENTRY_TYPES_BY_VERSION = {1: p.CANCEL_ACCOUNT, 2: p.TRADING_RULES, 3: p.ACCESS_REVISION}
+LAST_ENTRY_TYPES_BY_VERSION = {1: p.CANCEL_ACCOUNT, 2: p.TRADING_RULES, 3: p.ACCESS_REVISION, 4: p.ACCESS_REVISION}
 RESTING_TYPES = (p.GOOD_TILL_CANCELLED, p.POST_ONLY)
 FIELD_INDEXES = {name: index for index, name in enumerate(Outcome._fields)}
 
@@ -73,6 +74,7 @@ class Matcher:
         self.sequence = self.entry_sequence = 0
         self.configuration, self.status, self.rules_version = None, OPEN, 1
         self.price_increment, self.quantity_increment, self.band_basis_points, self.last_trade_price = 1, 1, 0, 0
+        self.band_reference, self.trading_rules_revision = None, 0
         self.sessions = {}
         self.highest_nanos = self.largest_decrease_nanos = self.highest_before_decrease_nanos = 0
         self.account_orders = defaultdict(dict)  # accountId: {orderId: Order}, in the order of entering the book
@@ -131,12 +133,17 @@ class Matcher:
             self.configuration = dict(
                 max_price=entry.request_sequence, min_quantity=entry.client_order_id, max_quantity=entry.price,
                 max_account_order_count=entry.quantity & 0xFFFFFFFF, max_resting_order_count=entry.quantity >> 32)
+            self.update_band_reference()
         elif entry.entry_type == p.TRADING_STATUS and self.status != DELISTED:
             if entry.side <= (DELISTED if self.rules_version >= 2 else HALTED):
                 self.status = entry.side
         elif entry.entry_type == p.TRADING_RULES and is_known:
             self.price_increment, self.quantity_increment = max(1, entry.request_sequence), max(1, entry.client_order_id)
             self.band_basis_points = entry.price & 0xFFFFFFFF
+            self.update_band_reference()
+            if self.band_reference and entry.quantity > 0 and entry.related_id & 0xFFFFFFFF > self.trading_rules_revision:
+                self.band_reference.price, self.band_reference.period = entry.quantity, None
+            self.trading_rules_revision = entry.price >> 32
         elif entry.entry_type == p.CANCEL_ACCOUNT:
             self.cancel_orders(entry.account_id, OPERATOR, lambda order: True)
         elif entry.entry_type == p.GATEWAY_LOST:
@@ -162,6 +169,10 @@ class Matcher:
                     order.pending_cancellation = PAIR_DELISTED, p.CONTINUE_SCANS
                 self.emit_pending_reports(order)
             self.scans.continue_scans()
+
+    def update_band_reference(self) -> None:
+        is_enabled = self.rules_version >= 4 and 1 <= self.band_basis_points <= 10_000
+        self.band_reference = (self.band_reference or BandReference(self.last_trade_price)) if is_enabled else None
 
     def emit_login_end(self, session_id):
         self.emit_outcome(Outcome(), False, outcome_type=p.SESSION_SUPERSEDED, reason=DISCONNECTED, session_id=session_id,
@@ -287,15 +298,24 @@ class Matcher:
         return next((maker for maker in self.iterate_makers(taker_side, 0)
                      if self.rules_version < 3 or not (maker.pending_cancellation or maker.account_id == account_id)), None)
 
+    def compute_reference_price(self) -> int:
+        """Returns 0 if no band applies."""
+        if self.band_reference and self.band_reference.price:
+            return self.band_reference.price
+        bid, ask = self.find_quote(p.SELL), self.find_quote(p.BUY)
+        if not (self.last_trade_price or bid or ask):
+            return 0
+        reference = self.last_trade_price or ((bid or ask).price + (ask or bid).price) // 2
+        return max(bid.price if bid else 0, min(reference, ask.price if ask else reference))
+
     def compute_band(self, side, price):
         """Returns the prices at which an incoming order may trade. Rejects one that crosses only at other prices."""
         band = range(1 << 63)
         if (maker := self.find_maker(side, price)) and 1 <= self.band_basis_points <= 10_000:
-            bid, ask = self.find_quote(p.SELL), self.find_quote(p.BUY)
-            if not (self.last_trade_price or bid or ask):
+            if self.band_reference:
+                self.band_reference.end_due_period(self.entry.timestamp_nanos, self.band_basis_points)
+            if not (reference := self.compute_reference_price()):
                 return band
-            reference = self.last_trade_price or ((bid or ask).price + (ask or bid).price) // 2
-            reference = max(bid.price if bid else 0, min(reference, ask.price if ask else reference))
             width = reference * self.band_basis_points // 10_000
             band = range(reference + width + 1) if side == p.BUY else range(reference - width, 1 << 63)
             require_condition(maker.price in band, PRICE_BAND)
@@ -383,6 +403,8 @@ class Matcher:
                 continue
             self.last_trade_price = maker.price
             quantity = min(maker.remaining_quantity, taker.remaining_quantity)
+            if self.band_reference:
+                self.band_reference.add_trade(maker.price, quantity, self.entry.timestamp_nanos)
             for order, other, placement in ((maker, taker, 1), (taker, maker, 0)):
                 order.filled_quantity += quantity
                 self.emit_report(p.FILL, order, placement, price=maker.price, quantity=quantity, related_id=other.order_id)

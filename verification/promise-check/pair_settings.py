@@ -14,6 +14,7 @@ import protocol as p
 from findings import Findings
 from migrate import add_admin_arguments, create_admin_client
 from stream_check import Streams
+from workload import MID_PRICE
 
 FILE_NAME = "setting-changes.jsonl"
 STATUS_NAMES = ("OPEN", "CANCEL_ONLY", "HALTED", "DELISTED")
@@ -37,6 +38,7 @@ def decode_settings(outcome: p.Outcome) -> dict[str, int | str]:
         "price_increment_ticks": outcome.request_sequence,
         "quantity_increment_lots": outcome.client_order_id,
         "price_band_basis_points": outcome.price & 0xFFFFFFFF,
+        "reference_price_ticks": outcome.quantity,
     }
 
 
@@ -60,6 +62,8 @@ def check_setting_changes(changes: list[SettingChange], streams: Streams, findin
 def draw_settings(draw: random.Random) -> dict[str, int | str]:
     if draw.random() < 0.2:
         return {"trading_status": draw.choice(("CANCEL_ONLY", "HALTED"))}
+    if draw.random() < 0.1:
+        return {"price_band_basis_points": draw.choice((1, 2)), "reference_price_ticks": MID_PRICE + draw.randint(-15, 15)}
     return {
         "price_increment_ticks": draw.choice((1, 1, 1, 2)),
         "quantity_increment_lots": draw.choice((1, 1, 1, 2)),

@@ -16,6 +16,7 @@ from matcher import (
     Matcher,
 )
 from pair_settings import SettingChange, check_setting_changes
+from price_band import PERIOD_NANOS
 from scans import MAX_STEP_COUNT
 from stream_check import TICK_NANOS, Streams, check_matching, recover_entry
 
@@ -66,6 +67,23 @@ class MatcherTest(unittest.TestCase):
         self.assert_violations()
         self.matcher.sessions[MAKER].is_revoked = False
         self.place_order(MAKER, p.SELL, 100)
+        self.assert_violations("matching")
+
+    def test_only_trades_move_the_reference_in_version_4(self):
+        self.apply_entry(**recover_entry(STREAM[1])._replace(side=4, quantity=9999 << 32 | 9999)._asdict())
+        self.apply_entry(p.TRADING_RULES, price=1 << 32 | 1000, quantity=100, related_id=1)
+        for side, price in ((p.SELL, 110), (p.SELL, 121), (p.SELL, 122)):
+            self.place_order(MAKER, side, price)
+        self.place_order(TAKER, p.BUY, 110)
+        self.place_order(MAKER, p.BUY, 120)
+        fields = {"side": p.BUY, "order_type": p.MARKET, "client_order_id": 999, "quantity": 2}
+        early_outcomes = self.apply_command(TAKER, p.NEW_ORDER, timestamp_nanos=PERIOD_NANOS - 1, **fields)
+        self.assertEqual([PRICE_BAND], [outcome.reason for outcome in early_outcomes])
+        outcomes = self.apply_command(TAKER, p.NEW_ORDER, timestamp_nanos=PERIOD_NANOS, **fields)
+        self.assertEqual([p.ACCEPTED, p.FILL, p.FILL, p.CANCELLED], get_outcome_types(outcomes))
+        self.assert_violations()
+        self.matcher.band_reference.price = 120
+        self.place_order(TAKER, p.BUY, 122)
         self.assert_violations("matching")
 
     def test_gateway_loss_ends_login(self):
