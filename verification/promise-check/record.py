@@ -15,15 +15,15 @@ from disabled_accounts import disable_account_temporarily
 from fix_client import FixTrader
 from migrate import create_admin_client
 from recording import Manifest, SessionDescription, write_manifest
-from revocation import revoke_key
+from revocation import MAX_NORMAL_LAG_SECONDS, Revocation, revoke_key
 from websocket_clients import MarketDataSubscriber, WebSocketTrader
 
 TRADER_CLASSES = dict(binary=BinaryTrader, websocket=WebSocketTrader, fix=FixTrader)
 # The subscribers outlast the traders, to receive the last cancellations on disconnect.
 SUBSCRIBER_DRAIN_SECONDS = 3
 IDLE_SECONDS = 3
-# A revoked key cannot resume, and the checker exempts only its last 3 s. A revocation waits while its session lags more.
-MAX_REVOKED_LAG_SECONDS = 2
+# A revoked key cannot resume, so the checker exempts its session's last stall, up to this length plus one absence.
+MAX_EXEMPT_STALL_SECONDS = 45
 PROCESS_CONTEXT = multiprocessing.get_context("fork")
 
 
@@ -45,6 +45,8 @@ def parse_arguments():
                         help="disables and enables the accounts of this many of the first keys; needs the same as a revocation")
     parser.add_argument("--revoked-key-count", type=int, default=0,
                         help="revokes this many of the last keys, one at a time; needs --admin-urls and --token-file")
+    parser.add_argument("--stalled-revoked-key-count", type=int, default=0,
+                        help="revokes this many keys before those, each during a stall if one occurs in its interval")
     parser.add_argument("--revocation-interval-seconds", type=float, default=15, help="also between two disabled accounts")
     parser.add_argument("--admin-urls", nargs="+", metavar="URL")
     parser.add_argument("--token-file", type=Path)
@@ -113,15 +115,31 @@ class Recorder:
                 return
             yield element
 
-    def revoke_keys(self, sessions):
-        """Returns each Revocation by sessionId."""
+    def get_lag_seconds(self, index: int) -> float:
+        return time.time() - self.traders[index].resolved_send_time.value
+
+    def revoke_responsive_keys(self, sessions: list[SessionDescription]) -> dict[int, Revocation]:
+        """Revokes each key while its session gets results, so that no stall is exempt. Returns the revocations by sessionId."""
         revocations = {}
         for index in self.iterate_at_intervals(range(len(sessions) - self.arguments.revoked_key_count, len(sessions))):
-            admin, session_id = create_admin_client(self.arguments), sessions[index].session_id
-            while time.time() > self.traders[index].resolved_send_time.value + MAX_REVOKED_LAG_SECONDS:
+            while self.get_lag_seconds(index) > MAX_NORMAL_LAG_SECONDS:
                 if self.load_end.wait(0.1):
                     return revocations
-            revocations[session_id] = revoke_key(admin, session_id)
+            session_id = sessions[index].session_id
+            revocations[session_id] = revoke_key(create_admin_client(self.arguments), session_id, 0)
+        return revocations
+
+    def revoke_stalled_keys(self, sessions: list[SessionDescription]) -> dict[int, Revocation]:
+        """Revokes one key per interval: as soon as its session stalls, and otherwise at the end of the interval."""
+        revocations, end_index = {}, len(sessions) - self.arguments.revoked_key_count
+        max_lag_seconds = MAX_EXEMPT_STALL_SECONDS + self.arguments.max_absence_seconds
+        for index in self.iterate_at_intervals(range(end_index - self.arguments.stalled_revoked_key_count, end_index)):
+            deadline = time.monotonic() + self.arguments.revocation_interval_seconds
+            while self.get_lag_seconds(index) <= MAX_NORMAL_LAG_SECONDS and time.monotonic() < deadline:
+                if self.load_end.wait(0.1):
+                    break
+            session_id, lag_seconds = sessions[index].session_id, min(self.get_lag_seconds(index), max_lag_seconds)
+            revocations[session_id] = revoke_key(create_admin_client(self.arguments), session_id, lag_seconds)
         return revocations
 
     def disable_accounts(self, sessions):
@@ -149,13 +167,15 @@ class Recorder:
         sessions = [self.start_trader(index, api_key) for index, api_key in enumerate(api_keys)]
         self.start_subscribers()
         with ThreadPoolExecutor() as executor:
-            revocations = executor.submit(self.revoke_keys, sessions)
+            responsive_revocations = executor.submit(self.revoke_responsive_keys, sessions)
+            stalled_revocations = executor.submit(self.revoke_stalled_keys, sessions)
             disabled_intervals = executor.submit(self.disable_accounts, sessions)
             try:
                 self.wait_for_load_end()
             finally:
                 self.load_end.set()
-        sessions = [session._replace(revocation=revocations.result().get(session.session_id),
+        revocations = responsive_revocations.result() | stalled_revocations.result()
+        sessions = [session._replace(revocation=revocations.get(session.session_id),
                                      disabled_intervals=disabled_intervals.result()[session.account_id]) for session in sessions]
         time.sleep(arguments.drain_seconds if sessions else 0)
         write_manifest(arguments.output_directory, Manifest(self.pairs, sessions, time.time()))

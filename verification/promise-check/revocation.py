@@ -11,22 +11,30 @@ from recording import SessionDescription
 from stream_check import Streams
 
 KEY_REVOKED = p.REASON_NAMES.index("KEY_REVOKED")
+# A session with a greater lag_seconds is stalled or absent.
+MAX_NORMAL_LAG_SECONDS = 2
 
 
 class Revocation(NamedTuple):
-    """The Unix times of the first request and of the successful response."""
+    """The Unix times of the first request and of the successful response.
+
+    lag_seconds is the age, at the request, of the session's last command that was resolved without a backlog.
+    """
 
     request_time: float
     response_time: float
+    lag_seconds: float = 0
 
 
-def revoke_key(admin: AdminClient, session_id: int) -> Revocation:
-    return Revocation(*admin.complete_request(f"keys/{session_id}/revoke"))
+def revoke_key(admin: AdminClient, session_id: int, lag_seconds: float) -> Revocation:
+    request_time, response_time = admin.complete_request(f"keys/{session_id}/revoke")
+    return Revocation(request_time, response_time, lag_seconds)
 
 
 def check_revocation(session: SessionDescription, streams: Streams, findings: Findings) -> None:
     revocation = Revocation(*session.revocation) if session.revocation else None
     findings.counts["revoked_keys"] += bool(revocation)
+    findings.counts["revoked_stalled_keys"] += bool(revocation and revocation.lag_seconds > MAX_NORMAL_LAG_SECONDS)
     for pair_id, chain in streams.chains[session.session_id].items():
         open_orders = {}
         for outcome in chain:

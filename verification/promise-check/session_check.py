@@ -6,7 +6,7 @@ import protocol as p
 from disabled_accounts import may_be_disabled
 from recording import CLOSED, RECEIVED, RETURNED, SENT
 from replay_check import ReplayCheck
-from revocation import Revocation
+from revocation import MAX_NORMAL_LAG_SECONDS, Revocation
 
 MIN_STALL_SECONDS = 1
 # Reports of entries this close to the end of the recording, or to the revocation of their key, may still have been in flight.
@@ -23,7 +23,9 @@ class SessionCheck:
         # A revoked key cannot resume, so results and reports from this Unix time on need not arrive.
         self.exemption_time = math.inf
         if session.revocation:
-            self.exemption_time = Revocation(*session.revocation).request_time - DELIVERY_TIMEOUT_SECONDS
+            revocation = Revocation(*session.revocation)
+            stall_seconds = max(0, revocation.lag_seconds - MAX_NORMAL_LAG_SECONDS)
+            self.exemption_time = revocation.request_time - stall_seconds - DELIVERY_TIMEOUT_SECONDS
         self.report_end_time = min(self.exemption_time, manifest.end_time - DELIVERY_TIMEOUT_SECONDS)
         self.pairs = {pair.symbol: pair for pair in manifest.pairs}
         self.chains, self.chain_ends = streams.chains[session.session_id], {}

@@ -29,20 +29,24 @@ class RevocationTest(HistoryTestCase):
         self.records.append(DISCONNECT)
         self.assert_no_violation()
 
-    def assert_exempt_for_three_seconds(self, kind):
+    def assert_exempt_for_three_seconds_and_stall(self, kind):
         self.cancel_orders(seconds=4)
         self.revocation = Revocation(request_time=2.9, response_time=4)
         self.assert_no_violation()
         self.revocation = Revocation(request_time=3.1, response_time=4)
         self.assert_violation(kind)
+        self.revocation = Revocation(request_time=4, response_time=4, lag_seconds=3.1)
+        self.assert_no_violation()
+        self.revocation = Revocation(request_time=4, response_time=4, lag_seconds=2.9)
+        self.assert_violation(kind)
 
     def test_result_missing_before_revocation(self):
         self.records.append(create_command(STREAM[3]._replace(request_sequence=STREAM[3].request_sequence + 1)))
-        self.assert_exempt_for_three_seconds("unresolved")
+        self.assert_exempt_for_three_seconds_and_stall("unresolved")
 
     def test_report_missing_before_revocation(self):
         self.records.pop()
-        self.assert_exempt_for_three_seconds("missed_report")
+        self.assert_exempt_for_three_seconds_and_stall("missed_report")
 
     def test_order_stays_open(self):
         self.cancel_orders(STREAM[2:3])

@@ -50,7 +50,7 @@ class CrashIT {
             cluster:
             """ + CLUSTER.indent(2);
 
-    /** The limit for all faults and their recoveries, without the time in which the machine has no CPU for a thread. */
+    /** The limit for all faults and their recoveries. */
     private static final double MAX_RECOVERY_END_SECONDS = 50;
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -60,12 +60,7 @@ class CrashIT {
     @Test
     @Timeout(1200)
     void shouldKeepEveryPromiseThroughFaultsAtExactPhases() throws IOException {
-        JsonNode report;
-        double cpuFraction;
-        try (CpuAvailabilityProbe probe = new CpuAvailabilityProbe()) {
-            report = runPassingScenario(SCENARIO, directory);
-            cpuFraction = probe.computeCpuFraction();
-        }
+        JsonNode report = runPassingScenario(SCENARIO, directory);
 
         assertThat(report.required("events"))
                 .allMatch(event -> event.required("error").isNull());
@@ -80,8 +75,8 @@ class CrashIT {
                         "restart journal cutover",
                         "restart gateway completed",
                         "restart feed completed");
-        assertThat(report.required("faults")).allSatisfy(fault -> assertThat(getRecoveryEndSeconds(fault) * cpuFraction)
-                .as("cpuFraction=%.2f, fault=%s", cpuFraction, fault)
+        assertThat(report.required("faults")).allSatisfy(fault -> assertThat(getRecoveryEndSeconds(fault))
+                .as("fault=%s", fault)
                 .isLessThan(MAX_RECOVERY_END_SECONDS));
         List<JsonNode> migrations = report.required("migrations")
                 .valueStream()
