@@ -68,3 +68,22 @@ must stay obviously right. With the same commands on 40 pairs, verification take
 `RandomMutationTest` looks for faults that nobody thought of: it flips each of an outcome's 928 bits in a random
 delivery, and removes or repeats each command and result in turn. `HistoryFileTest` truncates a file at every length and
 changes every byte.
+
+## Recordings that end at a timeout
+
+**Problem.** Overloaded runs of `long-tail` reported thousands of violations. The feeds had fallen behind, so the verifier
+compared the sessions' reports with streams that ended too early. Release 0.3.0 only hid these findings in the printed text,
+which would have hidden a real loss too.
+
+| Option | Result |
+|---|---|
+| Wait longer for the feeds | Not tried: a dead feed gives no bound. |
+| Ignore deliveries beyond the end of a stream | Rejected: a lost tail looks the same. |
+| Read only the missing part from the journal | Rejected: it does not compare the feeds' part with the journal. |
+| Read every stream from the journal, from sequence 1 | Chosen. 12.2M outcomes of 4,000 pairs took 22 s and 245 MB on 12 busy cores. |
+
+The journal continues after the recording has ended, so a `JOURNAL_END` record says up to which outcome the clients were owed
+reports. A pair without that record was not read to its end, and makes the history incomplete.
+
+**Result.** With the control of 0.3.0, `long-tail` on 12 cores timed out with 12,159,149 reports at the sessions and 1,992,629
+in the streams. The journal supplied 10,170,451 outcomes, and no violation of any kind remained.

@@ -31,6 +31,11 @@ final class JournalScanner implements AutoCloseable {
         /** Returns false to end the scan. */
         boolean visitOutcome(OutcomeDecoder outcome);
 
+        /** Returns the highest outcome sequence of a checkpoint that is worth loading. */
+        default long getMaxCheckpointSequence() {
+            return Long.MAX_VALUE;
+        }
+
         default long getLastEntrySequence() {
             return Long.MAX_VALUE;
         }
@@ -59,7 +64,7 @@ final class JournalScanner implements AutoCloseable {
     /** Unless query ends it earlier, the scan includes every entry that was committed before this call. */
     void scanPair(PairDefinition pair, Query query) {
         CompletableFuture<Void> result = new CompletableFuture<>();
-        environment.execute(() -> loadCheckpoint(pair, query, Long.MAX_VALUE, result));
+        environment.execute(() -> loadCheckpoint(pair, query, query.getMaxCheckpointSequence(), result));
         // The environment terminates first only with an exception, which join throws.
         CompletableFuture.anyOf(result, environment.getTermination()).join();
     }

@@ -12,6 +12,7 @@ final class ChainChecker {
     private final int pairId;
     private final int sessionId;
     private final @Nullable RecordedSession session;
+    private final StreamExtent extent;
     private final Findings findings;
     private final List<ChainSegment> failedSegments;
     /** Segments that the stream has not reached, by ascending startCursor. */
@@ -21,6 +22,7 @@ final class ChainChecker {
 
     private @Nullable Login lastLogin;
     private long chainEndSequence;
+    private long lastOwedSequence;
     private long highestRequestSequence;
     private int fenceGeneration;
 
@@ -29,11 +31,12 @@ final class ChainChecker {
             int pairId,
             int sessionId,
             @Nullable RecordedSession session,
-            Findings findings,
+StreamExtent extent, Findings findings,
             List<ChainSegment> failedSegments) {
         this.pairId = pairId;
         this.sessionId = sessionId;
         this.session = session;
+        this.extent = extent;
         this.findings = findings;
         this.failedSegments = failedSegments;
     }
@@ -54,6 +57,9 @@ final class ChainChecker {
             checkCommandOrigin(outcome);
         }
         chainEndSequence = outcome.sequence();
+        if (chainEndSequence <= extent.lastOwedSequence()) {
+            lastOwedSequence = chainEndSequence;
+        }
         for (int index = openSegments.size() - 1; index >= 0; index--) {
             ChainSegment segment = openSegments.get(index);
             segment.digest -= OutcomeTraits.computeHash(outcome);
@@ -68,7 +74,11 @@ final class ChainChecker {
     }
 
     /** Call after the last outcome of the stream. */
-    void checkChainEnd() {
+    void checkChainEnd(long lastStreamSequence) {
+        if (!extent.complete()) {
+            openSegments.removeIf(segment -> segment.lastSequence > lastStreamSequence);
+            waitingSegments.removeIf(segment -> segment.lastSequence > lastStreamSequence);
+        }
         failedSegments.addAll(openSegments);
         for (ChainSegment segment : waitingSegments) {
             checkLoginCursor(segment);
@@ -77,14 +87,16 @@ final class ChainChecker {
             }
         }
         for (Client client : session == null ? List.<Client>of() : session.getActiveClients()) {
-            if (client.getCursor(pairId) < chainEndSequence) {
+            if (client.getCursor(pairId) < lastOwedSequence) {
                 findings.violations.addViolation(
                         ViolationKind.UNDELIVERED_REPORT,
                         "the client did not receive the end of its chain: pairId=%s, %s, expectedCursor=%s, actualCursor=%s",
                         pairId,
                         client,
-                        chainEndSequence,
+                        lastOwedSequence,
                         client.getCursor(pairId));
+            } else if (client.getCursor(pairId) < chainEndSequence) {
+                findings.addCount(Counter.WAITING_CHAINS, 1);
             }
         }
     }

@@ -59,8 +59,11 @@ final class EpochChecker {
     }
 
     /** Call after the last outcome. A later owner may deliver an outcome again, but an earlier one cannot know it. */
-    void checkEmissions(Emissions emissions) {
+    void checkEmissions(Emissions emissions, boolean streamComplete) {
         emissions.getHighestSequences().forEach((emitter, highestSequence) -> {
+            if (!streamComplete && emitter.epoch() > currentEpoch) {
+                return;
+            }
             Integer ownerPartitionId = partitionIdsByEpoch.get(emitter.epoch());
             if (ownerPartitionId == null || ownerPartitionId != emitter.partitionId()) {
                 findings.violations.addViolation(

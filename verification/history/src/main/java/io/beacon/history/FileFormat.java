@@ -10,7 +10,13 @@ final class FileFormat {
     /** The ASCII bytes "BEACHIST", read as a little-endian number. */
     static final long MAGIC = 0x5453494843414542L;
 
-    static final int VERSION = 1;
+    static final int VERSION = 2;
+    /** Version 1 differs only in that it has no copy from the journal. */
+    static final int MIN_VERSION = 1;
+
+    static final String JOURNAL_FILE_NAME = "journal" + FILE_SUFFIX;
+    /** The processIndex of the journal's file, whose processCount is 0. */
+    static final int JOURNAL_PROCESS_INDEX = -1;
     /** magic, version, processIndex, processCount. */
     static final int FILE_HEADER_LENGTH = 20;
     /** magic, blockCount. Written last, so a file without it is truncated. */
@@ -24,7 +30,7 @@ final class FileFormat {
     private FileFormat() {}
 
     static String getFileName(int processIndex) {
-        return "process-" + processIndex + FILE_SUFFIX;
+        return processIndex == JOURNAL_PROCESS_INDEX ? JOURNAL_FILE_NAME : "process-" + processIndex + FILE_SUFFIX;
     }
 
     static ByteBuffer wrapBytes(byte[] bytes, int length) {

@@ -20,6 +20,7 @@ final class HistoryDirectory implements AutoCloseable {
     private final List<DamagedHistoryException> damage = new ArrayList<>();
     private final Set<Integer> processIndexes = new TreeSet<>();
     private final Set<Integer> processCounts = new TreeSet<>();
+    private boolean hasJournalCopy;
 
     private HistoryDirectory() {}
 
@@ -43,6 +44,10 @@ final class HistoryDirectory implements AutoCloseable {
 
     List<DamagedHistoryException> getDamage() {
         return damage;
+    }
+
+    boolean hasJournalCopy() {
+        return hasJournalCopy;
     }
 
     @Override
@@ -83,12 +88,16 @@ final class HistoryDirectory implements AutoCloseable {
             throw new DamagedHistoryException("not a history file: file=" + path);
         }
         int version = header.getInt();
-        if (version != FileFormat.VERSION) {
+        if (version < FileFormat.MIN_VERSION || version > FileFormat.VERSION) {
             throw new DamagedHistoryException("unsupported format: file=" + path + ", expectedVersion="
                     + FileFormat.VERSION + ", actualVersion=" + version);
         }
         int processIndex = header.getInt();
         int processCount = header.getInt();
+        if (processIndex == FileFormat.JOURNAL_PROCESS_INDEX && processCount == 0 && !hasJournalCopy) {
+            hasJournalCopy = true;
+            return processIndex;
+        }
         if (processIndex < 0 || processIndex >= processCount || !processIndexes.add(processIndex)) {
             throw new DamagedHistoryException("invalid or repeated processIndex: file=" + path + ", processIndex="
                     + processIndex + ", processCount=" + processCount);

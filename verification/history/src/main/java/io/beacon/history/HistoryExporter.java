@@ -74,7 +74,7 @@ public final class HistoryExporter {
         Map<String, Object> fields = new LinkedHashMap<>();
         switch (record.getType()) {
             case LOGIN -> fields.put("previousGeneration", record.getInt(HistoryRecord.GENERATION_OFFSET));
-            case LOGIN_CURSOR -> {
+            case LOGIN_CURSOR, JOURNAL_END -> {
                 fields.put("pairId", record.getPairId());
                 fields.put("sequence", record.getLong(HistoryRecord.SEQUENCE_OFFSET));
             }

@@ -30,6 +30,18 @@ public final class HistoryFile implements AutoCloseable {
             throw new IllegalArgumentException("processIndex must be from 0 to processCount - 1: processIndex="
                     + processIndex + ", processCount=" + processCount);
         }
+        return createFile(directory, processIndex, processCount);
+    }
+
+    /**
+     * Creates the file for the journal's copy of the streams, which marks the recording as one that ended at a timeout. The
+     * history is then complete only with a {@link HistoryWriter#recordJournalEnd} for every pair.
+     */
+    public static HistoryFile createJournalCopy(Path directory) throws IOException {
+        return createFile(directory, FileFormat.JOURNAL_PROCESS_INDEX, 0);
+    }
+
+    private static HistoryFile createFile(Path directory, int processIndex, int processCount) throws IOException {
         Path path = Files.createDirectories(directory).resolve(FileFormat.getFileName(processIndex));
         byte[] header = new byte[FileFormat.FILE_HEADER_LENGTH];
         FileFormat.wrapBytes(header, header.length)

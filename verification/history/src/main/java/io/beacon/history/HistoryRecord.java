@@ -17,10 +17,10 @@ final class HistoryRecord {
     // REFUSAL and DISCONNECT.
     static final int REASON_OFFSET = 16;
 
-    // LOGIN_CURSOR, COMMAND, REPORT and STREAM_OUTCOME.
+    // LOGIN_CURSOR, JOURNAL_END, COMMAND, REPORT and STREAM_OUTCOME.
     static final int PAIR_ID_OFFSET = 16;
 
-    // The request sequence of LOGIN_ACCEPTED, COMMAND and REFUSAL, and the outcome sequence of LOGIN_CURSOR.
+    // The request sequence of LOGIN_ACCEPTED, COMMAND and REFUSAL, and the outcome sequence of the others.
     static final int SEQUENCE_OFFSET = 24;
 
     // COMMAND. Its four enum bytes are those that start an Entry.

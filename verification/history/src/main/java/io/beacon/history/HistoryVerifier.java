@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,6 +25,7 @@ public final class HistoryVerifier {
     /** Each diagnosis reads part of the history again. Further failed segments are reported without field values. */
     private static final int MAX_DIAGNOSIS_COUNT = 32;
 
+    private final boolean hasJournalCopy;
     private final Executor executor;
     private final Findings findings = new Findings();
     private final Map<String, List<StoredBlock>> clientBlocksByWriter = new TreeMap<>();
@@ -31,7 +33,8 @@ public final class HistoryVerifier {
     private final Map<Integer, PairDeliveries> deliveriesByPairId = new TreeMap<>();
     private final Map<Integer, RecordedSession> sessions = new HashMap<>();
 
-    private HistoryVerifier(List<StoredBlock> blocks, Executor executor) {
+    private HistoryVerifier(List<StoredBlock> blocks, boolean hasJournalCopy, Executor executor) {
+        this.hasJournalCopy = hasJournalCopy;
         this.executor = executor;
         for (StoredBlock block : blocks) {
             if (block.header().isClientBlock()) {
@@ -55,7 +58,7 @@ public final class HistoryVerifier {
                     return thread;
                 });
         try (HistoryDirectory history = HistoryDirectory.open(directory)) {
-            HistoryVerifier verifier = new HistoryVerifier(history.getBlocks(), threads);
+            HistoryVerifier verifier = new HistoryVerifier(history.getBlocks(), history.hasJournalCopy(), threads);
             history.getDamage().forEach(verifier.findings.violations::addDamage);
             return verifier.runChecks();
         } finally {
@@ -65,17 +68,23 @@ public final class HistoryVerifier {
 
     /** Verifies everything recorded so far, on the calling thread. */
     public static VerificationResult verifyHistory(MemoryHistory history) {
-        return new HistoryVerifier(history.getBlocks(), Runnable::run).runChecks();
+        return new HistoryVerifier(history.getBlocks(), false, Runnable::run).runChecks();
     }
 
     private VerificationResult runChecks() {
+        // The journal's writers have only JOURNAL_END records, which the replays need.
+        clientBlocksByWriter.values().stream()
+                .filter(blocks -> blocks.get(0).isFromJournal())
+                .forEach(blocks -> addClients(new ClientChecker(blocks).checkRecords()));
         List<CompletableFuture<ClientChecker>> clientTasks = clientBlocksByWriter.values().stream()
+                .filter(blocks -> !blocks.get(0).isFromJournal())
                 .map(blocks -> startTask(() -> new ClientChecker(blocks).checkRecords()))
                 .toList();
+        Set<Integer> journalPairIds = Set.copyOf(deliveriesByPairId.keySet());
         // The longest replay determines the total time, so it starts first.
         List<CompletableFuture<Findings>> replayTasks = streamBlocksByPairId.entrySet().stream()
                 .sorted(Comparator.comparingInt(pair -> -pair.getValue().size()))
-                .map(pair -> startTask(() -> new ReplayChecker(pair.getKey(), pair.getValue()).replayStream()))
+                .map(pair -> startTask(() -> new ReplayChecker(pair.getKey(), pair.getValue(), !hasJournalCopy || journalPairIds.contains(pair.getKey())).replayStream()))
                 .toList();
         clientTasks.forEach(task -> addClients(task.join()));
         checkStreams();
@@ -106,10 +115,25 @@ public final class HistoryVerifier {
     private void checkStreams() {
         streamBlocksByPairId.keySet().forEach(this::getDeliveries);
         List<CompletableFuture<StreamChecker>> tasks = new ArrayList<>();
+        List<Integer> incompletePairIds = new ArrayList<>();
+        boolean commandsResolved = findings.getCount(Counter.UNRESOLVED_COMMANDS) == 0;
         deliveriesByPairId.forEach((pairId, deliveries) -> {
             List<StoredBlock> blocks = streamBlocksByPairId.getOrDefault(pairId, List.of());
-            tasks.add(startTask(() -> new StreamChecker(pairId, blocks, deliveries, sessions).checkStream()));
+            StreamExtent extent = hasJournalCopy
+                    ? StreamExtent.computeAfterTimeout(blocks, deliveries.lastOwedSequence, commandsResolved)
+                    : StreamExtent.DRAINED;
+            if (!extent.complete()) {
+                incompletePairIds.add(pairId);
+            }
+            tasks.add(startTask(() -> new StreamChecker(pairId, blocks, deliveries, sessions, extent).checkStream()));
         });
+        if (!incompletePairIds.isEmpty()) {
+            findings.violations.addViolation(
+                    ViolationKind.INCOMPLETE_HISTORY,
+                    "the recording ended at a timeout, and the journal could not be read to its end: pairCount=%s, firstPairId=%s",
+                    incompletePairIds.size(),
+                    incompletePairIds.get(0));
+        }
         Map<ChainSegment, StreamChecker> failedSegments = new LinkedHashMap<>();
         for (CompletableFuture<StreamChecker> task : tasks) {
             StreamChecker stream = task.join();

@@ -165,6 +165,18 @@ public final class HistoryWriter {
         block.putDelivery(offset, pairId, partitionId, epoch, outcome, outcomeOffset);
     }
 
+    /**
+     * Records that this writer has copied the pair's stream to the end of the journal. lastOwedSequence is its last outcome
+     * that clients had time to receive before the recording ended.
+     */
+    public void recordJournalEnd(long timeNanos, int pairId, long lastOwedSequence) {
+        int offset = claimClientRecord(RecordType.JOURNAL_END, 0, timeNanos);
+        clientRecords.putInt(offset + HistoryRecord.PAIR_ID_OFFSET, pairId);
+        clientRecords.putLong(offset + HistoryRecord.SEQUENCE_OFFSET, lastOwedSequence);
+        streamBlocks.values().forEach(OpenBlock::flushBlock);
+        streamBlocks.clear();
+    }
+
     /** Passes all buffered records to the sink. */
     void flushBlocks() {
         clientBlock.flushBlock();

@@ -14,7 +14,8 @@ enum RecordType {
     LOGOUT(7, 16),
     STATE_LOSS(8, 16),
     STREAM_OUTCOME(9, HistoryRecord.OUTCOME_OFFSET + Records.OUTCOME_LENGTH),
-    PROTOCOL_VIOLATION(10, HistoryRecord.TEXT_OFFSET + Integer.BYTES + HistoryRecord.MAX_TEXT_LENGTH);
+    PROTOCOL_VIOLATION(10, HistoryRecord.TEXT_OFFSET + Integer.BYTES + HistoryRecord.MAX_TEXT_LENGTH),
+    JOURNAL_END(11, 32);
 
     private static final RecordType[] TYPES_BY_CODE = values();
 

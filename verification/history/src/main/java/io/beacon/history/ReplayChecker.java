@@ -25,6 +25,7 @@ final class ReplayChecker implements OutcomeListener {
     private final ReferenceMatcher matcher = new ReferenceMatcher();
     private final UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
     private final int pairId;
+    private final boolean streamComplete;
     private final StreamCursor stream;
     /** Copies of the reports that precede the head outcome of the current entry, and have not been compared. */
     private final ArrayDeque<OutcomeDecoder> precedingReports = new ArrayDeque<>();
@@ -36,7 +37,9 @@ final class ReplayChecker implements OutcomeListener {
 
     private boolean hasFailed;
 
-    ReplayChecker(int pairId, List<StoredBlock> blocks) {
+    /** Unless streamComplete, the stream may end inside an entry. */
+    ReplayChecker(int pairId, List<StoredBlock> blocks, boolean streamComplete) {
+        this.streamComplete = streamComplete;
         this.pairId = pairId;
         stream = new StreamCursor(blocks, null);
     }
@@ -46,7 +49,7 @@ final class ReplayChecker implements OutcomeListener {
         while (hasNextOutcome && !hasFailed) {
             replayEntry(stream.getOutcome());
         }
-        if (!hasFailed && !precedingReports.isEmpty()) {
+        if (streamComplete && !hasFailed && !precedingReports.isEmpty()) {
             reportMismatch(precedingReports.getFirst(), "no head outcome follows the report");
         }
         findings.addCount(Counter.REPLAYED_OUTCOMES, matchedSequence);
@@ -61,6 +64,9 @@ final class ReplayChecker implements OutcomeListener {
         OutcomeDecoder actual = precedingReports.isEmpty() ? stream.getOutcome() : precedingReports.getFirst();
         if (!hasNextOutcome) {
             hasFailed = true;
+            if (!streamComplete) {
+                return;
+            }
             findings.violations.addViolation(
                     ViolationKind.INCOMPLETE_HISTORY,
                     "the stream ends inside the outcomes of an entry: pairId=%s, sequence=%s, expected=%s",

@@ -9,8 +9,12 @@ interface StoredBlock {
     /** Returns the records, which are valid until the next use of codec. */
     byte[] readRecords(BlockCodec codec) throws DamagedHistoryException;
 
-    /** Returns "processIndex.writerIndex", which is unique in a history. */
+    default boolean isFromJournal() {
+        return processIndex() == FileFormat.JOURNAL_PROCESS_INDEX;
+    }
+
+    /** Returns "journal.writerIndex" or "processIndex.writerIndex", which is unique in a history. */
     default String getWriterName() {
-        return processIndex() + "." + header().writerIndex();
+        return (isFromJournal() ? "journal" : String.valueOf(processIndex())) + "." + header().writerIndex();
     }
 }

@@ -21,13 +21,15 @@ final class StreamChecker {
     private final int pairId;
     private final PairDeliveries deliveries;
     private final Map<Integer, RecordedSession> sessions;
+    private final StreamExtent extent;
     private final EpochChecker epochChecker;
     private final Int2ObjectHashMap<ChainChecker> chainsBySessionId = new Int2ObjectHashMap<>();
     private long lastSequence;
 
     /** blocks must be in the order in which each writer stored them. */
     StreamChecker(
-            int pairId, List<StoredBlock> blocks, PairDeliveries deliveries, Map<Integer, RecordedSession> sessions) {
+            int pairId, List<StoredBlock> blocks, PairDeliveries deliveries, Map<Integer, RecordedSession> sessions, StreamExtent extent) {
+ this.extent = extent;
         this.pairId = pairId;
         this.blocks = blocks;
         this.deliveries = deliveries;
@@ -37,7 +39,7 @@ final class StreamChecker {
 
     StreamChecker checkStream() {
         findings.addCount(Counter.PAIRS, 1);
-        if (blocks.isEmpty()) {
+        if (blocks.isEmpty() && extent.equals(StreamExtent.DRAINED)) {
             findings.violations.addViolation(
                     ViolationKind.INCOMPLETE_HISTORY,
                     "clients used a pair whose stream was not recorded: pairId=%s",
@@ -45,6 +47,7 @@ final class StreamChecker {
             return this;
         }
         checkSubscriberGaps();
+        compareStreamEnds();
         deliveries.segments.sort(Comparator.comparingLong(segment -> segment.startCursor));
         deliveries.segments.forEach(
                 segment -> getChain(segment.client.sessionId).addSegment(segment));
@@ -54,8 +57,8 @@ final class StreamChecker {
                 addEmission(stream.getRecord());
                 checkOutcome(stream.getOutcome());
             }
-            chainsBySessionId.values().forEach(ChainChecker::checkChainEnd);
-            epochChecker.checkEmissions(deliveries.emissions);
+            chainsBySessionId.values().forEach(chain -> chain.checkChainEnd(lastSequence));
+            epochChecker.checkEmissions(deliveries.emissions, extent.complete());
         } catch (DamagedHistoryException exception) {
             findings.violations.addDamage(exception);
         }
@@ -84,6 +87,21 @@ final class StreamChecker {
                         block.header().firstSequence());
             }
             lastSequencesBySubscriber.merge(subscriber, block.header().getLastSequence(), Math::max);
+        }
+    }
+
+    private void compareStreamEnds() {
+        long lastPublishedSequence = StreamExtent.findLastSequence(blocks, false);
+        findings.addCount(
+                Counter.JOURNAL_ONLY_OUTCOMES,
+                Math.max(0, StreamExtent.findLastSequence(blocks, true) - lastPublishedSequence));
+        if (lastPublishedSequence > extent.lastJournalSequence()) {
+            findings.violations.addViolation(
+                    ViolationKind.REPORT_NOT_IN_STREAM,
+                    "the journal lacks published outcomes: pairId=%s, lastPublishedSequence=%s, lastJournalSequence=%s",
+                    pairId,
+                    lastPublishedSequence,
+                    extent.lastJournalSequence());
         }
     }
 
@@ -132,7 +150,7 @@ final class StreamChecker {
     private ChainChecker getChain(int sessionId) {
         ChainChecker chain = chainsBySessionId.get(sessionId);
         if (chain == null) {
-            chain = new ChainChecker(pairId, sessionId, sessions.get(sessionId), findings, failedSegments);
+            chain = new ChainChecker(pairId, sessionId, sessions.get(sessionId), extent, findings, failedSegments);
             chainsBySessionId.put(sessionId, chain);
         }
         return chain;

@@ -18,6 +18,8 @@ public record VerificationResult(long violationCount, List<PromiseResult> promis
      * @param outcomeCount distinct outcomes in the streams
      * @param replayedOutcomeCount outcomes that equal those of the reference matcher
      * @param duplicateEntryCount journal entries without an outcome, which are filtered resends
+     * @param journalOnlyOutcomeCount outcomes that no subscriber had received at the timeout
+     * @param waitingChainCount chains whose last reports were still on their way to the client at the timeout
      */
     public record Counts(
             long sessionCount,
@@ -35,10 +37,16 @@ public record VerificationResult(long violationCount, List<PromiseResult> promis
             long outcomeCount,
             long replayedOutcomeCount,
             long tradeCount,
-            long duplicateEntryCount) {}
+            long duplicateEntryCount, long journalOnlyOutcomeCount, long waitingChainCount) {}
 
     public boolean isPassed() {
         return violationCount == 0 && counts.unresolvedCommandCount() == 0;
+    }
+
+    /** Returns false if a part of the recording is missing or damaged. No promise is verified then. */
+    public boolean isComplete() {
+        return promises.stream()
+                .noneMatch(result -> result.promise() == Promise.COMPLETE_HISTORY && result.violationCount() > 0);
     }
 
     /** Returns a report of several lines, with each promise and its violations. */
@@ -68,9 +76,16 @@ public record VerificationResult(long violationCount, List<PromiseResult> promis
                 counts.outcomeCount(),
                 counts.replayedOutcomeCount(),
                 counts.tradeCount()));
+        if (counts.journalOnlyOutcomeCount() > 0) {
+            text.append(String.format(
+                    Locale.ROOT,
+                    "WARNING: the feeds were behind; %,d outcomes came only from the journal%n",
+                    counts.journalOnlyOutcomeCount()));
+        }
+        String labelWithoutViolation = isComplete() ? "pass" : "n/a ";
         for (PromiseResult promise : promises) {
             text.append(
-                    String.format("%s  %s%n", promise.violationCount() == 0 ? "pass" : "FAIL", promise.description()));
+                    String.format("%s  %s%n", promise.violationCount() == 0 ? labelWithoutViolation : "FAIL", promise.description()));
             for (Violation violation : promise.violations()) {
                 text.append(String.format("        %s: %s%n", violation.kind(), violation.message()));
             }
@@ -81,10 +96,11 @@ public record VerificationResult(long violationCount, List<PromiseResult> promis
         }
         return text.append(String.format(
                         Locale.ROOT,
-                        "%s: %,d violations, %,d unresolved commands%n",
+                        "%s: %,d violations, %,d unresolved commands%s%n",
                         isPassed() ? "PASSED" : "FAILED",
                         violationCount,
-                        counts.unresolvedCommandCount()))
+                        counts.unresolvedCommandCount(),
+ isComplete() ? "" : "; the recording is incomplete, so the promises are not verified"))
                 .toString();
     }
 }

@@ -78,6 +78,7 @@ final class HistoryEvent {
             case STATE_LOSS -> writer.recordStateLoss(clientId, timeNanos);
             case STREAM_OUTCOME ->
                 writer.recordStreamOutcome(clientId, timeNanos, pairId, partitionId, epoch, buffer, 0);
+            case JOURNAL_END -> writer.recordJournalEnd(timeNanos, pairId, sequence);
             case PROTOCOL_VIOLATION -> writer.recordProtocolViolation(clientId, timeNanos, "broken chain");
         }
     }

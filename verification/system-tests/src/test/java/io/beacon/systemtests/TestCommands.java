@@ -53,13 +53,15 @@ final class TestCommands {
         return readPassingReport(output);
     }
 
-    /** Returns the report.json of a run, after asserting that it has no violation and no unresolved or foreign command. */
+    /** Returns the report.json of a run, after asserting that it passed, with complete feeds and no foreign command. */
     static JsonNode readPassingReport(Path outputDirectory) throws IOException {
         JsonNode report = new ObjectMapper()
                 .readTree(outputDirectory.resolve("report.json").toFile());
         assertThat(report.required("violation_count").longValue()).isZero();
         assertThat(report.required("unresolved_command_count").longValue()).isZero();
         assertThat(getVerifiedCount(report, "foreign_command_count")).isZero();
+        assertThat(getVerifiedCount(report, "journal_only_outcome_count")).isZero();
+        assertThat(getVerifiedCount(report, "waiting_chain_count")).isZero();
         return report;
     }
 

@@ -29,7 +29,7 @@ public final class ReportText {
     private void appendVerification(Report report) {
         int skippedCount = report.skippedFaultCount();
         if (skippedCount == 0 || !report.verification().isPassed()) {
-            text.append(DrainTimeout.formatVerification(report.verification(), report.events()));
+            text.append(report.verification().formatText());
         } else {
             appendLine("The recorded history has no violation and no unresolved command.");
         }

@@ -3,6 +3,7 @@ package io.beacon.bench.report;
 import io.beacon.bench.scenario.Fault;
 import io.beacon.coordinator.admin.MigrationRecord;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ public record RunRecord(
         List<Report.ResourceSample> resources,
         List<Report.StageLatency> stageLatencies,
         @Nullable Double stealFraction) {
+    /** The subject of the "check" event whose error describes a drain timeout. */
+    public static final String DRAIN_EVENT_SUBJECT = "drain";
 
     public record GeneratorUsage(int threadCount, double utilization, long collectionCount, long collectionMillis) {}
 
@@ -37,6 +40,14 @@ public record RunRecord(
             boolean afterSeal,
             double atSeconds,
             List<Integer> affectedPairIds) {}
+
+    /** Returns the time at which the drain timed out, if it did. */
+    public OptionalLong findDrainTimeoutEpochNanos() {
+        return events.stream()
+                .filter(event -> event.action().equals("check") && event.subject().equals(DRAIN_EVENT_SUBJECT))
+                .mapToLong(event -> originEpochNanos + (long) (event.atSeconds() * 1e9))
+                .findFirst();
+    }
 
     double convertToSeconds(long epochNanos) {
         return (epochNanos - originEpochNanos) / 1e9;

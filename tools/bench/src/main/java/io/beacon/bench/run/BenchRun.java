@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Runs a scenario from start to report: cluster, load, verification. */
@@ -47,8 +48,9 @@ public final class BenchRun {
      * Writes the report file and returns the report, whatever the verdict.
      *
      * @param validateCluster checks the nodes' settings before any node starts
+     * @param journalReaders completes the recording after a drain timeout
      */
-    public Report runScenario(Consumer<ClusterFile> validateCluster) throws IOException, InterruptedException {
+    public Report runScenario(Consumer<ClusterFile> validateCluster, JournalOutcomeReader.Factory journalReaders) throws IOException, InterruptedException {
         output.prepareDirectory(options.attachedClusterFile() != null);
         Catalog catalog;
         LoadPlan plan;
@@ -58,6 +60,12 @@ public final class BenchRun {
             catalog = cluster.getCatalog();
             plan = createPlan(catalog);
             run = generateLoad(plan, cluster, startCluster(cluster));
+            OptionalLong timeoutEpochNanos = run.findDrainTimeoutEpochNanos();
+            if (timeoutEpochNanos.isPresent()) {
+                progress.accept("The drain timed out; reading the streams from the journal");
+                new JournalRecorder(cluster, journalReaders, timeoutEpochNanos.getAsLong(), progress)
+                        .recordStreams(output.getHistoryDirectory());
+            }
         }
         progress.accept("Verifying the history");
         VerificationResult verification = HistoryVerifier.verifyDirectory(output.getHistoryDirectory());

@@ -2,7 +2,6 @@ package io.beacon.bench.run;
 
 import io.beacon.bench.load.LoadCounters;
 import io.beacon.bench.load.LoadSource;
-import io.beacon.bench.report.DrainTimeout;
 import io.beacon.bench.report.RunRecord;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.Scenario;
@@ -83,7 +82,7 @@ final class LoadDriver {
         new LoadDrain(generator, monitor, cluster.isAttached(), scenario.drainTimeoutSeconds)
                 .drainLoad()
                 .ifPresent(timeout ->
-                        timeline.recordResult(clock.getSeconds(), "check", DrainTimeout.EVENT_SUBJECT, timeout));
+                        timeline.recordResult(clock.getSeconds(), "check", RunRecord.DRAIN_EVENT_SUBJECT, timeout));
         try {
             cluster.getProcesses().requireAllRunning();
         } catch (IllegalStateException e) {
