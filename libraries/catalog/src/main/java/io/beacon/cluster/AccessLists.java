@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import io.beacon.protocol.codec.BooleanType;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.beacon.protocol.MessageBuffer;
@@ -26,20 +27,23 @@ public record AccessLists(
         long revision,
         List<Integer> revokedSessionIds,
         List<Integer> disabledAccountIds,
-        List<KeyState.SessionIdRange> revokedRanges) {
+        List<KeyState.SessionIdRange> revokedRanges, boolean loginsSuspended) {
+    /** The text of the retryable refusal of every login while loginsSuspended is true. */
+    public static final String SUSPENSION_REASON = "logins are suspended until an operator confirms the keys after a restore";
+
     public static AccessLists copyFromCatalog(Catalog catalog) {
         return new AccessLists(
                 catalog.version(),
                 catalog.keys().accessRevision(),
                 catalog.revokedSessionIds(),
                 catalog.disabledAccountIds(),
-                catalog.keys().listDeniedRanges());
+                catalog.keys().listDeniedRanges(), catalog.keys().loginsSuspended());
     }
 
     public boolean hasSameContent(AccessLists other) {
         return revokedSessionIds.equals(other.revokedSessionIds)
                 && disabledAccountIds.equals(other.disabledAccountIds)
-                && revokedRanges.equals(other.revokedRanges);
+                && revokedRanges.equals(other.revokedRanges) && loginsSuspended == other.loginsSuspended;
     }
 
     public boolean isRevoked(int sessionId) {
@@ -73,7 +77,7 @@ public record AccessLists(
         revokedRanges.forEach(range -> payload.putInt(range.first()).putInt(range.limit()));
         message.beginMessage(new AccessUpdateEncoder())
                 .catalogVersion(catalogVersion)
-                .accessRevision(revision)
+                .accessRevision(revision).loginsSuspended(loginsSuspended ? BooleanType.TRUE : BooleanType.FALSE)
                 .revokedCount(revokedSessionIds.size())
                 .disabledCount(disabledAccountIds.size());
         connection.send(
@@ -98,6 +102,6 @@ public record AccessLists(
                 ids.subList(update.revokedCount(), firstRangeIndex),
                 IntStream.iterate(firstRangeIndex, index -> index < ids.size(), index -> index + 2)
                         .mapToObj(index -> new KeyState.SessionIdRange(ids.get(index), ids.get(index + 1)))
-                        .toList());
+                        .toList(), update.loginsSuspended() == BooleanType.TRUE);
     }
 }

@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.security.ClusterIdentity;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param tradingStatusesByPairId what the owners have reported, for pair lists; an absent pair is open
  * @param clusterId is {@link ClusterIdentity#NONE} in the data of release 0.2.0 or earlier, and in a cluster file without cluster_id
  * @param statusRevisionsByPairId the revision of the entry that last set each pair's trading status, also to open
- * @param commandVersionsByTarget the version of the last command for an account, a pair or a member; see {@link CommandVersions}
+ * @param disableVersions for each of disabledAccountIds, the version of the last command that disabled it
+ * @param minNewPairId exceeds each pairId that entries lost in a restore may have assigned
  * @param featureLevel enables each {@link Feature} up to that level, and never decreases
  */
 public record Catalog(
@@ -40,7 +42,8 @@ public record Catalog(
         String clusterId,
         SkippedVersions skippedVersions,
         Map<Integer, Long> statusRevisionsByPairId,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> commandVersionsByTarget,
+        List<Long> disableVersions,
+int minNewPairId,
         int featureLevel) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
@@ -62,7 +65,7 @@ public record Catalog(
         clusterId = Objects.requireNonNullElse(clusterId, ClusterIdentity.NONE);
         skippedVersions = Objects.requireNonNullElse(skippedVersions, SkippedVersions.EMPTY);
         statusRevisionsByPairId = Objects.requireNonNullElse(statusRevisionsByPairId, Map.of());
-        commandVersionsByTarget = Objects.requireNonNullElse(commandVersionsByTarget, Map.of());
+        disableVersions = Objects.requireNonNullElse(disableVersions, Collections.nCopies(disabledAccountIds.size(), version));
         featureLevel = Math.max(featureLevel, Feature.OLDEST_LEVEL);
     }
 
@@ -86,9 +89,7 @@ public record Catalog(
                 MemberChanges.EMPTY,
                 Map.of(),
                 ClusterIdentity.NONE,
-                SkippedVersions.EMPTY,
-                Map.of(),
-                Map.of(),
+                SkippedVersions.EMPTY, Map.of(), Collections.nCopies(disabledAccountIds.size(), version), 0,
                 Feature.OLDEST_LEVEL);
     }
 
@@ -116,8 +117,13 @@ public record Catalog(
 
     /** Returns whether this catalog has every change of other. */
     public boolean descendsFrom(Catalog other) {
-        return version >= other.version && !skippedVersions.containsVersion(other.version);
-    }
+        return includesVersion(other.version);
+}
+
+/** Returns whether otherVersion precedes this catalog in its log, or a copy with it was imported. */
+public boolean includesVersion(long otherVersion) {
+return version >= otherVersion && !skippedVersions.containsVersion(otherVersion);
+}
 
     /** Returns whether replacing other by this catalog would lose a change. */
     public boolean lacksChangesOf(Catalog other) {
@@ -179,11 +185,33 @@ public record Catalog(
         return copyWith(draft -> draft.revokedSessionIds = sessionIds);
     }
 
-    public Catalog withDisabledAccounts(List<Integer> accountIds) {
-        return copyWith(draft -> draft.disabledAccountIds = accountIds);
-    }
+    /** Gives each of accountIds this catalog's version as that of its command. */
+public Catalog withDisabledAccounts(List<Integer> accountIds) {
+return withAccountDisables(DisabledAccount.zipLists(accountIds, Collections.nCopies(accountIds.size(), version)));
+}
 
-    public Catalog withKeys(KeyState newKeys) {
+public Catalog withAccountDisables(List<DisabledAccount> accounts) {
+return copyWith(draft -> {
+draft.disabledAccountIds = accounts.stream().map(DisabledAccount::accountId).toList();
+draft.disableVersions = accounts.stream().map(DisabledAccount::version).toList();
+});
+}
+
+public List<DisabledAccount> listDisabledAccounts() {
+return DisabledAccount.zipLists(disabledAccountIds, disableVersions);
+}
+
+public int computeNextPairId() {
+return pairs.stream().mapToInt(pair -> pair.pairId() + 1).reduce(minNewPairId, Math::max);
+}
+
+/** New pairs continue in the next block of MAX_PAIR_COUNT identifiers, which no descendant of this catalog can have reached. */
+public Catalog skipLostPairIds() {
+int blockIndex = (computeNextPairId() - 1) / MAX_PAIR_COUNT + 1;
+return copyWith(draft -> draft.minNewPairId = blockIndex * MAX_PAIR_COUNT + 1);
+}
+
+public Catalog withKeys(KeyState newKeys) {
         return copyWith(draft -> draft.keys = newKeys);
     }
 
@@ -192,10 +220,6 @@ public record Catalog(
             draft.tradingStatusesByPairId = statuses;
             draft.statusRevisionsByPairId = revisions;
         });
-    }
-
-    public Catalog withCommandVersions(Map<String, Long> versionsByTarget) {
-        return copyWith(draft -> draft.commandVersionsByTarget = versionsByTarget);
     }
 
     /** Returns whether a pairId has different symbols in this catalog and in other, which only a restore causes. */
@@ -298,7 +322,8 @@ public record Catalog(
         String clusterId;
         SkippedVersions skippedVersions;
         Map<Integer, Long> statusRevisionsByPairId;
-        Map<String, Long> commandVersionsByTarget;
+        List<Long> disableVersions;
+int minNewPairId;
 
         int featureLevel;
 
@@ -316,7 +341,8 @@ public record Catalog(
             clusterId = source.clusterId;
             skippedVersions = source.skippedVersions;
             statusRevisionsByPairId = source.statusRevisionsByPairId;
-            commandVersionsByTarget = source.commandVersionsByTarget;
+            disableVersions = source.disableVersions;
+minNewPairId = source.minNewPairId;
             featureLevel = source.featureLevel;
         }
 
@@ -335,7 +361,7 @@ public record Catalog(
                     clusterId,
                     skippedVersions,
                     statusRevisionsByPairId,
-                    commandVersionsByTarget,
+                    disableVersions, minNewPairId,
                     featureLevel);
         }
     }

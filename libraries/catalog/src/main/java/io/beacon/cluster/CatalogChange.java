@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import java.util.Collections;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param feedIndexesByPairId the added and the changed assignments
  * @param revokedSessionIds the added revocations
  * @param keys is null if at most its sessionIdLimit and accessRevision have changed
- * @param commandVersionsByTarget the added and the raised versions
+ * @param enabledAccountIds also has each account that is disabled again with a new version
+ * @param disableVersions one for each of disabledAccountIds; release 0.3.0 wrote none
  */
 public record CatalogChange(
         long baseVersion,
@@ -41,16 +43,22 @@ public record CatalogChange(
         @Nullable SkippedVersions skippedVersions,
         @Nullable Map<Integer, Long> statusRevisionsByPairId,
 
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-        Map<String, Long> commandVersionsByTarget,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> disableVersions,
+@JsonInclude(JsonInclude.Include.NON_DEFAULT) int minNewPairId,
+@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean loginsSuspended,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer featureLevel) {
 
-    public static CatalogChange computeChange(Catalog base, Catalog target) {
+    public CatalogChange {
+disableVersions = requireNonNullElse(disableVersions, Collections.nCopies(disabledAccountIds.size(), version));
+}
+
+public static CatalogChange computeChange(Catalog base, Catalog target) {
         Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
         base.feedIndexesByPairId().forEach(assignments::remove);
-        Map<String, Long> commandVersions = new TreeMap<>(target.commandVersionsByTarget());
-        base.commandVersionsByTarget().forEach(commandVersions::remove);
+        List<DisabledAccount> disabled = subtractList(target.listDisabledAccounts(), base.listDisabledAccounts());
+List<DisabledAccount> enabled = subtractList(base.listDisabledAccounts(), target.listDisabledAccounts());
+boolean loginsSuspended = target.keys().loginsSuspended();
         int sessionIdLimit = target.keys().sessionIdLimit();
         long accessRevision = target.keys().accessRevision();
         return new CatalogChange(
@@ -61,13 +69,13 @@ public record CatalogChange(
                 target.feedCopyCount(),
                 assignments,
                 subtractList(target.revokedSessionIds(), base.revokedSessionIds()),
-                subtractList(target.disabledAccountIds(), base.disabledAccountIds()),
-                subtractList(base.disabledAccountIds(), target.disabledAccountIds()),
+                disabled.stream().map(DisabledAccount::accountId).toList(),
+                enabled.stream().map(DisabledAccount::accountId).toList(),
                 sessionIdLimit,
                 accessRevision,
                 base.keys()
                                 .withSessionIdLimit(sessionIdLimit)
-                                .withAccessRevision(accessRevision)
+                                .withAccessRevision(accessRevision).withLoginsSuspended(loginsSuspended)
                                 .equals(target.keys())
                         ? null
                         : target.keys(),
@@ -80,7 +88,7 @@ public record CatalogChange(
                 base.statusRevisionsByPairId().equals(target.statusRevisionsByPairId())
                         ? null
                         : target.statusRevisionsByPairId(),
-                commandVersions,
+                disabled.stream().map(DisabledAccount::version).toList(), target.minNewPairId(), loginsSuspended,
                 base.featureLevel() == target.featureLevel() ? null : target.featureLevel());
     }
 
@@ -93,26 +101,32 @@ public record CatalogChange(
         Stream.concat(base.pairs().stream(), pairs.stream()).forEach(pair -> pairsById.put(pair.pairId(), pair));
         Map<Integer, List<Integer>> assignments = new TreeMap<>(base.feedIndexesByPairId());
         assignments.putAll(feedIndexesByPairId);
-        return new Catalog(
+        Catalog result = new Catalog(
                 version,
                 requireNonNullElse(members, base.members()),
                 List.copyOf(pairsById.values()),
                 feedCopyCount,
                 assignments,
                 concatenateLists(base.revokedSessionIds(), revokedSessionIds),
-                concatenateLists(subtractList(base.disabledAccountIds(), enabledAccountIds), disabledAccountIds),
+                base.disabledAccountIds(),
                 requireNonNullElse(keys, base.keys())
                         .withSessionIdLimit(sessionIdLimit)
-                        .withAccessRevision(accessRevision),
+                        .withAccessRevision(accessRevision).withLoginsSuspended(loginsSuspended),
                 requireNonNullElse(memberChanges, base.memberChanges()),
                 requireNonNullElse(tradingStatusesByPairId, base.tradingStatusesByPairId()),
                 requireNonNullElse(clusterId, base.clusterId()),
                 requireNonNullElse(skippedVersions, base.skippedVersions()),
                 requireNonNullElse(statusRevisionsByPairId, base.statusRevisionsByPairId()),
-                CommandVersions.mergeVersions(
-                        base.commandVersionsByTarget(), requireNonNullElse(commandVersionsByTarget, Map.of())),
+                base.disableVersions(), minNewPairId,
                 requireNonNullElse(featureLevel, base.featureLevel()));
-    }
+return enabledAccountIds.isEmpty() && disabledAccountIds.isEmpty() ? result : applyAccountChanges(result);
+}
+
+private Catalog applyAccountChanges(Catalog catalog) {
+Set<Integer> enabled = new HashSet<>(enabledAccountIds);
+return catalog.withAccountDisables(Stream.concat(catalog.listDisabledAccounts().stream().filter(account -> !enabled.contains(account.accountId())),
+DisabledAccount.zipLists(disabledAccountIds, disableVersions).stream()).toList());
+}
 
     private static <T> List<T> subtractList(List<T> elements, List<T> excluded) {
         if (elements.size() >= excluded.size()

@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import java.util.function.Consumer;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  * @param lostRanges were skipped after a restore, because lost entries may have issued them
  * @param legacyKeysListed whether earlierSecretDigests has every registered key of release 0.2.0
  * @param duplicateRanges were issued by two restores of one backup
+ * @param loginsSuspended is true from a restore, which may have lost revocations, until {@code beacon access confirm}
  */
 public record KeyState(
         int sessionIdLimit,
@@ -31,11 +33,12 @@ public record KeyState(
         long accessRevision,
         List<LostRange> lostRanges,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean legacyKeysListed,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DuplicateRange> duplicateRanges) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DuplicateRange> duplicateRanges,
+@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean loginsSuspended) {
     public static final KeyState EMPTY =
-            new KeyState(0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of(), 0, List.of(), false, List.of());
+            new KeyState(0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of(), 0, List.of(), false, List.of(), false);
 
-    /** A stored document may lack the last five components. */
+    /** A stored document may lack the last six components. */
     public KeyState {
         wrappedSecrets = Objects.requireNonNullElse(wrappedSecrets, Map.of());
         lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
@@ -44,7 +47,11 @@ public record KeyState(
 
     /** The session identifiers from first to limit - 1. */
     public record SessionIdRange(int first, int limit) {
-        public boolean containsSession(int sessionId) {
+        public boolean isEmpty() {
+return first >= limit;
+}
+
+public boolean containsSession(int sessionId) {
             return sessionId >= first && sessionId < limit;
         }
     }
@@ -73,32 +80,28 @@ public record KeyState(
                 .orElse(0);
     }
 
+
     public KeyState withSessionIdLimit(int limit) {
-        return new KeyState(
-                limit,
-                unregisteredRanges,
-                revokedRanges,
-                secretFingerprint,
-                earlierSecretDigests,
-                wrappedSecrets,
-                accessRevision,
-                lostRanges,
-                legacyKeysListed,
-                duplicateRanges);
+        return copyWith(draft -> draft.sessionIdLimit = limit);
     }
 
     public KeyState withAccessRevision(long revision) {
-        return new KeyState(
-                sessionIdLimit,
-                unregisteredRanges,
-                revokedRanges,
-                secretFingerprint,
-                earlierSecretDigests,
-                wrappedSecrets,
-                revision,
-                lostRanges,
-                legacyKeysListed,
-                duplicateRanges);
+        return copyWith(draft -> draft.accessRevision = revision);
+    }
+
+    public KeyState withLoginsSuspended(boolean suspended) {
+        return copyWith(draft -> draft.loginsSuspended = suspended);
+    }
+
+    KeyState withSecrets(String fingerprint, Map<String, String> newWrappedSecrets) {
+        return copyWith(draft -> {
+            draft.secretFingerprint = fingerprint;
+            draft.wrappedSecrets = newWrappedSecrets;
+        });
+    }
+
+    public KeyState addEarlierSecretDigests(Stream<byte[]> digests) {
+        return copyWith(draft -> draft.earlierSecretDigests = earlierSecretDigests.addDigests(digests));
     }
 
     /**
@@ -106,98 +109,70 @@ public record KeyState(
      * result, its signature suffices only in an unregistered range.
      */
     public KeyState withLegacyKeys(Stream<byte[]> registeredDigests) {
-        return new KeyState(
-                sessionIdLimit,
-                unregisteredRanges,
-                revokedRanges,
-                secretFingerprint,
-                earlierSecretDigests.addDigests(registeredDigests),
-                wrappedSecrets,
-                accessRevision,
-                lostRanges,
-                true,
-                duplicateRanges);
+        return addEarlierSecretDigests(registeredDigests).copyWith(draft -> draft.legacyKeysListed = true);
     }
 
     /** Adds the range from firstSessionId to sessionIdLimit, unless it is empty. */
     public KeyState withUnregisteredRange(int firstSessionId) {
-        if (firstSessionId >= sessionIdLimit) {
-            return this;
-        }
-        List<SessionIdRange> ranges = Stream.concat(
-                        unregisteredRanges.stream(), Stream.of(new SessionIdRange(firstSessionId, sessionIdLimit)))
-                .toList();
-        return new KeyState(
-                sessionIdLimit,
-                ranges,
-                revokedRanges,
-                secretFingerprint,
-                earlierSecretDigests,
-                wrappedSecrets,
-                accessRevision,
-                lostRanges,
-                legacyKeysListed,
-                duplicateRanges);
+        SessionIdRange range = new SessionIdRange(firstSessionId, sessionIdLimit);
+        return range.isEmpty() ? this : copyWith(draft -> draft.unregisteredRanges = appendDistinct(unregisteredRanges, Stream.of(range)));
     }
 
-    /** Adds a range that starts at or above sessionIdLimit, and continues after it. */
+    /** New session identifiers continue after range. */
     public KeyState withLostRange(LostRange range) {
-        return new KeyState(
-                range.sessionIds().limit(),
-                unregisteredRanges,
-                revokedRanges,
-                secretFingerprint,
-                earlierSecretDigests,
-                wrappedSecrets,
-                accessRevision,
-                Stream.concat(lostRanges.stream(), Stream.of(range)).toList(),
-                legacyKeysListed,
-                duplicateRanges);
+        return copyWith(draft -> {
+            draft.sessionIdLimit = Math.max(sessionIdLimit, range.sessionIds().limit());
+            draft.lostRanges = appendDistinct(lostRanges, Stream.of(range));
+        });
     }
 
-    /** Revokes each unregistered key above sessionId. That includes the lost ranges, which a merge can make valid again. */
+    public KeyState withDuplicateRange(DuplicateRange range) {
+        return copyWith(draft -> draft.duplicateRanges = appendDistinct(duplicateRanges, Stream.of(range)));
+    }
+
+    /** Ignores the empty ranges. */
+    public KeyState addRevokedRanges(Stream<SessionIdRange> ranges) {
+        return copyWith(draft -> draft.revokedRanges = appendDistinct(revokedRanges, ranges.filter(range -> !range.isEmpty())));
+    }
+
+    /** Revokes each unregistered key above sessionId. That includes the lost ranges, whose keys newer journal disks have. */
     public KeyState revokeUnregisteredKeysAfter(int sessionId) {
         // Partly revoked ranges stay listed, because wrappedSecrets has one secret for each.
-        KeyState changed = unregisteredRanges.stream().allMatch(range -> range.first() > sessionId)
-                ? revokeUnregisteredRanges(0)
-                : revokeRangesAfter(sessionId, unregisteredRanges.stream());
-        return changed.revokeRangesAfter(sessionId, lostRanges.stream().map(LostRange::sessionIds));
-    }
-
-    private KeyState revokeRangesAfter(int sessionId, Stream<SessionIdRange> candidateRanges) {
-        Stream<SessionIdRange> laterRanges = candidateRanges
-                .filter(range -> range.limit() > Math.max(range.first(), sessionId + 1))
-                .map(range -> new SessionIdRange(Math.max(range.first(), sessionId + 1), range.limit()));
-        List<SessionIdRange> ranges =
-                Stream.concat(revokedRanges.stream(), laterRanges).distinct().toList();
-        return new KeyState(
-                sessionIdLimit,
-                unregisteredRanges,
-                ranges,
-                secretFingerprint,
-                earlierSecretDigests,
-                wrappedSecrets,
-                accessRevision,
-                lostRanges,
-                legacyKeysListed,
-                duplicateRanges);
+        KeyState changed = unregisteredRanges.stream().allMatch(range -> range.first() > sessionId) ? revokeUnregisteredRanges(0) : this;
+        return changed.addRevokedRanges(Stream.concat(unregisteredRanges.stream(), lostRanges.stream().map(LostRange::sessionIds))
+                .map(range -> new SessionIdRange(Math.max(range.first(), sessionId + 1), range.limit())));
     }
 
     /** Revokes the unregistered ranges from firstIndex on. */
     public KeyState revokeUnregisteredRanges(int firstIndex) {
-        List<SessionIdRange> ranges = Stream.concat(
-                        revokedRanges.stream(), unregisteredRanges.stream().skip(firstIndex))
-                .toList();
-        return new KeyState(
-                sessionIdLimit,
-                unregisteredRanges.subList(0, firstIndex),
-                ranges,
-                secretFingerprint,
-                earlierSecretDigests,
-                firstIndex == 0 ? Map.of() : wrappedSecrets,
-                accessRevision,
-                lostRanges,
-                legacyKeysListed,
-                duplicateRanges);
+        return addRevokedRanges(unregisteredRanges.stream().skip(firstIndex)).copyWith(draft -> {
+            draft.unregisteredRanges = unregisteredRanges.subList(0, firstIndex);
+            draft.wrappedSecrets = firstIndex == 0 ? Map.of() : wrappedSecrets;
+        });
+    }
+
+    private static <T> List<T> appendDistinct(List<T> elements, Stream<T> addedElements) {
+        return Stream.concat(elements.stream(), addedElements).distinct().toList();
+    }
+
+    private KeyState copyWith(Consumer<Draft> change) {
+        Draft draft = new Draft();
+        change.accept(draft);
+        return new KeyState(draft.sessionIdLimit, draft.unregisteredRanges, draft.revokedRanges, draft.secretFingerprint, draft.earlierSecretDigests, draft.wrappedSecrets, draft.accessRevision, draft.lostRanges, draft.legacyKeysListed, draft.duplicateRanges, draft.loginsSuspended);
+    }
+
+    /** A mutable copy of the components, so that a method names only those that it changes. */
+    private final class Draft {
+        int sessionIdLimit = KeyState.this.sessionIdLimit;
+        List<SessionIdRange> unregisteredRanges = KeyState.this.unregisteredRanges;
+        List<SessionIdRange> revokedRanges = KeyState.this.revokedRanges;
+        String secretFingerprint = KeyState.this.secretFingerprint;
+        KeyDigests earlierSecretDigests = KeyState.this.earlierSecretDigests;
+        Map<String, String> wrappedSecrets = KeyState.this.wrappedSecrets;
+        long accessRevision = KeyState.this.accessRevision;
+        List<LostRange> lostRanges = KeyState.this.lostRanges;
+        boolean legacyKeysListed = KeyState.this.legacyKeysListed;
+        List<DuplicateRange> duplicateRanges = KeyState.this.duplicateRanges;
+        boolean loginsSuspended = KeyState.this.loginsSuspended;
     }
 }

@@ -141,7 +141,7 @@ public final class MemberNumbering {
     }
 
     /** Returns whether stored has the role and the address of member, or had them until a command removed them. */
-    static boolean isAddressKnown(Member member, Catalog stored) {
+    public static boolean isAddressKnown(Member member, Catalog stored) {
         return stored.members().stream().anyMatch(member::hasSameRoleAndAddress)
                 || stored.memberChanges().findRemovedMember(member) != null;
     }
@@ -198,7 +198,8 @@ public final class MemberNumbering {
                 .filter(new HashSet<>(stored.memberChanges().added())::contains);
     }
 
-    private static boolean isIdentifiedByAddress(Member member) {
+    /** Returns whether the index of member is only a name, and decides no vote. */
+public static boolean isIdentifiedByAddress(Member member) {
         return ROLES_IDENTIFIED_BY_ADDRESS.contains(member.role());
     }
 }

@@ -54,17 +54,7 @@ public final class SecretRotation {
                     computeFingerprint(secret),
                     Base64.getEncoder().encodeToString(runCipher(Cipher.ENCRYPT_MODE, secret, plaintext))));
         }
-        return new KeyState(
-                        state.sessionIdLimit(),
-                        state.unregisteredRanges(),
-                        state.revokedRanges(),
-                        computeFingerprint(secrets.get(0)),
-                        state.earlierSecretDigests().addDigests(registeredDigests),
-                        wrappedSecrets,
-                        state.accessRevision(),
-                        state.lostRanges(),
-                        state.legacyKeysListed(),
-                        state.duplicateRanges())
+        return state.withSecrets(computeFingerprint(secrets.get(0)), wrappedSecrets).addEarlierSecretDigests(registeredDigests)
                 .revokeUnregisteredRanges(rangeSecrets.size());
     }
 

@@ -3,7 +3,7 @@ package io.beacon.coordinator;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.coordinator.access.AccessChanges;
 import io.beacon.coordinator.access.KeyIssuer;
-import io.beacon.coordinator.access.LostKeys;
+import io.beacon.coordinator.access.RestoreConfirmation;
 import io.beacon.coordinator.api.PendingRequests;
 import io.beacon.coordinator.catalog.CatalogKeeper;
 import io.beacon.coordinator.catalog.CatalogLog;
@@ -36,12 +36,13 @@ public final class Leader {
     public final PairSettingsChanges pairSettings;
     public final PairAdditions pairAdditions;
     public final AccessChanges accessChanges;
+public final RestoreConfirmation restoreConfirmation;
     public final PendingRequests requests;
 
     public final LossAcceptances lossAcceptances;
     public final NewestEntries newestEntries;
 
-    private final LostKeys lostKeys;
+    
     private final PairSizes pairSizes;
     private final CoordinatorContext context;
     private final RunClock clock;
@@ -63,8 +64,8 @@ public final class Leader {
         }
         control = new ControlState(log, log.getRecords());
         catalogs = new CatalogKeeper(context, control, log, records, apiKeys, distributeCatalog);
-        lostKeys = new LostKeys(context, log, catalogs);
-        keys = new KeyIssuer(context, log, catalogs, lostKeys, apiKeys);
+        
+        keys = new KeyIssuer(context, log, catalogs, apiKeys);
         placements = new Placements(context, log, log.getRecords(), store, records);
         pairSizes = new PairSizes(context, store, records);
         ownership = new OwnershipReconciler(context, control, placements);
@@ -75,17 +76,14 @@ public final class Leader {
         pairSettings = new PairSettingsChanges(context);
         pairAdditions = new PairAdditions(context);
         accessChanges = new AccessChanges(context, catalogs, requests);
+restoreConfirmation = new RestoreConfirmation(context, log, catalogs, requests);
         lossAcceptances = new LossAcceptances(context, log);
         newestEntries = new NewestEntries(context, log, store, records);
     }
 
     void reconcileCluster() {
         catalogs.synchronizeCatalog();
-        if (!catalogs.isSynchronized()) {
-            return;
-        }
-        lostKeys.revokeLostKeys();
-        if (lostKeys.isRevocationPending()) {
+        if (!catalogs.isSynchronized() || catalogs.isRestorePending()) {
             return;
         }
         newestEntries.removeAcceptedEntries();
@@ -95,6 +93,7 @@ public final class Leader {
         pairSettings.advanceChanges();
         pairAdditions.completeAdditions();
         accessChanges.advanceChanges();
+restoreConfirmation.completeRequests();
         if (clock.hasElapsed(slowRoundNanos, SLOW_INTERVAL_MILLIS)) {
             slowRoundNanos = clock.getNanos();
             standbys.reconcileStandbys();

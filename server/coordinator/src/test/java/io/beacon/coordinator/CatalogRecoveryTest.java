@@ -9,7 +9,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
-import io.beacon.coordinator.catalog.CatalogMerge;
+import io.beacon.coordinator.catalog.ClusterFileChanges;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -70,11 +70,12 @@ class CatalogRecoveryTest {
             cluster.restartMembers(Role.COORDINATOR);
         }
         cluster.runMillis(2_000);
-        cluster.waitUntilReady();
+cluster.confirmRestore();
         Stream.of(Role.values()).forEach(cluster::restartMembers);
         cluster.waitUntilReady();
 
-        assertThat(addPair("XRP-USD")).isEqualTo(pairId + 1);
+        assertThat(cluster.getStatus().findPair(pairId).symbol()).isEqualTo("DOGE-USD");
+assertThat(addPair("XRP-USD")).isEqualTo(Catalog.MAX_PAIR_COUNT + 1);
         assertThat(createKey()).isGreaterThan(validSessionId);
         cluster.completeRequest(admin -> admin.revokeKey(validSessionId));
         assertThat(cluster.gatewayShards.get(0).getCatalog().revokedSessionIds())
@@ -117,11 +118,11 @@ class CatalogRecoveryTest {
 
     @Test
     void shouldKeepTheFeedsOfAPairUntilTheyAreRemoved() {
-        Catalog twoFeeds = CatalogMerge.mergeCatalogs(createFileCatalog(2), createFileCatalog(2), member -> false)
+        Catalog twoFeeds = ClusterFileChanges.applyFile(createFileCatalog(2), createFileCatalog(2), member -> false)
                 .catalog();
-        Catalog threeFeeds = CatalogMerge.mergeCatalogs(twoFeeds, createFileCatalog(3), member -> false)
+        Catalog threeFeeds = ClusterFileChanges.applyFile(twoFeeds, createFileCatalog(3), member -> false)
                 .catalog();
-        Catalog oneFeed = CatalogMerge.mergeCatalogs(threeFeeds, createFileCatalog(1), member -> false)
+        Catalog oneFeed = ClusterFileChanges.applyFile(threeFeeds, createFileCatalog(1), member -> false)
                 .catalog();
 
         assertThat(threeFeeds.feedIndexesByPairId())

@@ -1,11 +1,13 @@
 package io.beacon.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.KeyState.LostRange;
@@ -62,7 +64,7 @@ class LateCatalogCopyTest {
 
         offerCopy(renumbered.withVersion(getCatalog().version() + 1));
 
-        assertThat(getCatalog().pairs()).extracting(PairDefinition::symbol).endsWith("OLD", "NEW");
+        assertThat(getCatalog().pairs()).extracting(PairDefinition::symbol).endsWith("OLD", "RECOVERED-11", "NEW");
     }
 
     @ParameterizedTest
@@ -79,22 +81,11 @@ class LateCatalogCopyTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"revoke", "revoke-after", "revoke-unregistered", "none"})
-    void shouldKeepARevocationOfALostKey(String command) throws IOException {
+    void shouldNotReviveALostKeyAfterTheConfirmation(String command) throws IOException {
         int sessionId = KeyRegistry.FIRST_SESSION_ID + 1;
         Catalog lost = createLostVersion();
-        for (Member replica : cluster.fileCatalog.getMembers(Role.JOURNAL)) {
-            cluster.world
-                    .getHost(replica.host())
-                    .getDisk()
-                    .openDisk()
-                    .openFile("journal/wal/restored")
-                    .close();
-        }
-        cluster.restartMembers(Role.JOURNAL);
-        cluster.restartMembers(Role.COORDINATOR);
-        cluster.waitUntil(
-                "a lost range", () -> !getCatalog().keys().lostRanges().isEmpty());
-        cluster.waitUntilReady();
+        markJournalRestored();
+cluster.confirmRestore();
         switch (command) {
             case "revoke" -> cluster.completeRequest(admin -> admin.revokeKey(sessionId));
             case "revoke-after" -> cluster.completeRequest(admin -> admin.revokeKeysAfter(sessionId - 1));
@@ -105,8 +96,8 @@ class LateCatalogCopyTest {
         offerCopy(lost.withKeys(lost.keys().withSessionIdLimit(sessionId + 1)));
 
         AccessLists lists = AccessLists.copyFromCatalog(getCatalog());
-        assertThat(lists.isRevoked(sessionId)).isEqualTo(!command.equals("none"));
-        assertThat(lists.isRevoked(sessionId - 1)).isEqualTo(command.equals("revoke-unregistered"));
+        assertThat(lists.isRevoked(sessionId)).isTrue();
+        assertThat(lists.isRevoked(sessionId - 1)).isTrue();
     }
 
     @Test
@@ -163,17 +154,17 @@ class LateCatalogCopyTest {
     }
 
     @Test
-    void shouldKeepAnAccountDisabledAfterItsCommandVersionIsEvicted() {
+    void shouldKeepAnAccountDisabledAfterManyOtherCommands() {
         cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, true));
         Catalog lost = createLostVersion();
         cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, true));
-        for (int offset = 1; offset <= CommandVersions.MAX_TARGET_COUNT; offset++) {
+        for (int offset = 1; offset <= 1_024; offset++) {
             int otherAccountId = ACCOUNT_ID + offset;
             cluster.completeRequest(admin -> admin.setAccountDisabled(otherAccountId, true));
         }
 
         offerCopy(CatalogAdditions.setAccountDisabled(lost, ACCOUNT_ID, false)
-                .withCommandVersions(Map.of(CommandVersions.formatAccountTarget(ACCOUNT_ID), lost.version())));
+                );
 
         checkPromise(
                 getCatalog().disabledAccountIds().contains(ACCOUNT_ID),
@@ -181,7 +172,7 @@ class LateCatalogCopyTest {
     }
 
     @Test
-    void shouldKeepChangesOfDifferentSettingsOfOnePair() {
+    void shouldImportSettingsOnlyForAPairWithoutALaterCommand() {
         Catalog lost = createLostVersion();
         PairSettings quantityLimit = new PairSettings(null, null, 70L, null, null, null, null, null);
         var unused = cluster.callAdmin(admin -> admin.changePairSettings(1, createPriceLimit(500)));
@@ -193,8 +184,7 @@ class LateCatalogCopyTest {
 
         assertThat(getCatalog().findPair(1).maxPrice()).isEqualTo(500);
         assertThat(getCatalog().findPair(2).maxQuantity()).isEqualTo(70);
-        long maxQuantity = getCatalog().findPair(1).maxQuantity();
-        checkPromise(maxQuantity == 70, "the copy's limit of 70 is lost: maxQuantity=" + maxQuantity);
+        assertThat(getCatalog().findPair(1).maxQuantity()).isEqualTo(lost.findPair(1).maxQuantity());
     }
 
     @Test
@@ -243,7 +233,85 @@ class LateCatalogCopyTest {
         assertThat(getCatalog().findPair(1)).isEqualTo(minimum.applyTo(lost.findPair(1), 2));
     }
 
-    private static AddMembersRequest createGatewayRequest(String host) {
+    @Test
+void shouldSuspendLoginsAcrossTermsUntilTheConfirmation() throws IOException {
+markJournalRestored();
+cluster.restartMembers(Role.COORDINATOR);
+cluster.runMillis(10_000);
+
+assertThat(getCatalog().keys().loginsSuspended()).isTrue();
+assertThat(cluster.getStatus().problems()).singleElement().asString().contains("beacon access confirm");
+assertThatThrownBy(() -> addPair("NEW")).hasMessageContaining("beacon access confirm");
+
+cluster.completeRequest(AdminService::confirmAccess);
+assertThat(getCatalog().keys().loginsSuspended()).isFalse();
+Stream.of(Role.values()).forEach(cluster::restartMembers);
+cluster.waitUntilReady();
+assertThat(getCatalog().keys().loginsSuspended()).isFalse();
+}
+
+@Test
+void shouldSendNoRestoredCatalogThatAcceptsLogins() throws IOException {
+cluster.fileCatalog.members().forEach(member -> cluster.getProcess(member.getName()).kill());
+List<Catalog> receivedCatalogs = new ArrayList<>();
+Member gateway = cluster.fileCatalog.getMembers(Role.GATEWAY).get(0);
+cluster.world.startProcess(gateway.host(), environment -> cluster.gatewayShards.set(0, new CoordinatorClient(environment, cluster.fileCatalog, gateway, 0, new CoordinatorClient.Listener() {
+@Override
+public void onCatalog(Catalog catalog) {
+receivedCatalogs.add(catalog);
+}
+})));
+
+markJournalRestored();
+
+assertThat(receivedCatalogs).hasSizeGreaterThan(1).allMatch(catalog -> catalog.keys().loginsSuspended());
+}
+
+@ParameterizedTest
+@ValueSource(strings = {"NEW", "OLD"})
+void shouldNotReuseThePairIdOfACopyThatReturnsAfterTheConfirmation(String addedSymbol) throws IOException {
+Catalog lost = CatalogAdditions.addPair(createLostVersion(), PairDefinition.createDefault(ADDED_PAIR_ID, "OLD", 0, 0));
+markJournalRestored();
+cluster.confirmRestore();
+addPair(addedSymbol);
+
+offerCopy(lost);
+
+boolean addedAgain = addedSymbol.equals("OLD");
+assertThat(getCatalog().findPair(Catalog.MAX_PAIR_COUNT + 1).symbol()).isEqualTo(addedSymbol);
+assertThat(getCatalog().findPair(ADDED_PAIR_ID).symbol()).isEqualTo(addedAgain ? "RECOVERED-" + ADDED_PAIR_ID : "OLD");
+assertThat(getCatalog().tradingStatusesByPairId()).isEqualTo(addedAgain ? Map.of(ADDED_PAIR_ID, TradingStatus.HALTED) : Map.of());
+}
+
+@Test
+void shouldImportRestrictionsAfterTheConfirmationExceptWhereALaterCommandLiftedThem() throws IOException {
+Catalog lost = createLostVersion();
+markJournalRestored();
+cluster.confirmRestore();
+cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, false));
+cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.OPEN));
+
+offerCopy(lost.withRevokedSessions(List.of(5)).withDisabledAccounts(List.of(ACCOUNT_ID, 8))
+.withTradingStatuses(Map.of(1, TradingStatus.HALTED, 2, TradingStatus.HALTED), Map.of(1, lost.version(), 2, lost.version())));
+
+assertThat(getCatalog().revokedSessionIds()).containsExactly(5);
+assertThat(getCatalog().disabledAccountIds()).containsExactly(8);
+assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.OPEN);
+assertThat(cluster.getLog(2).tradingStatus).isEqualTo(TradingStatus.HALTED);
+assertThat(cluster.getStatus().problems()).isEmpty();
+}
+
+/** Marks the disks as `journal restore` does, and waits until the leader has recorded that. */
+private void markJournalRestored() throws IOException {
+for (Member replica : cluster.fileCatalog.getMembers(Role.JOURNAL)) {
+cluster.world.getHost(replica.host()).getDisk().openDisk().openFile("journal/wal/restored").close();
+}
+cluster.restartMembers(Role.JOURNAL);
+cluster.restartMembers(Role.COORDINATOR);
+cluster.waitUntil("a lost range", () -> !getCatalog().keys().lostRanges().isEmpty());
+}
+
+private static AddMembersRequest createGatewayRequest(String host) {
         return new AddMembersRequest(Role.GATEWAY, List.of(new Address(host, 9_000)), false);
     }
 

@@ -8,7 +8,7 @@ import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.catalog.CatalogAdditions;
-import io.beacon.coordinator.catalog.CatalogMerge;
+import io.beacon.coordinator.catalog.ClusterFileChanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -63,7 +63,7 @@ class MemberMergeTest {
                 .changeMembers(List.of(), createMembers(Role.GATEWAY, 1, "h"));
         Catalog file = createFile("n", "i", "uvwxyz");
 
-        CatalogMerge merge = CatalogMerge.mergeCatalogs(stored, file, member -> true);
+        ClusterFileChanges merge = ClusterFileChanges.applyFile(stored, file, member -> true);
 
         assertThat(merge.conflicts()).isEmpty();
         assertThat(List.of(merge.catalog(), stored.withMembersOf(file), MemberNumbering.resolveFile(file, stored)))
@@ -75,14 +75,14 @@ class MemberMergeTest {
     void shouldKeepTheLastGatewayIfTheFileListsOnlyARemovedOne() {
         Catalog stored = createFile("m", "gh", "abc").changeMembers(createMembers(Role.GATEWAY, 0, "g"), List.of());
 
-        CatalogMerge merge = CatalogMerge.mergeCatalogs(stored, createFile("m", "g", "abc"), member -> false);
+        ClusterFileChanges merge = ClusterFileChanges.applyFile(stored, createFile("m", "g", "abc"), member -> false);
 
         assertThat(merge.catalog().getMembers(Role.GATEWAY)).isEqualTo(createMembers(Role.GATEWAY, 1, "h"));
     }
 
     /** Checks the leader's result, a node's, and that of `cluster start`. */
     private static void assertReplicas(Catalog stored, Catalog file, String expectedHosts, int conflictCount) {
-        CatalogMerge merge = CatalogMerge.mergeCatalogs(stored, file, member -> false);
+        ClusterFileChanges merge = ClusterFileChanges.applyFile(stored, file, member -> false);
 
         assertThat(List.of(merge.catalog(), stored.withMembersOf(file), MemberNumbering.resolveFile(file, stored)))
                 .map(catalog -> catalog.getMembers(Role.JOURNAL).stream()

@@ -7,7 +7,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
-import io.beacon.coordinator.catalog.CatalogMerge;
+import io.beacon.coordinator.catalog.ClusterFileChanges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +23,7 @@ class PairSettingsMergeTest {
     void shouldKeepExistingPairWithoutTheFilesPriceBand() throws IOException {
         Catalog stored = createCatalog("{symbol: OLD}");
 
-        CatalogMerge merge = mergeFile(
+        ClusterFileChanges merge = mergeFile(
                 stored, "{symbol: OLD, price_band_basis_points: 9}, {symbol: NEW, price_band_basis_points: 9}");
 
         assertThat(merge.conflicts()).isEmpty();
@@ -48,7 +48,7 @@ class PairSettingsMergeTest {
         PairDefinition changed = new PairSettings(200L, null, null, null, null, 5L, null, null)
                 .applyTo(file.pairs().get(1), 2);
 
-        CatalogMerge merge = mergeFile(file.withPairs(List.of(file.pairs().get(0), changed)), "{max_price_ticks: 100}");
+        ClusterFileChanges merge = mergeFile(file.withPairs(List.of(file.pairs().get(0), changed)), "{max_price_ticks: 100}");
 
         assertThat(merge.conflicts()).isEmpty();
         assertThat(merge.catalog().getTradingPairs()).containsExactly(changed);
@@ -61,8 +61,8 @@ class PairSettingsMergeTest {
                 .hasMessageContainingAll("max_quantity_lots", "20");
     }
 
-    private CatalogMerge mergeFile(Catalog stored, String pairs) throws IOException {
-        return CatalogMerge.mergeCatalogs(stored, createCatalog(pairs), member -> false);
+    private ClusterFileChanges mergeFile(Catalog stored, String pairs) throws IOException {
+        return ClusterFileChanges.applyFile(stored, createCatalog(pairs), member -> false);
     }
 
     private Catalog createCatalog(String pairs) throws IOException {

@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.admin.ClusterStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -115,7 +116,7 @@ class RestoredCatalogTest {
         cluster.runMillis(10_000);
 
         String problems = cluster.callAdmin(AdminService::getStatus).problems().toString();
-        assertThat(problems).contains(omitsGroup ? "OTHER: journal group 1 has lost committed entries" : "[]");
+        assertThat(problems).contains(omitsGroup ? "OTHER: journal group 1 has lost committed entries" : "[" + ClusterStatus.SUSPENDED_LOGINS_PROBLEM + "]");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.beacon.feed;
 
+import io.beacon.cluster.AccessLists;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -164,9 +165,12 @@ final class SubscriberConnection implements ConnectionHandler {
     }
 
     void disconnectIfRevoked() {
-        if (identity != null && server.streams.getLinks().getAccessLists().isRevoked(identity.sessionId())) {
+        AccessLists lists = server.streams.getLinks().getAccessLists();
+if (identity != null && lists.isRevoked(identity.sessionId())) {
             disconnect(DisconnectReason.KEY_REVOKED, false, "the key is revoked: sessionId=" + identity.sessionId());
-        }
+        } else if (identity != null && lists.loginsSuspended()) {
+disconnect(DisconnectReason.UNAVAILABLE, true, AccessLists.SUSPENSION_REASON);
+}
     }
 
     private void requestPairList() {

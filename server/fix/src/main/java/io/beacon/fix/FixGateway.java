@@ -116,10 +116,13 @@ public final class FixGateway {
                 RETAINED_ENTRY_COUNT, defaults.maxQueuedBytes(), READ_ENTRY_COUNT, defaults.memoryChunkShift());
     }
 
-    private static void requireUnrevokedKey(AccessLists access, int sessionId) throws LogonHandler.LogonException {
+    private static void requireLoginAllowed(AccessLists access, int sessionId) throws LogonHandler.LogonException {
         if (access.isRevoked(sessionId)) {
             throw new LogonHandler.LogonException("KEY_REVOKED retryable=false: sessionId=" + sessionId, true);
         }
+if (access.loginsSuspended()) {
+throw new LogonException("UNAVAILABLE retryable=true: " + AccessLists.SUSPENSION_REASON, false);
+}
     }
 
     private final class Logons implements LogonHandler {
@@ -142,7 +145,7 @@ public final class FixGateway {
                 LOG.info("refusing a Logon: sessionId={}: {}", identity.sessionId(), text);
                 throw new LogonException(text, false);
             }
-            requireUnrevokedKey(access, identity.sessionId());
+            requireLoginAllowed(access, identity.sessionId());
             for (int tag : new int[] {CustomTags.CANCEL_ON_DISCONNECT, CustomTags.INCLUDE_OUTCOMES}) {
                 if (!logon.getValue(tag).matches("[YN]?")) {
                     throw new LogonException("PROTOCOL_ERROR retryable=false: tag " + tag + " must be Y or N", true);
@@ -160,7 +163,7 @@ public final class FixGateway {
         public boolean pollKeyConfirmation(int sessionId, long logonNanos) throws LogonException {
             AccessLists access = getOrStartBackend().node().pollCurrentAccessLists(logonNanos);
             if (access != null) {
-                requireUnrevokedKey(access, sessionId);
+                requireLoginAllowed(access, sessionId);
             }
             return access != null;
         }

@@ -11,6 +11,7 @@ final class AccessControl {
 
     private IntPredicate disabled = accountId -> false;
     private IntPredicate revoked = sessionId -> false;
+private boolean loginsSuspended;
 
     AccessControl(ApiKeys apiKeys) {
         this.apiKeys = apiKeys;
@@ -19,6 +20,7 @@ final class AccessControl {
     void updateLists(AccessLists lists) {
         revoked = lists.createRevocationPredicate();
         disabled = lists.createDisabledAccountPredicate();
+loginsSuspended = lists.loginsSuspended();
     }
 
     ApiKeys.@Nullable Identity authenticateKey(String apiKey) {
@@ -29,7 +31,11 @@ final class AccessControl {
         return apiKeys.lacksSigningSecret();
     }
 
-    boolean isSessionRevoked(int sessionId) {
+    boolean areLoginsSuspended() {
+return loginsSuspended;
+}
+
+boolean isSessionRevoked(int sessionId) {
         return revoked.test(sessionId);
     }
 

@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.cluster.AccessLists;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.ApiKeys;
@@ -360,7 +361,9 @@ public final class Session {
         accountDisabled = manager.getAccessControl().isAccountDisabled(accountId);
         if (isAuthenticated() && manager.getAccessControl().isSessionRevoked(sessionId)) {
             disconnect(DisconnectReason.KEY_REVOKED, "apiKey is revoked: sessionId=" + sessionId);
-        }
+        } else if (isAuthenticated() && manager.getAccessControl().areLoginsSuspended()) {
+disconnect(DisconnectReason.UNAVAILABLE, AccessLists.SUSPENSION_REASON);
+}
     }
 
     void onTick() {

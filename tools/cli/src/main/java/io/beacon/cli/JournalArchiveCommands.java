@@ -1,5 +1,6 @@
 package io.beacon.cli;
 
+import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
@@ -210,7 +211,7 @@ final class JournalArchiveCommands {
                 manifests.put(member.getName(), restore.restoreReplica(member, file.getDataDirectory(member)));
             }
             json.printResult(
-                    manifests, results -> formatLines(results, result -> "restored " + formatManifest(result)));
+                    manifests, results -> formatLines(results, result -> "restored " + formatManifest(result)) + "\nAfter the start, " + ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
             return ExitCode.OK;
         }
 

@@ -157,6 +157,7 @@ class LostEntriesTest {
         restoreJournal(member -> member.role() == Role.COORDINATOR || member.equals(feed));
         assertStopped();
         run.cluster.callAdmin(AdminService::acceptJournalLoss);
+run.confirmRestore();
         placeOrders(NEW_ORDER_ID, 4);
         run.cluster
                 .catalog
@@ -362,7 +363,7 @@ class LostEntriesTest {
         oldImages = copyJournals();
         List<CreatedKey> lostKeys = Stream.generate(this::createKey).limit(100).toList();
 
-        restoreBackup(member -> false);
+        restoreAndConfirmBackup(member -> false);
 
         assertThat(isKeyValid(backedUpKey)).isTrue();
         assertThat(lostKeys).allMatch(this::isSessionRevoked).allMatch(this::failsAuthentication);
@@ -376,10 +377,10 @@ class LostEntriesTest {
 
     @Test
     void shouldRevokeKeysCreatedBetweenTwoRestoresOfOneBackup() throws IOException {
-        restoreBackup(member -> false);
+        restoreAndConfirmBackup(member -> false);
         List<CreatedKey> lostKeys = Stream.generate(this::createKey).limit(100).toList();
 
-        restoreBackup(member -> false);
+        restoreAndConfirmBackup(member -> false);
 
         // The second restore issues these session identifiers again, so the access lists cannot revoke them.
         assertThat(lostKeys).allMatch(this::failsAuthentication);
@@ -387,25 +388,44 @@ class LostEntriesTest {
     }
 
     @Test
-    void shouldRecoverKeysAndRevocationsFromCopyThatReturnsAfterRestore() throws IOException {
+    void shouldImportARevocationButReviveNoKeyFromCopyThatReturnsAfterRestore() throws IOException {
         Member absent = run.cluster.getMember(Role.COORDINATOR, 1);
         run.world.runFor(3 * SECOND);
-        oldImages = copyJournals();
         CreatedKey revokedKey = createKey();
-        CreatedKey validKey = createKey();
+run.world.runFor(3 * SECOND);
+oldImages = copyJournals();
+CreatedKey lostKey = createKey();
         completeRequest(admin -> admin.revokeKey(revokedKey.sessionId()));
         run.world.runFor(3 * SECOND);
         run.injectFault(absent, NodeFault.PAUSE, ABSENCE_NANOS);
 
-        restoreBackup(absent::equals);
-        assertThat(isSessionRevoked(validKey)).isTrue();
+        restoreAndConfirmBackup(absent::equals);
+        assertThat(isSessionRevoked(lostKey)).isTrue();
+assertThat(isKeyValid(revokedKey)).isTrue();
         run.world.runFor(ABSENCE_NANOS);
 
         assertThat(isSessionRevoked(revokedKey)).isTrue();
-        assertThat(isKeyValid(validKey)).isTrue();
-        completeRequest(admin -> admin.revokeKey(validKey.sessionId()));
-        assertThat(isSessionRevoked(validKey)).isTrue();
-    }
+        assertThat(isSessionRevoked(lostKey)).isTrue();
+}
+
+@Test
+void shouldAdmitNoTraderOrSubscriberUntilTheRestoreIsConfirmed() throws IOException {
+placeOrders(LOST_ORDER_ID, 4);
+oldImages = copyJournals();
+restoreBackup(member -> false);
+List<Long> clientOrderIds = new ArrayList<>();
+List<String> terminations = new ArrayList<>();
+startSubscriber(clientOrderIds, terminations);
+Trader trader = run.simulation.workload.startTrader(run.trader.identity);
+
+assertThat(run.world.runUntil(trader::canSend, 10 * SECOND)).isFalse();
+assertThat(clientOrderIds).isEmpty();
+assertThat(run.simulation.findClusterProblem()).contains("beacon access confirm");
+
+run.confirmRestore();
+assertThat(run.world.runUntil(() -> trader.canSend() && clientOrderIds.size() == 4, 10 * SECOND)).isTrue();
+assertThat(terminations).isEmpty();
+}
 
     /** Empties every other member's disk, and marks the journals as `journal restore` does. */
     private void restoreBackup(Predicate<Member> keepsDisk) throws IOException {
@@ -423,6 +443,11 @@ class LostEntriesTest {
             }
         }
         run.world.runFor(20 * SECOND);
+}
+
+private void restoreAndConfirmBackup(Predicate<Member> keepsDisk) throws IOException {
+restoreBackup(keepsDisk);
+run.confirmRestore();
     }
 
     private CreatedKey createKey() {
@@ -545,6 +570,7 @@ class LostEntriesTest {
 
     private void acceptLoss() {
         var result = run.cluster.callAdmin(AdminService::acceptJournalLoss);
+run.confirmRestore();
         run.simulation.waitUntilReady();
         assertThat(result.join().message()).contains("PAIR-1: lastLostSequence=");
     }

@@ -1,5 +1,7 @@
 package io.beacon.simulation;
 
+import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
+import io.beacon.coordinator.api.AdminService;
 import static io.beacon.simulation.Choices.MILLISECOND;
 
 import io.beacon.cluster.Member;
@@ -154,4 +156,16 @@ final class ScriptedRun {
             }
         });
     }
+
+/** Runs `beacon access confirm` as soon as the leader has recorded the restore or the accepted loss. */
+void confirmRestore() {
+simulation.waitUntil("suspended logins", () -> {
+AccessSummary summary = cluster.callAdmin(AdminService::getAccessSummary);
+return summary != null && summary.loginsSuspended() && cluster.callAdmin(AdminService::confirmAccess) != null ? null : "the leader has not accepted the confirmation";
+});
+simulation.waitUntil("the confirmation", () -> {
+AccessSummary summary = cluster.callAdmin(AdminService::getAccessSummary);
+return summary != null && !summary.loginsSuspended() ? null : "it is not committed";
+});
+}
 }

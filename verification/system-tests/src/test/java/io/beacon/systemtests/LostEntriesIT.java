@@ -98,9 +98,9 @@ class LostEntriesIT {
                     TIMEOUT);
             assertThat(TestCommands.runCommand(cluster.file, "journal", "accept-loss")
                             .output())
-                    .contains("BTC-USD: lastLostSequence=");
+                    .contains("BTC-USD: lastLostSequence=", "beacon access confirm");
 
-            cluster.admin.waitUntilReady(TIMEOUT);
+cluster.confirmRestore();
             placeOrders(cluster, apiKey, 21, 22, 23, 24);
             assertThat(readOrderIds(cluster, apiKey, 6)).containsExactly(1L, 2L, 21L, 22L, 23L, 24L);
             assertThat(cluster.runReplay("BTC-USD").exitCode()).isZero();

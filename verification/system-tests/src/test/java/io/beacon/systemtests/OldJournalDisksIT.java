@@ -56,10 +56,8 @@ class OldJournalDisksIT {
                         .contains("has lost committed entries");
             }
 
-            assertThat(TestCommands.runCommand(cluster.file, "journal", "accept-loss")
-                            .exitCode())
-                    .isZero();
-            cluster.start();
+            assertThat(TestCommands.runCommand(cluster.file, "journal", "accept-loss").exitCode()).isZero();
+cluster.confirmRestore();
             cluster.processes.stop();
             cluster.start();
         }

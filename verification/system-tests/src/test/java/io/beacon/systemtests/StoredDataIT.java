@@ -110,7 +110,8 @@ class StoredDataIT {
                     "restore",
                     directory.resolve(StoredDataFixture.BACKUP_DIRECTORY).toString());
             assertThat(restore.exitCode()).as(restore.output()).isZero();
-            cluster.start();
+assertThat(restore.output()).contains("beacon access confirm");
+            cluster.confirmRestore();
             checkPairs(cluster, expected);
             checkFixSession(cluster, expected.fixSession());
         }
@@ -153,7 +154,7 @@ class StoredDataIT {
             assertThat(TestCommands.runCommand(cluster.file, "journal", "restore", backup)
                             .exitCode())
                     .isZero();
-            cluster.start();
+            cluster.confirmRestore();
             assertThat(cluster.admin.getCatalog().clusterId()).isEqualTo(clusterId);
         }
     }
@@ -196,7 +197,7 @@ class StoredDataIT {
             assertThat(TestCommands.runCommand(cluster.file, "journal", "restore", backup, "journal-1", "journal-2")
                             .exitCode())
                     .isZero();
-            cluster.start();
+            cluster.confirmRestore();
             checkPairs(cluster, expected);
         }
     }

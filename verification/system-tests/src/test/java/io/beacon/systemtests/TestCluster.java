@@ -1,5 +1,7 @@
 package io.beacon.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -34,7 +36,19 @@ final class TestCluster implements AutoCloseable {
         processes.awaitReady(admin::getNotReadyReason, Duration.ofMinutes(3));
     }
 
-    List<Member> getMembers(Role role) {
+    /** Starts the stopped members, requires that only the confirmation of a restore is missing, and confirms it. */
+void confirmRestore() {
+processes.start();
+processes.awaitReady(() -> {
+String reason = String.valueOf(admin.getNotReadyReason());
+return reason.equals(ClusterStatus.SUSPENDED_LOGINS_PROBLEM) ? null : "expected suspended logins: problems=" + reason;
+}, Duration.ofMinutes(3));
+CommandResult result = TestCommands.runCommand(file, "access", "confirm");
+assertThat(result.exitCode()).as(result.output()).isZero();
+start();
+}
+
+List<Member> getMembers(Role role) {
         return file.getCatalog().getMembers(role);
     }
 

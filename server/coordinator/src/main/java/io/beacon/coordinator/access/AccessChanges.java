@@ -1,8 +1,11 @@
 package io.beacon.coordinator.access;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
+import io.beacon.coordinator.catalog.CommandHistory.CommandType;
+import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.AdminException;
@@ -52,13 +55,13 @@ public final class AccessChanges {
     }
 
     public CompletableFuture<Acknowledgement> revokeKeys(Catalog changed, String message) {
-        return startChange(changed, NO_ACCOUNT, true, message);
+        return startChange(catalog -> changed.withVersion(catalog.version()), NO_ACCOUNT, true, message);
     }
 
     /** An owner journals new matching rules before the revision, so the response shows that every pair follows them. */
     public CompletableFuture<Acknowledgement> raiseFeatureLevel(int featureLevel) {
         return startChange(
-                catalogs.getLatest().withMinFeatureLevel(featureLevel),
+                catalog -> catalog.withMinFeatureLevel(featureLevel),
                 NO_ACCOUNT,
                 true,
                 "feature level " + featureLevel + " is in effect");
@@ -66,9 +69,7 @@ public final class AccessChanges {
 
     public CompletableFuture<Acknowledgement> setAccountDisabled(int accountId, boolean disabled) {
         CompletableFuture<Acknowledgement> result = startChange(
-                catalogs.recordCommand(
-                        CatalogAdditions.setAccountDisabled(catalogs.getLatest(), accountId, disabled),
-                        Stream.of(CommandVersions.formatAccountTarget(accountId))),
+                catalog -> CatalogAdditions.setAccountDisabled(catalog, accountId, disabled),
                 accountId,
                 disabled,
                 "account " + accountId + (disabled ? " is disabled, and its orders are cancelled" : " is enabled"));
@@ -112,7 +113,7 @@ public final class AccessChanges {
         }
         if (streamPairRevisions().anyMatch(pairRevision -> pairRevision > revision)
                 || (revision == 0 && !hasSameLists(catalog, Catalog.EMPTY))) {
-            storeRevision(catalog, () -> {});
+            storeRevision(null, UnaryOperator.identity(), () -> {});
         }
     }
 
@@ -121,19 +122,22 @@ public final class AccessChanges {
     }
 
     private CompletableFuture<Acknowledgement> startChange(
-            Catalog changed, int accountId, boolean denied, String message) {
+            UnaryOperator<Catalog> change, int accountId, boolean denied, String message) {
         CompletableFuture<Acknowledgement> result = requests.addRequest("the journal, and the owner of every pair");
         AtomicBoolean committed = new AtomicBoolean();
-        storeRevision(changed, () -> committed.set(true));
+        storeRevision(denied ? null : new Command(CommandType.ENABLE_ACCOUNT, accountId), change, () -> committed.set(true));
         changes.add(new Change(
                 catalogs.getLatest().keys().accessRevision(), committed, accountId, denied, result, message));
         return result;
     }
 
     /** Unchanged lists get a new revision too, so that no earlier report confirms a repeated request. */
-    private void storeRevision(Catalog changed, Runnable onCommitted) {
-        long version = Math.max(changed.version(), streamPairRevisions().max().orElse(0));
-        catalogs.storeCatalog(changed.withKeys(changed.keys().withAccessRevision(version + 1)), version, onCommitted);
+    private void storeRevision(@Nullable Command command, UnaryOperator<Catalog> change, Runnable onCommitted) {
+UnaryOperator<Catalog> revisedChange = catalog -> {
+Catalog changed = change.apply(catalog);
+return changed.withKeys(changed.keys().withAccessRevision(changed.version()));
+};
+catalogs.storeCommand(command, revisedChange, streamPairRevisions().max().orElse(0), onCommitted);
     }
 
     /** Returns the highest revision that is in effect on every trading pair and running gateway. */

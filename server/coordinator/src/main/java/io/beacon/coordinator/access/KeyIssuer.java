@@ -32,14 +32,14 @@ public final class KeyIssuer {
     private final RandomGenerator nonceSource;
     private final CatalogLog log;
     private final CatalogKeeper catalogs;
-    private final LostKeys lostKeys;
+    
     private final JournalLosses losses;
     private final ApiKeys apiKeys;
     private long limitUpdateNanos = RunClock.NEVER;
 
     public KeyIssuer(
-            CoordinatorContext context, CatalogLog log, CatalogKeeper catalogs, LostKeys lostKeys, ApiKeys apiKeys) {
-        this.lostKeys = lostKeys;
+            CoordinatorContext context, CatalogLog log, CatalogKeeper catalogs,  ApiKeys apiKeys) {
+        
         losses = context.losses;
         clock = context.clock;
         nonceSource = context.keyNonceSource;
@@ -57,7 +57,7 @@ public final class KeyIssuer {
             throw new AdminException(
                     Kind.CONFLICT, "journal group 0, which registers the keys, has lost committed entries");
         }
-        if (lostKeys.isRevocationPending()) {
+        if (catalogs.isRestorePending()) {
             throw new AdminException(Kind.UNAVAILABLE, "the leader is revoking the keys of lost entries");
         }
         int usedLimit = Math.max(

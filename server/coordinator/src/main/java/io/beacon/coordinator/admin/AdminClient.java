@@ -1,5 +1,6 @@
 package io.beacon.coordinator.admin;
 
+import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.ClusterTls;
@@ -191,7 +192,16 @@ public final class AdminClient {
         return transport.callLeader("POST", "/v1/upgrade/finalize", null, Acknowledgement.class);
     }
 
-    /** Returns once the owner has applied the status. */
+    public AccessSummary getAccessSummary() {
+return transport.callLeader("GET", "/v1/access", null, AccessSummary.class);
+}
+
+/** Ends the suspension of logins that follows a restore. */
+public Acknowledgement confirmAccess() {
+return transport.callLeader("POST", "/v1/access/confirm", null, Acknowledgement.class);
+}
+
+/** Returns once the owner has applied the status. */
     public Acknowledgement setTradingStatus(int pairId, TradingStatus status) {
         return transport.callLeader(
                 "PUT",

@@ -1,7 +1,9 @@
 package io.beacon.coordinator.api;
 
+import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
+import io.beacon.coordinator.catalog.CommandHistory.CommandType;
+import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
@@ -113,7 +115,7 @@ public final class AdminService {
                 .withKeys(KeyState.EMPTY)
                 .withRevokedSessions(List.of())
                 .withDisabledAccounts(List.of())
-                .withCommandVersions(Map.of());
+                ;
     }
 
     public Overview getOverview() {
@@ -231,8 +233,9 @@ public final class AdminService {
             throw createConflict("no node has reported lost entries");
         }
         CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
-        leader.lossAcceptances.acceptLosses(
-                createAcknowledger(result, "the loss is accepted:\n" + String.join("\n", losses)));
+        String nextStep = context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP) ? "\n" + ClusterStatus.SUSPENDED_LOGINS_PROBLEM : "";
+leader.lossAcceptances.acceptLosses(
+                createAcknowledger(result, "the loss is accepted:\n" + String.join("\n", losses) + nextStep));
         return result;
     }
 
@@ -262,18 +265,19 @@ public final class AdminService {
         if (context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
             throw createConflict("journal group 0, which numbers the pairs, has lost committed entries");
         }
-        PairDefinition pair = CatalogAdditions.createPair(
+        if (leader.catalogs.isRestorePending() || leader.catalogs.getLatest().keys().loginsSuspended()) {
+throw createConflict("a copy of the catalog may still have the pair; first run `beacon access confirm`");
+}
+PairDefinition pair = CatalogAdditions.createPair(
                 leader.catalogs.getLatest(),
                 leader.control.drainingPartitionIds,
                 context.failures::hasJournalQuorum,
                 request);
-        Catalog changed = leader.catalogs.recordCommand(
-                CatalogAdditions.addPair(leader.catalogs.getLatest(), pair),
-                Stream.of(CommandVersions.formatPairTarget(pair)));
+        Catalog changed = CatalogAdditions.addPair(leader.catalogs.getLatest(), pair);
         CompletableFuture<PairDefinition> result =
                 leader.requests.addRequest(STORE + ", and the owner of the session registry");
         LOG.info("adding a pair: {}", pair);
-        leader.catalogs.storeCatalog(changed, () -> leader.pairAdditions.onCommitted(pair, result));
+        leader.catalogs.storeCommand(new Command(CommandType.OPEN_PAIR, pair.pairId()), next -> changed.withVersion(next.version()), 0, () -> leader.pairAdditions.onCommitted(pair, result));
         return result;
     }
 
@@ -366,7 +370,15 @@ public final class AdminService {
                 catalog.withKeys(catalog.keys().revokeUnregisteredKeysAfter(0)), "the unregistered keys are revoked");
     }
 
-    public SecretStatus getSecretStatus() {
+    public AccessSummary getAccessSummary() {
+return requireLeader().restoreConfirmation.summarizeAccess();
+}
+
+public CompletableFuture<Acknowledgement> confirmAccess() {
+return requireLeader().restoreConfirmation.confirmAccess();
+}
+
+public SecretStatus getSecretStatus() {
         requireLeader();
         Catalog catalog = context.view.getCatalog();
         return new SecretStatus(
@@ -392,12 +404,7 @@ public final class AdminService {
         CompletableFuture<MemberList> result = leader.requests.addRequest(STORE);
         List<Member> removed = subtractMembers(previous, changed);
         LOG.info("changing the members: added={}, removed={}", added, removed);
-        // A journal group needs all its replicas, so a merge cannot decide for each address.
-        Stream<String> targets = Stream.concat(added.stream(), removed.stream())
-                .filter(member -> member.role() != Role.JOURNAL)
-                .map(CommandVersions::formatMemberTarget);
-        leader.catalogs.storeCatalog(
-                leader.catalogs.recordCommand(changed, targets), () -> result.complete(new MemberList(added)));
+        leader.catalogs.storeCatalog(changed, () -> result.complete(new MemberList(added)));
         return result;
     }
 

@@ -1,5 +1,6 @@
 package io.beacon.coordinator.catalog;
 
+import io.beacon.cluster.DisabledAccount;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
@@ -36,17 +37,17 @@ public final class CatalogAdditions {
                 .toList());
     }
 
-    public static Catalog setAccountDisabled(Catalog catalog, int accountId, boolean disabled) {
-        List<Integer> accountIds = catalog.disabledAccountIds();
-        if (!disabled) {
-            return catalog.withDisabledAccounts(
-                    accountIds.stream().filter(id -> id != accountId).toList());
-        }
-        requireCapacity("disabled accounts", accountIds.size(), MAX_DISABLED_ACCOUNT_COUNT);
-        return catalog.withDisabledAccounts(appendElement(accountIds, accountId));
-    }
+    /** Records the version of catalog as that of the command, also for an account that is already disabled. */
+public static Catalog setAccountDisabled(Catalog catalog, int accountId, boolean disabled) {
+List<DisabledAccount> others = catalog.listDisabledAccounts().stream().filter(account -> account.accountId() != accountId).toList();
+if (!disabled) {
+return catalog.withAccountDisables(others);
+}
+requireCapacity("disabled accounts", others.size(), MAX_DISABLED_ACCOUNT_COUNT);
+return catalog.withAccountDisables(appendElement(others, new DisabledAccount(accountId, catalog.version())));
+}
 
-    public static void requireCapacity(String description, int count, int maxCount) {
+public static void requireCapacity(String description, int count, int maxCount) {
         if (count >= maxCount) {
             throw new AdminException(
                     Kind.CONFLICT, "the catalog has reached its limit of " + description + ": maxCount=" + maxCount);
@@ -76,7 +77,7 @@ public final class CatalogAdditions {
                 .map(Member::index)
                 .toList();
         int pairId =
-                catalog.pairs().stream().mapToInt(PairDefinition::pairId).max().orElse(0) + 1;
+                catalog.computeNextPairId();
         PairDefinition defaults = PairDefinition.createDefault(
                 pairId,
                 symbol,

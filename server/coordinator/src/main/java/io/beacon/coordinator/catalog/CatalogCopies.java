@@ -1,5 +1,6 @@
 package io.beacon.coordinator.catalog;
 
+import java.util.Comparator;
 import io.beacon.cluster.Catalog;
 import io.beacon.coordinator.view.ClusterView;
 import java.util.ArrayList;
@@ -29,13 +30,11 @@ public final class CatalogCopies {
         }
     }
 
-    /** Returns a copy with changes that logCatalog lacks, or null. */
-    @Nullable
-    Catalog findUnmergedCopy(Catalog logCatalog) {
+    /** Returns the copies with changes that logCatalog lacks, the newest first. */
+List<Catalog> listUnimportedCopies(Catalog logCatalog) {
         return Stream.concat(Stream.of(view.getCatalog()), divergedCopies.stream())
                 .filter(copy -> !logCatalog.descendsFrom(copy))
-                .findFirst()
-                .orElse(null);
+                .sorted(Comparator.comparingLong(Catalog::version).reversed()).toList();
     }
 
     private void retainIfDiverged(Catalog copy) {

@@ -1,8 +1,9 @@
 package io.beacon.coordinator.catalog;
 
+import java.util.function.UnaryOperator;
+import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.LegacyCatalog;
@@ -23,26 +24,28 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader's changes to the catalog. Each version is committed in the journal before it is distributed. A copy that is
- * newer than the log comes from release 0.1.0, or shows that the journal was restored; either way it is appended. If the log has
- * changes that the copy lacks, the two are merged.
+ * The leader's changes to the catalog. Each version is committed in the journal before it is distributed. Each term starts
+ * by importing the nodes' copies that have changes from lost entries, and by applying the cluster file.
  */
 public final class CatalogKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogKeeper.class);
-    private static final String LEGACY_RECORD_KEY = "catalog";
+    
 
     private final CoordinatorContext context;
     private final ControlState control;
     private final CatalogLog log;
     private final ApiKeys apiKeys;
     private final Runnable distributeCatalog;
-    private final boolean hasLegacyRecord;
+    private final RestoreDetector restores;
+private final long termStartNanos;
 
     private List<String> problems = List.of();
-    private @Nullable UnlistedPairScan scan;
-    private @Nullable AncestorSearch ancestorSearch;
+    /** Is null once the log has a catalog. */
+private @Nullable FirstCatalog firstCatalog;
+
     private boolean appended;
-    private boolean merged;
+    private boolean fileApplied;
+private int uncommittedRestoreCount;
     private boolean synchronizedOnce;
 
     public CatalogKeeper(
@@ -57,13 +60,17 @@ public final class CatalogKeeper {
         this.log = log;
         this.apiKeys = apiKeys;
         this.distributeCatalog = distributeCatalog;
-        LegacyCatalog legacy = StoredRecord.parseRecord(storeRecords, LEGACY_RECORD_KEY, LegacyCatalog.class);
-        hasLegacyRecord = legacy != null;
-        if (log.getCatalog().isCommitted()) {
-            context.copies.adoptCatalog(log.getCatalog());
-        } else if (legacy != null) {
-            context.adoptCatalog(legacy.convertToCatalog());
-        }
+        restores = new RestoreDetector(context, log);
+termStartNanos = context.clock.getNanos();
+Catalog stored = log.getCatalog();
+if (!stored.isCommitted()) {
+firstCatalog = new FirstCatalog(context, storeRecords);
+} else if (restores.hasUnrecordedRestore()) {
+// Nodes receive this version before the suspension commits, and it may have revoked keys as valid.
+context.adoptCatalog(stored.withKeys(stored.keys().withLoginsSuspended(true)));
+} else {
+context.adoptCatalog(stored);
+}
     }
 
     /** Returns the newest version that was read from the log or appended to it. */
@@ -81,79 +88,70 @@ public final class CatalogKeeper {
         return synchronizedOnce;
     }
 
-    public void synchronizeCatalog() {
-        Catalog copy = context.copies.findUnmergedCopy(getLatest());
-        boolean recovering = copy != null;
-        if (merged && !recovering) {
-            TradingStatusPublisher.publishStatuses(context, this);
-        }
-        if (merged && !recovering && !apiKeys.isStateCurrent(getLatest().keys())) {
-            storeCatalog(applySecret(getLatest()), () -> {});
-        }
-        if ((merged && !recovering) || !haveNodesReported() || (recovering && isWaitingForLegacyCopies())) {
-            return;
-        }
-        List<PairDefinition> unlistedPairs = recovering && !getLatest().isCommitted() ? pollUnlistedPairs() : List.of();
-        if (unlistedPairs == null) {
-            problems = List.of(
-                    "importing the catalog of an earlier release, which needs 2 replicas of every journal group");
-            return;
-        }
-        Catalog stored =
-                getLatest().isCommitted() ? getLatest() : context.fileCatalog.withMinFeatureLevel(Feature.NEWEST_LEVEL);
-        if (copy != null) {
-            // A merge on other journal disks may have renumbered the pairs of this log.
-            stored = copy.descendsFrom(getLatest()) && !copy.hasPairIdConflict(getLatest())
-                    ? recoverCatalog(copy, unlistedPairs)
-                    : pollMergedCatalog(copy);
-        }
-        if (stored == null) {
-            return;
-        }
-        closeScan();
-        merged = true;
-        CatalogMerge merge = CatalogMerge.mergeCatalogs(stored, context.fileCatalog, this::isMemberInUse);
-        problems = merge.conflicts();
-        problems.forEach(LOG::error);
-        // An adopted log names no cluster, and that of a separate copy names the original.
-        Catalog next = applySecret(merge.catalog()).withClusterId(context.fileCatalog.clusterId());
-        if (!getLatest().keys().legacyKeysListed()) {
-            next = next.withKeys(next.keys().withLegacyKeys(log.getKeys().streamDigests()));
-        }
-        if (next.equals(getLatest())) {
-            context.view.setCatalog(next);
-            distributeCatalog.run();
-            synchronizedOnce = true;
-        } else {
-            storeCatalog(next, () -> synchronizedOnce = true);
-        }
-    }
+    /** Returns whether the suspension of logins after a restore is due, or not committed yet. */
+public boolean isRestorePending() {
+return uncommittedRestoreCount > 0 || restores.hasUnrecordedRestore();
+}
 
-    /** Appends changed as the next version. onStored runs once that is committed and has been sent to the nodes. */
+/** Call it in each round. */
+public void synchronizeCatalog() {
+List<Catalog> copies = context.copies.listUnimportedCopies(getLatest());
+if (fileApplied && copies.isEmpty() && !restores.hasUnrecordedRestore()) {
+TradingStatusPublisher.publishStatuses(context, this);
+if (!apiKeys.isStateCurrent(getLatest().keys())) {
+storeCatalog(applySecret(getLatest()), () -> {});
+}
+return;
+}
+boolean restored = restores.hasUnrecordedRestore() || restores.isLogBehind(copies);
+if (!haveNodesReported() || (restored && !haveCopiesArrived())) {
+return;
+}
+Catalog stored = firstCatalog == null ? importCopies(copies) : firstCatalog.pollCatalog();
+if (stored != null) {
+firstCatalog = null;
+storeSynchronized(applyClusterFile(restored && stored.isCommitted() ? restores.applyRestore(stored) : stored), restored);
+} else if (firstCatalog != null) {
+problems = firstCatalog.getProblems();
+}
+}
+
+/** Ends the suspension of logins, and adds the cluster file's pairs that have waited for that. */
+public void confirmRestore(Runnable onStored) {
+storeCatalog(applyClusterFile(getLatest().withKeys(getLatest().keys().withLoginsSuspended(false))), onStored);
+}
+
+/** Appends changed as the next version. onStored runs once that is committed and has been sent to the nodes. */
     public void storeCatalog(Catalog changed, Runnable onStored) {
         storeCatalog(changed, 0, onStored);
     }
 
     /** The next version also exceeds usedVersion. */
     public void storeCatalog(Catalog changed, long usedVersion, Runnable onStored) {
-        Catalog next = changed.withVersion(computeNextVersion(Math.max(changed.version(), usedVersion)));
-        if (!appended && changed.isCommitted()) {
-            next = next.withSkippedVersions(next.skippedVersions().withGap(changed.version(), next.version()));
-        }
-        appended = true;
-        log.appendCatalog(AccessChanges.assignRevision(getLatest(), next), catalog -> {
+        appendVersion(changed.version(), changed.withVersion(computeNextVersion(Math.max(changed.version(), usedVersion))), null, onStored);
+}
+
+/**
+ * Applies change to the latest catalog, which already has its next version. That exceeds usedVersion.
+ *
+ * @param command is recorded, so that no import undoes it
+ */
+public void storeCommand(@Nullable Command command, UnaryOperator<Catalog> change, long usedVersion, Runnable onStored) {
+long baseVersion = getLatest().version();
+long version = computeNextVersion(Math.max(baseVersion, usedVersion));
+appendVersion(baseVersion, change.apply(getLatest().withVersion(version)), command, onStored);
+}
+
+private void appendVersion(long baseVersion, Catalog changed, @Nullable Command command, Runnable onStored) {
+// Lost entries may follow the version that this term has read, and that of an imported copy.
+boolean skipsVersions = baseVersion >= Catalog.MIN_COMMITTED_VERSION && (!appended || baseVersion > getLatest().version());
+Catalog next = skipsVersions ? changed.withSkippedVersions(changed.skippedVersions().withGap(baseVersion, changed.version())) : changed;
+appended = true;
+log.appendCatalog(AccessChanges.assignRevision(getLatest(), next), command, catalog -> {
             context.adoptCatalog(catalog);
             distributeCatalog.run();
             onStored.run();
         });
-    }
-
-    /** Returns changed with the next version as that of the last command for targets. It appends nothing. */
-    public Catalog recordCommand(Catalog changed, Stream<String> targets) {
-        long version = computeNextVersion(changed.version());
-        return changed.withCommandVersions(CommandVersions.mergeVersions(
-                changed.commandVersionsByTarget(),
-                targets.collect(Collectors.toMap(target -> target, target -> version))));
     }
 
     /** Versions follow the wall clock, so that a restored journal cannot give two catalogs the same version. */
@@ -163,66 +161,50 @@ public final class CatalogKeeper {
     }
 
     public void closeScan() {
-        if (scan != null) {
-            scan.close();
-            scan = null;
-        }
-        if (ancestorSearch != null) {
-            ancestorSearch.close();
-            ancestorSearch = null;
-        }
-    }
+        if (firstCatalog != null) {
+firstCatalog.closeScan();
+}
+}
 
-    /** Returns null until the common ancestor of the log's catalog and copy has been read. */
-    private @Nullable Catalog pollMergedCatalog(Catalog copy) {
-        if (ancestorSearch == null || ancestorSearch.getCopyVersion() != copy.version()) {
-            closeScan();
-            ancestorSearch = new AncestorSearch(
-                    context.journalSource.apply(CatalogLog.JOURNAL_GROUP),
-                    getLatest().version(),
-                    copy);
-        }
-        Catalog ancestor = ancestorSearch.pollAncestor();
-        if (ancestor == null) {
-            return null;
-        }
-        LOG.warn(
-                "merging a copy of the catalog that has diverged from the journal's: copyVersion={}, journalVersion={}, ancestorVersion={}",
-                copy.version(),
-                getLatest().version(),
-                ancestor.version());
-        return new DivergedCatalogs(ancestor, ancestorSearch.addEvictedCommands(getLatest()), copy)
-                .mergeChanges(log.getKeys());
-    }
+private Catalog importCopies(List<Catalog> copies) {
+// A new secret would otherwise revoke the imported keys, which it may have signed.
+Catalog result = applySecret(getLatest());
+for (Catalog copy : copies) {
+LOG.warn("importing a copy of the catalog with changes that the journal lacks: copyVersion={}, journalVersion={}", copy.version(), getLatest().version());
+result = CatalogImport.importCopy(result, copy, log.getKeys(), log.getCommands());
+}
+return result;
+}
 
-    private @Nullable List<PairDefinition> pollUnlistedPairs() {
-        if (scan == null) {
-            scan = new UnlistedPairScan(
-                    context.fileCatalog.withPairs(context.view.getCatalog().pairs()), context.journalSource);
-        }
-        return scan.pollPairs();
-    }
+private Catalog applyClusterFile(Catalog stored) {
+ClusterFileChanges changes = ClusterFileChanges.applyFile(stored, context.fileCatalog, this::isMemberInUse);
+fileApplied = true;
+problems = changes.conflicts();
+problems.forEach(LOG::error);
+// An adopted log names no cluster, and that of a separate copy names the original.
+Catalog next = applySecret(changes.catalog()).withClusterId(context.fileCatalog.clusterId());
+return next.keys().legacyKeysListed() ? next : next.withKeys(next.keys().withLegacyKeys(log.getKeys().streamDigests()));
+}
 
-    /** Returns copy, in which the keys that the log lacks are an unregistered range. */
-    private Catalog recoverCatalog(Catalog copy, List<PairDefinition> unlistedPairs) {
-        LOG.warn(
-                "a copy of the catalog is newer than the journal's: copyVersion={}, journalVersion={}",
-                copy.version(),
-                getLatest().version());
-        KeyState keys = copy.keys();
-        if (keys.secretFingerprint().isEmpty() && keys.sessionIdLimit() == 0) {
-            // No limit is recorded. Release 0.1.0 allocated upward from the clock's bound.
-            long limit =
-                    (long) KeyRegistry.computeClockSessionId(context.clock.getEpochNanos()) + KeyRegistry.MAX_KEY_COUNT;
-            keys = keys.withSessionIdLimit((int) Math.min(limit, KeyRegistry.MAX_ID));
-        }
-        int firstSessionId =
-                Math.max(log.getKeys().getSessionIdLimit(), getLatest().keys().sessionIdLimit());
-        Stream<PairDefinition> missingPairs =
-                unlistedPairs.stream().filter(pair -> copy.findPair(pair.pairId()) == null);
-        return copy.withPairs(Stream.concat(copy.pairs().stream(), missingPairs).toList())
-                .withKeys(keys.withUnregisteredRange(firstSessionId));
-    }
+private void storeSynchronized(Catalog next, boolean restored) {
+// The journal's disks may have been exchanged while the cluster was stopped. No late copy may then outrank the log.
+boolean clusterStarting = context.view.pairs.stream().allMatch(pair -> pair.lastOwner == null);
+if (restored) {
+LOG.warn("the catalog's log may have lost entries, so logins are suspended until `beacon access confirm`");
+uncommittedRestoreCount++;
+storeCatalog(next, () -> {
+uncommittedRestoreCount--;
+synchronizedOnce = true;
+});
+restores.recordRestore();
+} else if (clusterStarting || !next.equals(getLatest())) {
+storeCatalog(next, () -> synchronizedOnce = true);
+} else {
+context.view.setCatalog(next);
+distributeCatalog.run();
+synchronizedOnce = true;
+}
+}
 
     private Catalog applySecret(Catalog catalog) {
         KeyState keys = catalog.keys();
@@ -240,29 +222,19 @@ public final class CatalogKeeper {
         return catalog.withKeys(changed);
     }
 
-    /** Without ZooKeeper's record of release 0.1.0, any gateway or feed may hold the only copy of the newest catalog. */
-    private boolean isWaitingForLegacyCopies() {
-        if (getLatest().isCommitted() || hasLegacyRecord) {
-            return false;
-        }
-        problems = context.view.nodes.stream()
-                .filter(node -> node.member.role() == Role.GATEWAY || node.member.role() == Role.FEED)
-                .filter(node -> node.connection == null
-                        && context.fileCatalog.findMember(node.member.role(), node.member.index()) != null)
-                .map(node ->
-                        "neither the journal nor ZooKeeper has this cluster's catalog, and " + node.member.getName()
-                                + " may hold the newest copy: start it, or remove it from the cluster file")
-                .toList();
-        return !problems.isEmpty();
-    }
-
     private boolean haveNodesReported() {
         boolean waited = context.clock.hasElapsed(0, context.settings.reconnectGraceMillis())
                 || context.view.partitions.stream().allMatch(context.failures::isRunning);
         return waited && !context.view.isCatalogBehind();
     }
 
-    private boolean isMemberInUse(Member member) {
+    /** A node accepts the view's catalog only if its own copy has no other change, and otherwise sends that copy. */
+private boolean haveCopiesArrived() {
+return context.clock.hasElapsed(termStartNanos, context.settings.reconnectGraceMillis())
+|| context.view.nodes.stream().allMatch(node -> node.catalogVersion == context.view.getCatalog().version());
+}
+
+private boolean isMemberInUse(Member member) {
         NodeView node = context.view.findNode(member.role().getCode(), member.index());
         return (member.role() == Role.PARTITION && control.addedPartitionIds.contains(member.index()))
                 || (node != null && node.connection != null);

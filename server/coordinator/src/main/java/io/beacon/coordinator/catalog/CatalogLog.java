@@ -1,5 +1,6 @@
 package io.beacon.coordinator.catalog;
 
+import io.beacon.coordinator.catalog.CommandHistory.Command;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogChange;
@@ -27,16 +28,17 @@ public final class CatalogLog implements RecordStore {
     /** The journal tells writers apart by a partitionId, which is negative for other roles. */
     private static final int FIRST_WRITER_ID = -1_000_000;
 
-    /** Exactly one component is present. */
+    /** One of change, key and records is present. command accompanies the change that it caused. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Document(
-            @Nullable CatalogChange change,
+            @Nullable CatalogChange change, @Nullable Command command,
             @Nullable IssuedKey key,
             @Nullable Map<String, String> records) {}
 
     private final KeyRegistry keys = new KeyRegistry();
     private final Map<String, String> records = new TreeMap<>();
-    private final DocumentLog log;
+    private final CommandHistory commands = CommandHistory.createEmpty();
+private final DocumentLog log;
     private Catalog catalog = Catalog.EMPTY;
 
     /** Follows the log until {@link #startTerm}, so that an election replays only its end. */
@@ -63,22 +65,26 @@ public final class CatalogLog implements RecordStore {
         return keys;
     }
 
-    public Map<String, String> getRecords() {
+    CommandHistory getCommands() {
+return commands;
+}
+
+public Map<String, String> getRecords() {
         return Collections.unmodifiableMap(records);
     }
 
-    public void appendCatalog(Catalog next, Consumer<Catalog> onCommitted) {
+    void appendCatalog(Catalog next, @Nullable Command command, Consumer<Catalog> onCommitted) {
         appendDocument(
-                new Document(CatalogChange.computeChange(catalog, next), null, null), () -> onCommitted.accept(next));
+                new Document(CatalogChange.computeChange(catalog, next), command, null, null), () -> onCommitted.accept(next));
     }
 
     public void appendKey(IssuedKey key, Runnable onCommitted) {
-        appendDocument(new Document(null, key, null), onCommitted);
+        appendDocument(new Document(null, null, key, null), onCommitted);
     }
 
     @Override
     public void writeRecord(String key, String value, Runnable onWritten) {
-        appendDocument(new Document(null, null, Map.of(key, value)), onWritten);
+        appendDocument(new Document(null, null, null, Map.of(key, value)), onWritten);
     }
 
     public boolean isWaitingForJournal() {
@@ -105,8 +111,13 @@ public final class CatalogLog implements RecordStore {
 
     private void applyDocument(Document document) {
         if (document.change() != null) {
-            catalog = document.change().applyTo(catalog);
-        }
+            Catalog base = catalog;
+catalog = document.change().applyTo(base);
+commands.recordImpliedCommands(base, document.change(), catalog);
+}
+if (document.command() != null) {
+commands.recordCommand(document.command(), catalog.version());
+}
         if (document.key() != null) {
             keys.addKey(document.key());
         }

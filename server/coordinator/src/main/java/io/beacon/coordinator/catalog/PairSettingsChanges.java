@@ -1,7 +1,8 @@
 package io.beacon.coordinator.catalog;
 
+import io.beacon.coordinator.catalog.CommandHistory.CommandType;
+import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.CommandVersions;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
@@ -52,15 +53,11 @@ public final class PairSettingsChanges {
         }
         CompletableFuture<PairDefinition> result = requests.addRequest("the owner of pair " + pair.getId());
         LOG.info("changing a pair's settings: {}", changed);
-        catalogs.storeCatalog(
-                catalogs.recordCommand(
-                                catalog,
-                                settings.convertToMap().keySet().stream()
-                                        .map(key -> CommandVersions.formatSettingTarget(changed, key)))
+        catalogs.storeCommand(new Command(CommandType.CHANGE_PAIR_SETTINGS, pair.getId()), next -> next
                         .withPairs(catalog.pairs().stream()
                                 .map(other -> other.pairId() == pair.getId() ? changed : other)
                                 .toList()),
-                () -> changes.add(new Change(pair, changed, result)));
+                0, () -> changes.add(new Change(pair, changed, result)));
         return result;
     }
 

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 /** Copies the trading statuses that the owners report into the catalog, for pair lists and for a log that loses the entry. */
 final class TradingStatusPublisher {
     /** For a status in the catalog of an earlier release. It is below that of every request, also a pending one. */
-    private static final long LEGACY_REVISION = 1;
+    static final long LEGACY_REVISION = 1;
 
     private TradingStatusPublisher() {}
 

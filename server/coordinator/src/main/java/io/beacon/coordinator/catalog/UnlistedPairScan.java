@@ -33,7 +33,11 @@ public final class UnlistedPairScan {
         probes = journals.stream().map(Probe::new).toList();
     }
 
-    /** Call repeatedly. Returns the pairs once no journal group has a log with the next identifier, and null until then. */
+    static String formatRecoveredSymbol(int pairId) {
+return "RECOVERED-" + pairId;
+}
+
+/** Call repeatedly. Returns the pairs once no journal group has a log with the next identifier, and null until then. */
     public @Nullable List<PairDefinition> pollPairs() {
         for (Probe probe : probes) {
             if (probe.pair != null) {
@@ -76,7 +80,7 @@ public final class UnlistedPairScan {
                     ConfigurationFields fields = ConfigurationFields.decodeEntry(entries, entry.offset());
                     pair = new PairDefinition(
                             pairId,
-                            "RECOVERED-" + pairId,
+                            formatRecoveredSymbol(pairId),
                             group,
                             0,
                             fields.tickSize(),

@@ -10,7 +10,7 @@ import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
 import io.beacon.coordinator.admin.ClusterStatus.PartitionStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
-import io.beacon.coordinator.catalog.CatalogMerge;
+import io.beacon.coordinator.catalog.ClusterFileChanges;
 import io.beacon.coordinator.detection.FailureDetector;
 import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PairCopy;
@@ -158,12 +158,15 @@ public final class StatusBuilder {
                     + " quorum, or the leader is unreachable; without a leader no pair is moved");
         } else {
             problems.addAll(leader.catalogs.getProblems());
-            if (!leader.catalogs.isSynchronized()) {
+            if (!leader.catalogs.isSynchronized() || leader.catalogs.isRestorePending()) {
                 problems.add("the leader has not stored the catalog yet");
             }
         }
+if (context.view.getCatalog().keys().loginsSuspended()) {
+problems.add(ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
+}
         if (leader == null) {
-            problems.addAll(CatalogMerge.listMemberConflicts(context.view.getCatalog(), context.fileCatalog));
+            problems.addAll(ClusterFileChanges.listMemberConflicts(context.view.getCatalog(), context.fileCatalog));
         }
         for (Role role : List.of(Role.GATEWAY, Role.FEED)) {
             if (context.view.getCatalog().getMembers(role).isEmpty()

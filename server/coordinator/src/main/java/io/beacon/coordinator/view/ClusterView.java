@@ -1,5 +1,7 @@
 package io.beacon.coordinator.view;
 
+import java.util.stream.Collectors;
+import java.util.Comparator;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
@@ -52,7 +54,10 @@ public final class ClusterView {
 
     /** Keeps what is known about the members and pairs that remain. */
     public void setCatalog(Catalog newCatalog) {
-        catalog = newCatalog;
+        if (!catalog.isCommitted()) {
+removeAbsentPairs(newCatalog);
+}
+catalog = newCatalog;
         Map<Integer, NodeView> previousNodes = new HashMap<>(nodesByKey);
         nodesByKey.clear();
         nodes.clear();
@@ -62,7 +67,6 @@ public final class ClusterView {
                 addNode(member, previousNodes.remove(getKey(member.role().getCode(), member.index())));
             }
         }
-        pairs.clear();
         for (PairDefinition definition : catalog.pairs()) {
             PairView pair =
                     pairsById.computeIfAbsent(definition.pairId(), id -> new PairView(definition, settings, clock));
@@ -71,9 +75,24 @@ public final class ClusterView {
             if (pair.copies.removeIf(copy -> previousNodes.containsValue(copy.partition)) || added) {
                 pendingPairs.addPair(pair);
             }
-            pairs.add(pair);
-        }
-    }
+            }
+// A copy from lost entries may lack a committed pair. That stays, because the copy's import keeps it.
+pairs.clear();
+pairs.addAll(pairsById.values());
+pairs.sort(Comparator.comparingInt(PairView::getId));
+}
+
+/** A cluster file numbers pairs by position, so it can have a pairId that no committed catalog has. */
+private void removeAbsentPairs(Catalog newCatalog) {
+Set<Integer> pairIds = newCatalog.pairs().stream().map(PairDefinition::pairId).collect(Collectors.toSet());
+for (PairView pair : pairs) {
+if (!pairIds.contains(pair.getId())) {
+pairsById.remove(pair.getId());
+firstVersionsByPairId.remove(pair.getId());
+pendingPairs.removePair(pair);
+}
+}
+}
 
     public @Nullable NodeView findNode(short roleCode, int index) {
         return nodesByKey.get(getKey(roleCode, index));

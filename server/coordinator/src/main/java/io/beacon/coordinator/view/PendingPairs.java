@@ -16,7 +16,11 @@ public final class PendingPairs {
         pairs.add(pair);
     }
 
-    /** Empties the set. The caller adds each pair again that still needs an action. */
+    void removePair(PairView pair) {
+pairs.remove(pair);
+}
+
+/** Empties the set. The caller adds each pair again that still needs an action. */
     public List<PairView> takeBusiestFirst() {
         List<PairView> sortedPairs = pairs.stream().sorted(BUSIEST_FIRST).toList();
         pairs = new LinkedHashSet<>(); // clear() would visit every bucket that the set has ever needed.

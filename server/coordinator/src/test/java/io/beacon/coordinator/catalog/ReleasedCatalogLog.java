@@ -29,7 +29,7 @@ public final class ReleasedCatalogLog implements DocumentLog.Listener {
     @Override
     public void onReplayed() {
         CatalogChange change = CatalogChange.computeChange(Catalog.EMPTY, catalog);
-        log.appendDocument(Json.formatJson(new CatalogLog.Document(change, null, null)), () -> committed = true);
+        log.appendDocument(Json.formatJson(new CatalogLog.Document(change, null, null, null)), () -> committed = true);
     }
 
     @Override

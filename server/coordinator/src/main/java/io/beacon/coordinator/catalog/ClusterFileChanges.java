@@ -25,13 +25,13 @@ import org.slf4j.LoggerFactory;
  * @param catalog has the stored catalog's version
  * @param conflicts the file's changes that were not applied
  */
-public record CatalogMerge(Catalog catalog, List<String> conflicts) {
-    private static final Logger LOG = LoggerFactory.getLogger(CatalogMerge.class);
+public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterFileChanges.class);
     private static final String CONFLICT_PREFIX =
             "the cluster file conflicts with the stored catalog, which stays in effect: ";
 
     /** isInUse selects the stored members that stay although the file omits them. A journal group with a pair stays too. */
-    public static CatalogMerge mergeCatalogs(Catalog unrelocated, Catalog unresolvedFile, Predicate<Member> isInUse) {
+    public static ClusterFileChanges applyFile(Catalog unrelocated, Catalog unresolvedFile, Predicate<Member> isInUse) {
         Catalog stored = MemberNumbering.applyRelocation(unresolvedFile, unrelocated);
         Catalog file = MemberNumbering.resolveFile(unresolvedFile, stored);
         List<String> conflicts = new ArrayList<>(listMemberConflicts(stored, unresolvedFile));
@@ -49,7 +49,7 @@ public record CatalogMerge(Catalog catalog, List<String> conflicts) {
                         : isInUse.test(member))
                 .toList();
         Catalog merged = stored.withMembers(retained).withMembersOf(file).withPairs(pairs);
-        return new CatalogMerge(
+        return new ClusterFileChanges(
                 FeedAssignment.assignFeeds(merged.withFeeds(file.feedCopyCount(), Map.of()), stored), conflicts);
     }
 
@@ -64,7 +64,7 @@ public record CatalogMerge(Catalog catalog, List<String> conflicts) {
         Map<String, PairDefinition> pairsBySymbol = new LinkedHashMap<>();
         stored.pairs().forEach(pair -> pairsBySymbol.put(pair.symbol(), pair));
         int nextPairId =
-                stored.pairs().stream().mapToInt(PairDefinition::pairId).max().orElse(-1) + 1;
+                stored.computeNextPairId();
 
         for (PairDefinition filePair : file.pairs()) {
             PairDefinition storedPair = pairsBySymbol.get(filePair.symbol());
@@ -74,7 +74,10 @@ public record CatalogMerge(Catalog catalog, List<String> conflicts) {
                         .findAny()
                         .orElse(null);
             }
-            if (storedPair == null && filePair.journalGroup() >= Math.max(1, file.getJournalGroupCount())) {
+            if (storedPair == null && stored.isCommitted() && stored.keys().loginsSuspended()) {
+continue; // Until a restore is confirmed, a copy may still bring the pair with its pairId.
+}
+if (storedPair == null && filePair.journalGroup() >= Math.max(1, file.getJournalGroupCount())) {
                 conflicts.add(CONFLICT_PREFIX + "symbol=" + filePair.symbol() + " has journal_group="
                         + filePair.journalGroup() + ", which was removed");
                 continue;

@@ -1,0 +1,63 @@
+package io.beacon.coordinator.catalog;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.KeyState;
+import io.beacon.cluster.KeyState.DuplicateRange;
+import io.beacon.cluster.KeyState.LostRange;
+import io.beacon.cluster.KeyState.SessionIdRange;
+import java.util.stream.Stream;
+
+/**
+ * The keys of a {@link CatalogImport}. The log has issued or skipped each session identifier below its limit, and only a revocation
+ * changes those. From that limit on, the copy's state applies.
+ */
+final class KeyImport {
+    private KeyImport() {}
+
+    static KeyState importKeys(KeyState stored, Catalog copy, KeyRegistry registry) {
+        int storedLimit = Math.max(stored.sessionIdLimit(), registry.getSessionIdLimit());
+        KeyState result = stored.withSessionIdLimit(Math.max(stored.sessionIdLimit(), copy.keys().sessionIdLimit()))
+                .withUnregisteredRange(findFirstIssuedSession(copy.keys(), storedLimit))
+                .withAccessRevision(Math.max(stored.accessRevision(), copy.keys().accessRevision()))
+                .addEarlierSecretDigests(copy.keys().earlierSecretDigests().streamDigests())
+                .addRevokedRanges(streamRevokedRanges(copy, registry));
+        for (LostRange lost : copy.keys().lostRanges()) {
+            SessionIdRange range = lost.sessionIds();
+            boolean unknownRestore = lost.keyGeneration() > 0
+                    && stored.lostRanges().stream().noneMatch(known -> known.keyGeneration() == lost.keyGeneration());
+            if (unknownRestore || range.limit() > storedLimit) {
+                result = result.withLostRange(new LostRange(
+                        new SessionIdRange(Math.max(range.first(), storedLimit), Math.max(range.limit(), storedLimit)),
+                        lost.keyGeneration()));
+            }
+            // Two restores of one backup continue at similar identifiers, and two keys must not share a session.
+            if (unknownRestore && range.limit() < storedLimit) {
+                result = result.withDuplicateRange(
+                        new DuplicateRange(new SessionIdRange(range.limit(), storedLimit), lost.keyGeneration()));
+            }
+        }
+        return result;
+    }
+
+    /** Returns the lowest identifier from minSessionId on that keys has not skipped. */
+    private static int findFirstIssuedSession(KeyState keys, int minSessionId) {
+        int sessionId = minSessionId;
+        for (LostRange lost : keys.lostRanges()) {
+            if (lost.sessionIds().containsSession(sessionId)) {
+                sessionId = lost.sessionIds().limit();
+            }
+        }
+        return sessionId;
+    }
+
+    /** A revoked range of copy does not cover the registered keys that were created after its last change. */
+    private static Stream<SessionIdRange> streamRevokedRanges(Catalog copy, KeyRegistry registry) {
+        SessionIdRange laterKeys = registry.findRangeCreatedAfter(copy.version());
+        return copy.keys().revokedRanges().stream()
+                .flatMap(range -> laterKeys.isEmpty()
+                        ? Stream.of(range)
+                        : Stream.of(
+                                new SessionIdRange(range.first(), Math.min(range.limit(), laterKeys.first())),
+                                new SessionIdRange(Math.max(range.first(), laterKeys.limit()), range.limit())));
+    }
+}

@@ -1,0 +1,124 @@
+package io.beacon.coordinator.catalog;
+
+import static io.beacon.coordinator.catalog.TradingStatusPublisher.LEGACY_REVISION;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSettings;
+import io.beacon.coordinator.catalog.CommandHistory.CommandType;
+import io.beacon.protocol.codec.TradingStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The pairs of a {@link CatalogImport}, with their feeds, trading statuses and settings. The symbol identifies a pair. */
+final class PairImport {
+    private static final Logger LOG = LoggerFactory.getLogger(PairImport.class);
+    private static final List<TradingStatus> STATUSES_BY_RESTRICTION =
+            List.of(TradingStatus.OPEN, TradingStatus.CANCEL_ONLY, TradingStatus.HALTED, TradingStatus.DELISTED);
+
+    private final Catalog stored;
+    private final Catalog copy;
+    private final CommandHistory commands;
+    private final TreeMap<Integer, PairDefinition> pairsById = new TreeMap<>();
+    private final Map<String, PairDefinition> storedPairsBySymbol = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<Integer, List<Integer>> feedIndexesByPairId;
+    private final Map<Integer, TradingStatus> statusesByPairId;
+    private final Map<Integer, Long> statusRevisionsByPairId;
+
+    PairImport(Catalog stored, Catalog copy, CommandHistory commands) {
+        this.stored = stored;
+        this.copy = copy;
+        this.commands = commands;
+        feedIndexesByPairId = new TreeMap<>(stored.feedIndexesByPairId());
+        statusesByPairId = new TreeMap<>(stored.tradingStatusesByPairId());
+        statusRevisionsByPairId = new TreeMap<>(stored.statusRevisionsByPairId());
+        for (PairDefinition pair : stored.pairs()) {
+            pairsById.put(pair.pairId(), pair);
+            storedPairsBySymbol.put(pair.symbol(), pair);
+        }
+    }
+
+    /** The result has every pairId of the copy, because a journal group may hold its log. */
+    Catalog importPairs() {
+        copy.pairs().forEach(this::importPair);
+        return stored.withPairs(List.copyOf(pairsById.values()))
+                .withFeeds(stored.feedCopyCount(), feedIndexesByPairId)
+                .withTradingStatuses(statusesByPairId, statusRevisionsByPairId);
+    }
+
+    private void importPair(PairDefinition copyPair) {
+        int copyPairId = copyPair.pairId();
+        PairDefinition storedPair = storedPairsBySymbol.get(copyPair.symbol());
+        boolean idUsed = pairsById.containsKey(copyPairId);
+        String recoveredSymbol = UnlistedPairScan.formatRecoveredSymbol(copyPairId);
+        if (storedPair != null) {
+            importStatus(storedPair.pairId(), copyPairId);
+            pairsById.put(storedPair.pairId(), importSettings(storedPair, copyPair));
+            if (!idUsed) {
+                LOG.warn("the symbol was added again, so its earlier pair is halted: symbol={}, newSymbol={}", copyPair.symbol(), recoveredSymbol);
+                addPair(copyPair.withSymbol(recoveredSymbol), copyPairId);
+                if (copy.getTradingStatus(copyPairId) != TradingStatus.DELISTED) {
+                    setStatus(copyPairId, TradingStatus.HALTED, Math.max(stored.version(), copy.version()));
+                }
+            }
+        } else if (!idUsed) {
+            addPair(copyPair, copyPairId);
+        } else if (!copyPair.symbol().equals(recoveredSymbol)) {
+            int pairId = Math.max(pairsById.lastKey() + 1, Math.max(stored.computeNextPairId(), copy.computeNextPairId()));
+            LOG.error(
+                    "the journal has another pair with this pairId, so the pair starts empty: symbol={}, pairId={}, newPairId={}",
+                    copyPair.symbol(),
+                    copyPairId,
+                    pairId);
+            addPair(copyPair.withPlacement(pairId, copyPair.homePartitionId()), copyPairId);
+        }
+    }
+
+    private void addPair(PairDefinition pair, int copyPairId) {
+        pairsById.put(pair.pairId(), pair);
+        List<Integer> feedIndexes = copy.feedIndexesByPairId().get(copyPairId);
+        if (feedIndexes != null) {
+            feedIndexesByPairId.put(pair.pairId(), feedIndexes);
+        }
+        importStatus(pair.pairId(), copyPairId);
+    }
+
+    private void importStatus(int pairId, int copyPairId) {
+        TradingStatus status = copy.getTradingStatus(copyPairId);
+        if (status == TradingStatus.OPEN
+                || STATUSES_BY_RESTRICTION.indexOf(status) < STATUSES_BY_RESTRICTION.indexOf(stored.getTradingStatus(pairId))) {
+            return;
+        }
+        long revision = copy.statusRevisionsByPairId().getOrDefault(copyPairId, LEGACY_REVISION);
+        long openVersion = commands.getLastVersion(CommandType.OPEN_PAIR, pairId);
+        // A status of release 0.2.0 has no version. It is later than a command only if the copy has seen that command.
+        boolean laterThanOpening = revision == LEGACY_REVISION ? copy.includesVersion(openVersion) : revision > openVersion;
+        if (laterThanOpening && revision >= stored.getStatusRevision(pairId)) {
+            setStatus(pairId, status, revision);
+        }
+    }
+
+    private void setStatus(int pairId, TradingStatus status, long revision) {
+        statusesByPairId.put(pairId, status);
+        statusRevisionsByPairId.put(pairId, revision);
+    }
+
+    /** The pair's log may have the copy's settings, and its owner journals only those of a higher revision. */
+    private PairDefinition importSettings(PairDefinition storedPair, PairDefinition copyPair) {
+        PairSettings storedSettings = PairSettings.copyFromPair(storedPair);
+        PairSettings copySettings = PairSettings.copyFromPair(copyPair);
+        int copyRevision = copyPair.rules().revision();
+        if (copyRevision < storedPair.rules().revision() || storedSettings.equals(copySettings) || storedPair.pairId() != copyPair.pairId()) {
+            return storedPair;
+        }
+        boolean copyIsLater = copyRevision > storedPair.rules().revision()
+                && storedPair.tickSize().compareTo(copyPair.tickSize()) == 0
+                && storedPair.lotSize().compareTo(copyPair.lotSize()) == 0
+                && copy.includesVersion(commands.getLastVersion(CommandType.OPEN_PAIR, storedPair.pairId()))
+                && copy.includesVersion(commands.getLastVersion(CommandType.CHANGE_PAIR_SETTINGS, storedPair.pairId()));
+        return copyIsLater ? copySettings.applyTo(storedPair, copyRevision) : storedSettings.applyTo(storedPair, copyRevision + 1);
+    }
+}
