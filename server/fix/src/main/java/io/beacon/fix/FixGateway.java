@@ -121,7 +121,7 @@ public final class FixGateway {
             throw new LogonHandler.LogonException("KEY_REVOKED retryable=false: sessionId=" + sessionId, true);
         }
 if (access.loginsSuspended()) {
-throw new LogonException("UNAVAILABLE retryable=true: " + AccessLists.SUSPENSION_REASON, false);
+throw new LogonHandler.LogonException("UNAVAILABLE retryable=true: " + AccessLists.SUSPENSION_REASON, false);
 }
     }
 

@@ -57,9 +57,11 @@ final class CatalogImport {
             boolean added = copy.memberChanges().added().contains(member) && !MemberNumbering.isAddressKnown(member, result);
             if (previous == null && (member.role() == Role.JOURNAL ? isGroupImported(stored, copy, member) : added)) {
                 result = result.changeMembers(List.of(), List.of(member));
-            } else if (previous == null || !added) {
+            }
+            if (previous == null || !added) {
                 continue;
-            } else if (copy.memberChanges().removed().contains(previous)) {
+            }
+            if (copy.memberChanges().removed().contains(previous)) {
                 result = copy.version() > stored.version() ? result.changeMembers(List.of(previous), List.of(member)) : result;
             } else if (MemberNumbering.isIdentifiedByAddress(member)) {
                 result = addWithUnusedIndex(result, copy, member);
