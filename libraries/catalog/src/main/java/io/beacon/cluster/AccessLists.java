@@ -1,12 +1,12 @@
 package io.beacon.cluster;
 
-import io.beacon.protocol.codec.BooleanType;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AccessUpdateDecoder;
 import io.beacon.protocol.codec.AccessUpdateEncoder;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.runtime.Connection;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -27,9 +27,11 @@ public record AccessLists(
         long revision,
         List<Integer> revokedSessionIds,
         List<Integer> disabledAccountIds,
-        List<KeyState.SessionIdRange> revokedRanges, boolean loginsSuspended) {
+        List<KeyState.SessionIdRange> revokedRanges,
+        boolean loginsSuspended) {
     /** The text of the retryable refusal of every login while loginsSuspended is true. */
-    public static final String SUSPENSION_REASON = "logins are suspended until an operator confirms the keys after a restore";
+    public static final String SUSPENSION_REASON =
+            "logins are suspended until an operator confirms the keys after a restore";
 
     public static AccessLists copyFromCatalog(Catalog catalog) {
         return new AccessLists(
@@ -37,13 +39,15 @@ public record AccessLists(
                 catalog.keys().accessRevision(),
                 catalog.revokedSessionIds(),
                 catalog.disabledAccountIds(),
-                catalog.keys().listDeniedRanges(), catalog.keys().loginsSuspended());
+                catalog.keys().listDeniedRanges(),
+                catalog.keys().loginsSuspended());
     }
 
     public boolean hasSameContent(AccessLists other) {
         return revokedSessionIds.equals(other.revokedSessionIds)
                 && disabledAccountIds.equals(other.disabledAccountIds)
-                && revokedRanges.equals(other.revokedRanges) && loginsSuspended == other.loginsSuspended;
+                && revokedRanges.equals(other.revokedRanges)
+                && loginsSuspended == other.loginsSuspended;
     }
 
     public boolean isRevoked(int sessionId) {
@@ -77,7 +81,8 @@ public record AccessLists(
         revokedRanges.forEach(range -> payload.putInt(range.first()).putInt(range.limit()));
         message.beginMessage(new AccessUpdateEncoder())
                 .catalogVersion(catalogVersion)
-                .accessRevision(revision).loginsSuspended(loginsSuspended ? BooleanType.TRUE : BooleanType.FALSE)
+                .accessRevision(revision)
+                .loginsSuspended(loginsSuspended ? BooleanType.TRUE : BooleanType.FALSE)
                 .revokedCount(revokedSessionIds.size())
                 .disabledCount(disabledAccountIds.size());
         connection.send(
@@ -102,6 +107,7 @@ public record AccessLists(
                 ids.subList(update.revokedCount(), firstRangeIndex),
                 IntStream.iterate(firstRangeIndex, index -> index < ids.size(), index -> index + 2)
                         .mapToObj(index -> new KeyState.SessionIdRange(ids.get(index), ids.get(index + 1)))
-                        .toList(), update.loginsSuspended() == BooleanType.TRUE);
+                        .toList(),
+                update.loginsSuspended() == BooleanType.TRUE);
     }
 }

@@ -1,10 +1,9 @@
 package io.beacon.cluster;
 
-import java.util.Collections;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.security.ClusterIdentity;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +42,7 @@ public record Catalog(
         SkippedVersions skippedVersions,
         Map<Integer, Long> statusRevisionsByPairId,
         List<Long> disableVersions,
-int minNewPairId,
+        int minNewPairId,
         int featureLevel) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
@@ -65,7 +64,8 @@ int minNewPairId,
         clusterId = Objects.requireNonNullElse(clusterId, ClusterIdentity.NONE);
         skippedVersions = Objects.requireNonNullElse(skippedVersions, SkippedVersions.EMPTY);
         statusRevisionsByPairId = Objects.requireNonNullElse(statusRevisionsByPairId, Map.of());
-        disableVersions = Objects.requireNonNullElse(disableVersions, Collections.nCopies(disabledAccountIds.size(), version));
+        disableVersions =
+                Objects.requireNonNullElse(disableVersions, Collections.nCopies(disabledAccountIds.size(), version));
         featureLevel = Math.max(featureLevel, Feature.OLDEST_LEVEL);
     }
 
@@ -89,7 +89,10 @@ int minNewPairId,
                 MemberChanges.EMPTY,
                 Map.of(),
                 ClusterIdentity.NONE,
-                SkippedVersions.EMPTY, Map.of(), Collections.nCopies(disabledAccountIds.size(), version), 0,
+                SkippedVersions.EMPTY,
+                Map.of(),
+                Collections.nCopies(disabledAccountIds.size(), version),
+                0,
                 Feature.OLDEST_LEVEL);
     }
 
@@ -118,12 +121,12 @@ int minNewPairId,
     /** Returns whether this catalog has every change of other. */
     public boolean descendsFrom(Catalog other) {
         return includesVersion(other.version);
-}
+    }
 
-/** Returns whether otherVersion precedes this catalog in its log, or a copy with it was imported. */
-public boolean includesVersion(long otherVersion) {
-return version >= otherVersion && !skippedVersions.containsVersion(otherVersion);
-}
+    /** Returns whether otherVersion precedes this catalog in its log, or a copy with it was imported. */
+    public boolean includesVersion(long otherVersion) {
+        return version >= otherVersion && !skippedVersions.containsVersion(otherVersion);
+    }
 
     /** Returns whether replacing other by this catalog would lose a change. */
     public boolean lacksChangesOf(Catalog other) {
@@ -186,32 +189,35 @@ return version >= otherVersion && !skippedVersions.containsVersion(otherVersion)
     }
 
     /** Gives each of accountIds this catalog's version as that of its command. */
-public Catalog withDisabledAccounts(List<Integer> accountIds) {
-return withAccountDisables(DisabledAccount.zipLists(accountIds, Collections.nCopies(accountIds.size(), version)));
-}
+    public Catalog withDisabledAccounts(List<Integer> accountIds) {
+        return withAccountDisables(
+                DisabledAccount.zipLists(accountIds, Collections.nCopies(accountIds.size(), version)));
+    }
 
-public Catalog withAccountDisables(List<DisabledAccount> accounts) {
-return copyWith(draft -> {
-draft.disabledAccountIds = accounts.stream().map(DisabledAccount::accountId).toList();
-draft.disableVersions = accounts.stream().map(DisabledAccount::version).toList();
-});
-}
+    public Catalog withAccountDisables(List<DisabledAccount> accounts) {
+        return copyWith(draft -> {
+            draft.disabledAccountIds =
+                    accounts.stream().map(DisabledAccount::accountId).toList();
+            draft.disableVersions =
+                    accounts.stream().map(DisabledAccount::version).toList();
+        });
+    }
 
-public List<DisabledAccount> listDisabledAccounts() {
-return DisabledAccount.zipLists(disabledAccountIds, disableVersions);
-}
+    public List<DisabledAccount> listDisabledAccounts() {
+        return DisabledAccount.zipLists(disabledAccountIds, disableVersions);
+    }
 
-public int computeNextPairId() {
-return pairs.stream().mapToInt(pair -> pair.pairId() + 1).reduce(minNewPairId, Math::max);
-}
+    public int computeNextPairId() {
+        return pairs.stream().mapToInt(pair -> pair.pairId() + 1).reduce(minNewPairId, Math::max);
+    }
 
-/** New pairs continue in the next block of MAX_PAIR_COUNT identifiers, which no descendant of this catalog can have reached. */
-public Catalog skipLostPairIds() {
-int blockIndex = (computeNextPairId() - 1) / MAX_PAIR_COUNT + 1;
-return copyWith(draft -> draft.minNewPairId = blockIndex * MAX_PAIR_COUNT + 1);
-}
+    /** New pairs continue in the next block of MAX_PAIR_COUNT identifiers, which no descendant of this catalog can have reached. */
+    public Catalog skipLostPairIds() {
+        int blockIndex = (computeNextPairId() - 1) / MAX_PAIR_COUNT + 1;
+        return copyWith(draft -> draft.minNewPairId = blockIndex * MAX_PAIR_COUNT + 1);
+    }
 
-public Catalog withKeys(KeyState newKeys) {
+    public Catalog withKeys(KeyState newKeys) {
         return copyWith(draft -> draft.keys = newKeys);
     }
 
@@ -323,7 +329,7 @@ public Catalog withKeys(KeyState newKeys) {
         SkippedVersions skippedVersions;
         Map<Integer, Long> statusRevisionsByPairId;
         List<Long> disableVersions;
-int minNewPairId;
+        int minNewPairId;
 
         int featureLevel;
 
@@ -342,7 +348,7 @@ int minNewPairId;
             skippedVersions = source.skippedVersions;
             statusRevisionsByPairId = source.statusRevisionsByPairId;
             disableVersions = source.disableVersions;
-minNewPairId = source.minNewPairId;
+            minNewPairId = source.minNewPairId;
             featureLevel = source.featureLevel;
         }
 
@@ -361,7 +367,8 @@ minNewPairId = source.minNewPairId;
                     clusterId,
                     skippedVersions,
                     statusRevisionsByPairId,
-                    disableVersions, minNewPairId,
+                    disableVersions,
+                    minNewPairId,
                     featureLevel);
         }
     }

@@ -1,10 +1,10 @@
 package io.beacon.cluster;
 
-import java.util.Collections;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.protocol.codec.TradingStatus;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,21 +44,21 @@ public record CatalogChange(
         @Nullable Map<Integer, Long> statusRevisionsByPairId,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> disableVersions,
-@JsonInclude(JsonInclude.Include.NON_DEFAULT) int minNewPairId,
-@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean loginsSuspended,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int minNewPairId,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean loginsSuspended,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer featureLevel) {
 
     public CatalogChange {
-disableVersions = requireNonNullElse(disableVersions, Collections.nCopies(disabledAccountIds.size(), version));
-}
+        disableVersions = requireNonNullElse(disableVersions, Collections.nCopies(disabledAccountIds.size(), version));
+    }
 
-public static CatalogChange computeChange(Catalog base, Catalog target) {
+    public static CatalogChange computeChange(Catalog base, Catalog target) {
         Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
         base.feedIndexesByPairId().forEach(assignments::remove);
         List<DisabledAccount> disabled = subtractList(target.listDisabledAccounts(), base.listDisabledAccounts());
-List<DisabledAccount> enabled = subtractList(base.listDisabledAccounts(), target.listDisabledAccounts());
-boolean loginsSuspended = target.keys().loginsSuspended();
+        List<DisabledAccount> enabled = subtractList(base.listDisabledAccounts(), target.listDisabledAccounts());
+        boolean loginsSuspended = target.keys().loginsSuspended();
         int sessionIdLimit = target.keys().sessionIdLimit();
         long accessRevision = target.keys().accessRevision();
         return new CatalogChange(
@@ -75,7 +75,8 @@ boolean loginsSuspended = target.keys().loginsSuspended();
                 accessRevision,
                 base.keys()
                                 .withSessionIdLimit(sessionIdLimit)
-                                .withAccessRevision(accessRevision).withLoginsSuspended(loginsSuspended)
+                                .withAccessRevision(accessRevision)
+                                .withLoginsSuspended(loginsSuspended)
                                 .equals(target.keys())
                         ? null
                         : target.keys(),
@@ -88,7 +89,9 @@ boolean loginsSuspended = target.keys().loginsSuspended();
                 base.statusRevisionsByPairId().equals(target.statusRevisionsByPairId())
                         ? null
                         : target.statusRevisionsByPairId(),
-                disabled.stream().map(DisabledAccount::version).toList(), target.minNewPairId(), loginsSuspended,
+                disabled.stream().map(DisabledAccount::version).toList(),
+                target.minNewPairId(),
+                loginsSuspended,
                 base.featureLevel() == target.featureLevel() ? null : target.featureLevel());
     }
 
@@ -111,22 +114,27 @@ boolean loginsSuspended = target.keys().loginsSuspended();
                 base.disabledAccountIds(),
                 requireNonNullElse(keys, base.keys())
                         .withSessionIdLimit(sessionIdLimit)
-                        .withAccessRevision(accessRevision).withLoginsSuspended(loginsSuspended),
+                        .withAccessRevision(accessRevision)
+                        .withLoginsSuspended(loginsSuspended),
                 requireNonNullElse(memberChanges, base.memberChanges()),
                 requireNonNullElse(tradingStatusesByPairId, base.tradingStatusesByPairId()),
                 requireNonNullElse(clusterId, base.clusterId()),
                 requireNonNullElse(skippedVersions, base.skippedVersions()),
                 requireNonNullElse(statusRevisionsByPairId, base.statusRevisionsByPairId()),
-                base.disableVersions(), minNewPairId,
+                base.disableVersions(),
+                minNewPairId,
                 requireNonNullElse(featureLevel, base.featureLevel()));
-return enabledAccountIds.isEmpty() && disabledAccountIds.isEmpty() ? result : applyAccountChanges(result);
-}
+        return enabledAccountIds.isEmpty() && disabledAccountIds.isEmpty() ? result : applyAccountChanges(result);
+    }
 
-private Catalog applyAccountChanges(Catalog catalog) {
-Set<Integer> enabled = new HashSet<>(enabledAccountIds);
-return catalog.withAccountDisables(Stream.concat(catalog.listDisabledAccounts().stream().filter(account -> !enabled.contains(account.accountId())),
-DisabledAccount.zipLists(disabledAccountIds, disableVersions).stream()).toList());
-}
+    private Catalog applyAccountChanges(Catalog catalog) {
+        Set<Integer> enabled = new HashSet<>(enabledAccountIds);
+        return catalog.withAccountDisables(Stream.concat(
+                        catalog.listDisabledAccounts().stream()
+                                .filter(account -> !enabled.contains(account.accountId())),
+                        DisabledAccount.zipLists(disabledAccountIds, disableVersions).stream())
+                .toList());
+    }
 
     private static <T> List<T> subtractList(List<T> elements, List<T> excluded) {
         if (elements.size() >= excluded.size()

@@ -1,10 +1,10 @@
 package io.beacon.cluster;
 
-import java.util.function.Consumer;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -34,9 +34,9 @@ public record KeyState(
         List<LostRange> lostRanges,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean legacyKeysListed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DuplicateRange> duplicateRanges,
-@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean loginsSuspended) {
-    public static final KeyState EMPTY =
-            new KeyState(0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of(), 0, List.of(), false, List.of(), false);
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean loginsSuspended) {
+    public static final KeyState EMPTY = new KeyState(
+            0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of(), 0, List.of(), false, List.of(), false);
 
     /** A stored document may lack the last six components. */
     public KeyState {
@@ -48,10 +48,10 @@ public record KeyState(
     /** The session identifiers from first to limit - 1. */
     public record SessionIdRange(int first, int limit) {
         public boolean isEmpty() {
-return first >= limit;
-}
+            return first >= limit;
+        }
 
-public boolean containsSession(int sessionId) {
+        public boolean containsSession(int sessionId) {
             return sessionId >= first && sessionId < limit;
         }
     }
@@ -79,7 +79,6 @@ public boolean containsSession(int sessionId) {
                 .max()
                 .orElse(0);
     }
-
 
     public KeyState withSessionIdLimit(int limit) {
         return copyWith(draft -> draft.sessionIdLimit = limit);
@@ -115,7 +114,9 @@ public boolean containsSession(int sessionId) {
     /** Adds the range from firstSessionId to sessionIdLimit, unless it is empty. */
     public KeyState withUnregisteredRange(int firstSessionId) {
         SessionIdRange range = new SessionIdRange(firstSessionId, sessionIdLimit);
-        return range.isEmpty() ? this : copyWith(draft -> draft.unregisteredRanges = appendDistinct(unregisteredRanges, Stream.of(range)));
+        return range.isEmpty()
+                ? this
+                : copyWith(draft -> draft.unregisteredRanges = appendDistinct(unregisteredRanges, Stream.of(range)));
     }
 
     /** New session identifiers continue after range. */
@@ -132,15 +133,19 @@ public boolean containsSession(int sessionId) {
 
     /** Ignores the empty ranges. */
     public KeyState addRevokedRanges(Stream<SessionIdRange> ranges) {
-        return copyWith(draft -> draft.revokedRanges = appendDistinct(revokedRanges, ranges.filter(range -> !range.isEmpty())));
+        return copyWith(
+                draft -> draft.revokedRanges = appendDistinct(revokedRanges, ranges.filter(range -> !range.isEmpty())));
     }
 
     /** Revokes each unregistered key above sessionId. That includes the lost ranges, whose keys newer journal disks have. */
     public KeyState revokeUnregisteredKeysAfter(int sessionId) {
         // Partly revoked ranges stay listed, because wrappedSecrets has one secret for each.
-        KeyState changed = unregisteredRanges.stream().allMatch(range -> range.first() > sessionId) ? revokeUnregisteredRanges(0) : this;
-        return changed.addRevokedRanges(Stream.concat(unregisteredRanges.stream(), lostRanges.stream().map(LostRange::sessionIds))
-                .map(range -> new SessionIdRange(Math.max(range.first(), sessionId + 1), range.limit())));
+        KeyState changed = unregisteredRanges.stream().allMatch(range -> range.first() > sessionId)
+                ? revokeUnregisteredRanges(0)
+                : this;
+        return changed.addRevokedRanges(
+                Stream.concat(unregisteredRanges.stream(), lostRanges.stream().map(LostRange::sessionIds))
+                        .map(range -> new SessionIdRange(Math.max(range.first(), sessionId + 1), range.limit())));
     }
 
     /** Revokes the unregistered ranges from firstIndex on. */
@@ -158,7 +163,18 @@ public boolean containsSession(int sessionId) {
     private KeyState copyWith(Consumer<Draft> change) {
         Draft draft = new Draft();
         change.accept(draft);
-        return new KeyState(draft.sessionIdLimit, draft.unregisteredRanges, draft.revokedRanges, draft.secretFingerprint, draft.earlierSecretDigests, draft.wrappedSecrets, draft.accessRevision, draft.lostRanges, draft.legacyKeysListed, draft.duplicateRanges, draft.loginsSuspended);
+        return new KeyState(
+                draft.sessionIdLimit,
+                draft.unregisteredRanges,
+                draft.revokedRanges,
+                draft.secretFingerprint,
+                draft.earlierSecretDigests,
+                draft.wrappedSecrets,
+                draft.accessRevision,
+                draft.lostRanges,
+                draft.legacyKeysListed,
+                draft.duplicateRanges,
+                draft.loginsSuspended);
     }
 
     /** A mutable copy of the components, so that a method names only those that it changes. */

@@ -199,7 +199,7 @@ public final class MemberNumbering {
     }
 
     /** Returns whether the index of member is only a name, and decides no vote. */
-public static boolean isIdentifiedByAddress(Member member) {
+    public static boolean isIdentifiedByAddress(Member member) {
         return ROLES_IDENTIFIED_BY_ADDRESS.contains(member.role());
     }
 }

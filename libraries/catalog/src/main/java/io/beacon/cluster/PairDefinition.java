@@ -97,15 +97,17 @@ public record PairDefinition(
     }
 
     public PairDefinition withPlacement(int newPairId, int newHomePartitionId) {
-return createCopy(newPairId, symbol, newHomePartitionId);
-}
+        return createCopy(newPairId, symbol, newHomePartitionId);
+    }
 
-public PairDefinition withSymbol(String newSymbol) {
-return createCopy(pairId, newSymbol, homePartitionId);
-}
+    public PairDefinition withSymbol(String newSymbol) {
+        return createCopy(pairId, newSymbol, homePartitionId);
+    }
 
-private PairDefinition createCopy(int newPairId, String newSymbol, int newHomePartitionId) {
-return new PairDefinition(newPairId, newSymbol,
+    private PairDefinition createCopy(int newPairId, String newSymbol, int newHomePartitionId) {
+        return new PairDefinition(
+                newPairId,
+                newSymbol,
                 journalGroup,
                 newHomePartitionId,
                 tickSize,

@@ -54,7 +54,8 @@ public final class SecretRotation {
                     computeFingerprint(secret),
                     Base64.getEncoder().encodeToString(runCipher(Cipher.ENCRYPT_MODE, secret, plaintext))));
         }
-        return state.withSecrets(computeFingerprint(secrets.get(0)), wrappedSecrets).addEarlierSecretDigests(registeredDigests)
+        return state.withSecrets(computeFingerprint(secrets.get(0)), wrappedSecrets)
+                .addEarlierSecretDigests(registeredDigests)
                 .revokeUnregisteredRanges(rangeSecrets.size());
     }
 

@@ -36,13 +36,12 @@ public final class Leader {
     public final PairSettingsChanges pairSettings;
     public final PairAdditions pairAdditions;
     public final AccessChanges accessChanges;
-public final RestoreConfirmation restoreConfirmation;
+    public final RestoreConfirmation restoreConfirmation;
     public final PendingRequests requests;
 
     public final LossAcceptances lossAcceptances;
     public final NewestEntries newestEntries;
 
-    
     private final PairSizes pairSizes;
     private final CoordinatorContext context;
     private final RunClock clock;
@@ -64,7 +63,7 @@ public final RestoreConfirmation restoreConfirmation;
         }
         control = new ControlState(log, log.getRecords());
         catalogs = new CatalogKeeper(context, control, log, records, apiKeys, distributeCatalog);
-        
+
         keys = new KeyIssuer(context, log, catalogs, apiKeys);
         placements = new Placements(context, log, log.getRecords(), store, records);
         pairSizes = new PairSizes(context, store, records);
@@ -76,7 +75,7 @@ public final RestoreConfirmation restoreConfirmation;
         pairSettings = new PairSettingsChanges(context);
         pairAdditions = new PairAdditions(context);
         accessChanges = new AccessChanges(context, catalogs, requests);
-restoreConfirmation = new RestoreConfirmation(context, log, catalogs, requests);
+        restoreConfirmation = new RestoreConfirmation(context, log, catalogs, requests);
         lossAcceptances = new LossAcceptances(context, log);
         newestEntries = new NewestEntries(context, log, store, records);
     }
@@ -93,7 +92,7 @@ restoreConfirmation = new RestoreConfirmation(context, log, catalogs, requests);
         pairSettings.advanceChanges();
         pairAdditions.completeAdditions();
         accessChanges.advanceChanges();
-restoreConfirmation.completeRequests();
+        restoreConfirmation.completeRequests();
         if (clock.hasElapsed(slowRoundNanos, SLOW_INTERVAL_MILLIS)) {
             slowRoundNanos = clock.getNanos();
             standbys.reconcileStandbys();

@@ -70,12 +70,12 @@ class CatalogRecoveryTest {
             cluster.restartMembers(Role.COORDINATOR);
         }
         cluster.runMillis(2_000);
-cluster.confirmRestore();
+        cluster.confirmRestore();
         Stream.of(Role.values()).forEach(cluster::restartMembers);
         cluster.waitUntilReady();
 
         assertThat(cluster.getStatus().findPair(pairId).symbol()).isEqualTo("DOGE-USD");
-assertThat(addPair("XRP-USD")).isEqualTo(Catalog.MAX_PAIR_COUNT + 1);
+        assertThat(addPair("XRP-USD")).isEqualTo(Catalog.MAX_PAIR_COUNT + 1);
         assertThat(createKey()).isGreaterThan(validSessionId);
         cluster.completeRequest(admin -> admin.revokeKey(validSessionId));
         assertThat(cluster.gatewayShards.get(0).getCatalog().revokedSessionIds())

@@ -1,10 +1,8 @@
 package io.beacon.coordinator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
@@ -26,8 +24,10 @@ import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -85,7 +85,7 @@ class LateCatalogCopyTest {
         int sessionId = KeyRegistry.FIRST_SESSION_ID + 1;
         Catalog lost = createLostVersion();
         markJournalRestored();
-cluster.confirmRestore();
+        cluster.confirmRestore();
         switch (command) {
             case "revoke" -> cluster.completeRequest(admin -> admin.revokeKey(sessionId));
             case "revoke-after" -> cluster.completeRequest(admin -> admin.revokeKeysAfter(sessionId - 1));
@@ -163,8 +163,7 @@ cluster.confirmRestore();
             cluster.completeRequest(admin -> admin.setAccountDisabled(otherAccountId, true));
         }
 
-        offerCopy(CatalogAdditions.setAccountDisabled(lost, ACCOUNT_ID, false)
-                );
+        offerCopy(CatalogAdditions.setAccountDisabled(lost, ACCOUNT_ID, false));
 
         checkPromise(
                 getCatalog().disabledAccountIds().contains(ACCOUNT_ID),
@@ -184,7 +183,8 @@ cluster.confirmRestore();
 
         assertThat(getCatalog().findPair(1).maxPrice()).isEqualTo(500);
         assertThat(getCatalog().findPair(2).maxQuantity()).isEqualTo(70);
-        assertThat(getCatalog().findPair(1).maxQuantity()).isEqualTo(lost.findPair(1).maxQuantity());
+        assertThat(getCatalog().findPair(1).maxQuantity())
+                .isEqualTo(lost.findPair(1).maxQuantity());
     }
 
     @Test
@@ -234,84 +234,103 @@ cluster.confirmRestore();
     }
 
     @Test
-void shouldSuspendLoginsAcrossTermsUntilTheConfirmation() throws IOException {
-markJournalRestored();
-cluster.restartMembers(Role.COORDINATOR);
-cluster.runMillis(10_000);
+    void shouldSuspendLoginsAcrossTermsUntilTheConfirmation() throws IOException {
+        markJournalRestored();
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.runMillis(10_000);
 
-assertThat(getCatalog().keys().loginsSuspended()).isTrue();
-assertThat(cluster.getStatus().problems()).singleElement().asString().contains("beacon access confirm");
-assertThatThrownBy(() -> addPair("NEW")).hasMessageContaining("beacon access confirm");
+        assertThat(getCatalog().keys().loginsSuspended()).isTrue();
+        assertThat(cluster.getStatus().problems()).singleElement().asString().contains("beacon access confirm");
+        assertThatThrownBy(() -> addPair("NEW")).hasMessageContaining("beacon access confirm");
 
-cluster.completeRequest(AdminService::confirmAccess);
-assertThat(getCatalog().keys().loginsSuspended()).isFalse();
-Stream.of(Role.values()).forEach(cluster::restartMembers);
-cluster.waitUntilReady();
-assertThat(getCatalog().keys().loginsSuspended()).isFalse();
-}
+        cluster.completeRequest(AdminService::confirmAccess);
+        assertThat(getCatalog().keys().loginsSuspended()).isFalse();
+        Stream.of(Role.values()).forEach(cluster::restartMembers);
+        cluster.waitUntilReady();
+        assertThat(getCatalog().keys().loginsSuspended()).isFalse();
+    }
 
-@Test
-void shouldSendNoRestoredCatalogThatAcceptsLogins() throws IOException {
-cluster.fileCatalog.members().forEach(member -> cluster.getProcess(member.getName()).kill());
-List<Catalog> receivedCatalogs = new ArrayList<>();
-Member gateway = cluster.fileCatalog.getMembers(Role.GATEWAY).get(0);
-cluster.world.startProcess(gateway.host(), environment -> cluster.gatewayShards.set(0, new CoordinatorClient(environment, cluster.fileCatalog, gateway, 0, new CoordinatorClient.Listener() {
-@Override
-public void onCatalog(Catalog catalog) {
-receivedCatalogs.add(catalog);
-}
-})));
+    @Test
+    void shouldSendNoRestoredCatalogThatAcceptsLogins() throws IOException {
+        cluster.fileCatalog.members().forEach(member -> cluster.getProcess(member.getName())
+                .kill());
+        List<Catalog> receivedCatalogs = new ArrayList<>();
+        Member gateway = cluster.fileCatalog.getMembers(Role.GATEWAY).get(0);
+        cluster.world.startProcess(
+                gateway.host(),
+                environment -> cluster.gatewayShards.set(
+                        0,
+                        new CoordinatorClient(
+                                environment, cluster.fileCatalog, gateway, 0, new CoordinatorClient.Listener() {
+                                    @Override
+                                    public void onCatalog(Catalog catalog) {
+                                        receivedCatalogs.add(catalog);
+                                    }
+                                })));
 
-markJournalRestored();
+        markJournalRestored();
 
-assertThat(receivedCatalogs).hasSizeGreaterThan(1).allMatch(catalog -> catalog.keys().loginsSuspended());
-}
+        assertThat(receivedCatalogs).hasSizeGreaterThan(1).allMatch(catalog -> catalog.keys()
+                .loginsSuspended());
+    }
 
-@ParameterizedTest
-@ValueSource(strings = {"NEW", "OLD"})
-void shouldNotReuseThePairIdOfACopyThatReturnsAfterTheConfirmation(String addedSymbol) throws IOException {
-Catalog lost = CatalogAdditions.addPair(createLostVersion(), PairDefinition.createDefault(ADDED_PAIR_ID, "OLD", 0, 0));
-markJournalRestored();
-cluster.confirmRestore();
-addPair(addedSymbol);
+    @ParameterizedTest
+    @ValueSource(strings = {"NEW", "OLD"})
+    void shouldNotReuseThePairIdOfACopyThatReturnsAfterTheConfirmation(String addedSymbol) throws IOException {
+        Catalog lost =
+                CatalogAdditions.addPair(createLostVersion(), PairDefinition.createDefault(ADDED_PAIR_ID, "OLD", 0, 0));
+        markJournalRestored();
+        cluster.confirmRestore();
+        addPair(addedSymbol);
 
-offerCopy(lost);
+        offerCopy(lost);
 
-boolean addedAgain = addedSymbol.equals("OLD");
-assertThat(getCatalog().findPair(Catalog.MAX_PAIR_COUNT + 1).symbol()).isEqualTo(addedSymbol);
-assertThat(getCatalog().findPair(ADDED_PAIR_ID).symbol()).isEqualTo(addedAgain ? "RECOVERED-" + ADDED_PAIR_ID : "OLD");
-assertThat(getCatalog().tradingStatusesByPairId()).isEqualTo(addedAgain ? Map.of(ADDED_PAIR_ID, TradingStatus.HALTED) : Map.of());
-}
+        boolean addedAgain = addedSymbol.equals("OLD");
+        assertThat(getCatalog().findPair(Catalog.MAX_PAIR_COUNT + 1).symbol()).isEqualTo(addedSymbol);
+        assertThat(getCatalog().findPair(ADDED_PAIR_ID).symbol())
+                .isEqualTo(addedAgain ? "RECOVERED-" + ADDED_PAIR_ID : "OLD");
+        assertThat(getCatalog().tradingStatusesByPairId())
+                .isEqualTo(addedAgain ? Map.of(ADDED_PAIR_ID, TradingStatus.HALTED) : Map.of());
+    }
 
-@Test
-void shouldImportRestrictionsAfterTheConfirmationExceptWhereALaterCommandLiftedThem() throws IOException {
-Catalog lost = createLostVersion();
-markJournalRestored();
-cluster.confirmRestore();
-cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, false));
-cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.OPEN));
+    @Test
+    void shouldImportRestrictionsAfterTheConfirmationExceptWhereALaterCommandLiftedThem() throws IOException {
+        Catalog lost = createLostVersion();
+        markJournalRestored();
+        cluster.confirmRestore();
+        cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, false));
+        cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.OPEN));
 
-offerCopy(lost.withRevokedSessions(List.of(5)).withDisabledAccounts(List.of(ACCOUNT_ID, 8))
-.withTradingStatuses(Map.of(1, TradingStatus.HALTED, 2, TradingStatus.HALTED), Map.of(1, lost.version(), 2, lost.version())));
+        offerCopy(lost.withRevokedSessions(List.of(5))
+                .withDisabledAccounts(List.of(ACCOUNT_ID, 8))
+                .withTradingStatuses(
+                        Map.of(1, TradingStatus.HALTED, 2, TradingStatus.HALTED),
+                        Map.of(1, lost.version(), 2, lost.version())));
 
-assertThat(getCatalog().revokedSessionIds()).containsExactly(5);
-assertThat(getCatalog().disabledAccountIds()).containsExactly(8);
-assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.OPEN);
-assertThat(cluster.getLog(2).tradingStatus).isEqualTo(TradingStatus.HALTED);
-assertThat(cluster.getStatus().problems()).isEmpty();
-}
+        assertThat(getCatalog().revokedSessionIds()).containsExactly(5);
+        assertThat(getCatalog().disabledAccountIds()).containsExactly(8);
+        assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.OPEN);
+        assertThat(cluster.getLog(2).tradingStatus).isEqualTo(TradingStatus.HALTED);
+        assertThat(cluster.getStatus().problems()).isEmpty();
+    }
 
-/** Marks the disks as `journal restore` does, and waits until the leader has recorded that. */
-private void markJournalRestored() throws IOException {
-for (Member replica : cluster.fileCatalog.getMembers(Role.JOURNAL)) {
-cluster.world.getHost(replica.host()).getDisk().openDisk().openFile("journal/wal/restored").close();
-}
-cluster.restartMembers(Role.JOURNAL);
-cluster.restartMembers(Role.COORDINATOR);
-cluster.waitUntil("a lost range", () -> !getCatalog().keys().lostRanges().isEmpty());
-}
+    /** Marks the disks as `journal restore` does, and waits until the leader has recorded that. */
+    private void markJournalRestored() throws IOException {
+        for (Member replica : cluster.fileCatalog.getMembers(Role.JOURNAL)) {
+            cluster.world
+                    .getHost(replica.host())
+                    .getDisk()
+                    .openDisk()
+                    .openFile("journal/wal/restored")
+                    .close();
+        }
+        cluster.restartMembers(Role.JOURNAL);
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.waitUntil(
+                "a lost range", () -> !getCatalog().keys().lostRanges().isEmpty());
+    }
 
-private static AddMembersRequest createGatewayRequest(String host) {
+    private static AddMembersRequest createGatewayRequest(String host) {
         return new AddMembersRequest(Role.GATEWAY, List.of(new Address(host, 9_000)), false);
     }
 

@@ -48,7 +48,8 @@ class PairSettingsMergeTest {
         PairDefinition changed = new PairSettings(200L, null, null, null, null, 5L, null, null)
                 .applyTo(file.pairs().get(1), 2);
 
-        ClusterFileChanges merge = mergeFile(file.withPairs(List.of(file.pairs().get(0), changed)), "{max_price_ticks: 100}");
+        ClusterFileChanges merge =
+                mergeFile(file.withPairs(List.of(file.pairs().get(0), changed)), "{max_price_ticks: 100}");
 
         assertThat(merge.conflicts()).isEmpty();
         assertThat(merge.catalog().getTradingPairs()).containsExactly(changed);

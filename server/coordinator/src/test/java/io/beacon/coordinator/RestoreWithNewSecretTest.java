@@ -27,7 +27,7 @@ class RestoreWithNewSecretTest {
         restores.forEach(Runnable::run);
         cluster.restartMembers(Role.JOURNAL);
         cluster.restartMembers(Role.COORDINATOR);
-cluster.confirmRestore();
+        cluster.confirmRestore();
 
         assertThat(cluster.gatewayShards.get(0).getCatalog().keys().secretFingerprint())
                 .isEqualTo(new ApiKeys(OTHER_SECRET).computeClusterFingerprint());

@@ -1,6 +1,5 @@
 package io.beacon.coordinator;
 
-import io.beacon.coordinator.admin.ClusterStatus;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.ReleasedCatalogLog;
@@ -116,7 +116,11 @@ class RestoredCatalogTest {
         cluster.runMillis(10_000);
 
         String problems = cluster.callAdmin(AdminService::getStatus).problems().toString();
-        assertThat(problems).contains(omitsGroup ? "OTHER: journal group 1 has lost committed entries" : "[" + ClusterStatus.SUSPENDED_LOGINS_PROBLEM + "]");
+        assertThat(problems)
+                .contains(
+                        omitsGroup
+                                ? "OTHER: journal group 1 has lost committed entries"
+                                : "[" + ClusterStatus.SUSPENDED_LOGINS_PROBLEM + "]");
     }
 
     @Test

@@ -277,10 +277,13 @@ public final class ScriptedCluster {
         return new Catalog(0, members, pairs, 1, List.of(), List.of());
     }
 
-/** Waits for the suspension of logins that follows a restore, and ends it. */
-public void confirmRestore() {
-waitUntil("suspended logins", () -> findLeader() != null && getStatus().problems().equals(List.of(ClusterStatus.SUSPENDED_LOGINS_PROBLEM)));
-completeRequest(AdminService::confirmAccess);
-waitUntilReady();
-}
+    /** Waits for the suspension of logins that follows a restore, and ends it. */
+    public void confirmRestore() {
+        waitUntil(
+                "suspended logins",
+                () -> findLeader() != null
+                        && getStatus().problems().equals(List.of(ClusterStatus.SUSPENDED_LOGINS_PROBLEM)));
+        completeRequest(AdminService::confirmAccess);
+        waitUntilReady();
+    }
 }

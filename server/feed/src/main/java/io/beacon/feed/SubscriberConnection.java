@@ -1,9 +1,9 @@
 package io.beacon.feed;
 
-import io.beacon.cluster.AccessLists;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.protocol.MessageBuffer;
@@ -166,11 +166,11 @@ final class SubscriberConnection implements ConnectionHandler {
 
     void disconnectIfRevoked() {
         AccessLists lists = server.streams.getLinks().getAccessLists();
-if (identity != null && lists.isRevoked(identity.sessionId())) {
+        if (identity != null && lists.isRevoked(identity.sessionId())) {
             disconnect(DisconnectReason.KEY_REVOKED, false, "the key is revoked: sessionId=" + identity.sessionId());
         } else if (identity != null && lists.loginsSuspended()) {
-disconnect(DisconnectReason.UNAVAILABLE, true, AccessLists.SUSPENSION_REASON);
-}
+            disconnect(DisconnectReason.UNAVAILABLE, true, AccessLists.SUSPENSION_REASON);
+        }
     }
 
     private void requestPairList() {

@@ -120,9 +120,10 @@ public final class FixGateway {
         if (access.isRevoked(sessionId)) {
             throw new LogonHandler.LogonException("KEY_REVOKED retryable=false: sessionId=" + sessionId, true);
         }
-if (access.loginsSuspended()) {
-throw new LogonHandler.LogonException("UNAVAILABLE retryable=true: " + AccessLists.SUSPENSION_REASON, false);
-}
+        if (access.loginsSuspended()) {
+            throw new LogonHandler.LogonException(
+                    "UNAVAILABLE retryable=true: " + AccessLists.SUSPENSION_REASON, false);
+        }
     }
 
     private final class Logons implements LogonHandler {

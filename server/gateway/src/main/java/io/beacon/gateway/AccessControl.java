@@ -11,7 +11,7 @@ final class AccessControl {
 
     private IntPredicate disabled = accountId -> false;
     private IntPredicate revoked = sessionId -> false;
-private boolean loginsSuspended;
+    private boolean loginsSuspended;
 
     AccessControl(ApiKeys apiKeys) {
         this.apiKeys = apiKeys;
@@ -20,7 +20,7 @@ private boolean loginsSuspended;
     void updateLists(AccessLists lists) {
         revoked = lists.createRevocationPredicate();
         disabled = lists.createDisabledAccountPredicate();
-loginsSuspended = lists.loginsSuspended();
+        loginsSuspended = lists.loginsSuspended();
     }
 
     ApiKeys.@Nullable Identity authenticateKey(String apiKey) {
@@ -32,10 +32,10 @@ loginsSuspended = lists.loginsSuspended();
     }
 
     boolean areLoginsSuspended() {
-return loginsSuspended;
-}
+        return loginsSuspended;
+    }
 
-boolean isSessionRevoked(int sessionId) {
+    boolean isSessionRevoked(int sessionId) {
         return revoked.test(sessionId);
     }
 

@@ -1,8 +1,8 @@
 package io.beacon.gateway;
 
-import io.beacon.cluster.AccessLists;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.protocol.Records;
@@ -362,8 +362,8 @@ public final class Session {
         if (isAuthenticated() && manager.getAccessControl().isSessionRevoked(sessionId)) {
             disconnect(DisconnectReason.KEY_REVOKED, "apiKey is revoked: sessionId=" + sessionId);
         } else if (isAuthenticated() && manager.getAccessControl().areLoginsSuspended()) {
-disconnect(DisconnectReason.UNAVAILABLE, AccessLists.SUSPENSION_REASON);
-}
+            disconnect(DisconnectReason.UNAVAILABLE, AccessLists.SUSPENSION_REASON);
+        }
     }
 
     void onTick() {

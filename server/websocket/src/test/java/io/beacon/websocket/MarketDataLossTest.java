@@ -192,7 +192,8 @@ class MarketDataLossTest {
         venue.catalog.getMembers(Role.FEED).forEach(feedFault);
         venue.runForMillis(3000);
         var unused = venue.callAdmin(AdminService::acceptJournalLoss);
-        venue.waitUntil(() -> venue.callAdmin(AdminService::getStatus).problems().stream().anyMatch(problem -> problem.contains("beacon access confirm")));
+        venue.waitUntil(() -> venue.callAdmin(AdminService::getStatus).problems().stream()
+                .anyMatch(problem -> problem.contains("beacon access confirm")));
         var unusedConfirmation = venue.callAdmin(AdminService::confirmAccess);
         venue.waitUntil(() -> venue.callAdmin(admin -> admin.getStatus().ready()));
         return view;

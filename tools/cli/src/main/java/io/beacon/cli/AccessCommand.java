@@ -9,27 +9,34 @@ import picocli.CommandLine.Mixin;
 
 @Command(name = "access", description = "Review and confirm the keys and disabled accounts after a restore.")
 final class AccessCommand {
-@Command(name = "show", description = "Print whether logins are suspended, the key counts and the disabled accounts.")
-int printAccess(@Mixin AdminOptions options) {
-return options.runRequest(AdminClient::getAccessSummary, AccessCommand::formatSummary);
-}
+    @Command(
+            name = "show",
+            description = "Print whether logins are suspended, the key counts and the disabled accounts.")
+    int printAccess(@Mixin AdminOptions options) {
+        return options.runRequest(AdminClient::getAccessSummary, AccessCommand::formatSummary);
+    }
 
-@Command(name = "confirm", description = "Accept logins again, with the current keys and disabled accounts.")
-int confirmAccess(@Mixin AdminOptions options) {
-return options.runRequest(AdminClient::confirmAccess);
-}
+    @Command(name = "confirm", description = "Accept logins again, with the current keys and disabled accounts.")
+    int confirmAccess(@Mixin AdminOptions options) {
+        return options.runRequest(AdminClient::confirmAccess);
+    }
 
-private static String formatSummary(AccessSummary summary) {
-List<String> ranges = summary.unregisteredRanges().stream().map(range -> "sessions " + range.first() + " to " + (range.limit() - 1)).toList();
-return String.join("\n",
-"Logins:            " + (summary.loginsSuspended() ? "suspended until `beacon access confirm`" : "accepted"),
-"Registered keys:   " + summary.validKeyCount() + " valid, " + summary.revokedKeyCount() + " revoked (`beacon key list`)",
-"Unregistered keys: " + formatList(ranges),
-"Disabled accounts: " + formatList(summary.disabledAccountIds()),
-"Copies not seen:   " + formatList(summary.outdatedMembers()));
-}
+    private static String formatSummary(AccessSummary summary) {
+        List<String> ranges = summary.unregisteredRanges().stream()
+                .map(range -> "sessions " + range.first() + " to " + (range.limit() - 1))
+                .toList();
+        return String.join(
+                "\n",
+                "Logins:            "
+                        + (summary.loginsSuspended() ? "suspended until `beacon access confirm`" : "accepted"),
+                "Registered keys:   " + summary.validKeyCount() + " valid, " + summary.revokedKeyCount()
+                        + " revoked (`beacon key list`)",
+                "Unregistered keys: " + formatList(ranges),
+                "Disabled accounts: " + formatList(summary.disabledAccountIds()),
+                "Copies not seen:   " + formatList(summary.outdatedMembers()));
+    }
 
-private static String formatList(List<?> values) {
-return values.isEmpty() ? "none" : values.stream().map(String::valueOf).collect(Collectors.joining(", "));
-}
+    private static String formatList(List<?> values) {
+        return values.isEmpty() ? "none" : values.stream().map(String::valueOf).collect(Collectors.joining(", "));
+    }
 }

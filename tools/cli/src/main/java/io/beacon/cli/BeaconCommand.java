@@ -27,7 +27,7 @@ import picocli.CommandLine.ScopeType;
             UpgradeCommand.class,
             TlsCommand.class,
             AccountCommand.class,
-AccessCommand.class,
+            AccessCommand.class,
             ExportCommand.class,
             VerifyCommand.class,
             ReplayCommand.class,

@@ -108,7 +108,8 @@ final class BenchCommand implements Callable<Integer> {
     static Report runScenario(Scenario scenario, BenchOptions options, PrintWriter output)
             throws IOException, InterruptedException {
         output.printf("%s, seed %d. %s%n", options.scenarioName(), options.seed(), scenario.description);
-        Report report = new BenchRun(scenario, options, output::println).runScenario(NodeRole::validateSettings, ScannedOutcomeReader::new);
+        Report report = new BenchRun(scenario, options, output::println)
+                .runScenario(NodeRole::validateSettings, ScannedOutcomeReader::new);
         OutputDirectory directory = new OutputDirectory(options.outputDirectory());
         output.printf(
                 "%n%sReport: %s%nCharts: %s%n",

@@ -93,9 +93,10 @@ final class ClusterCommand {
         getOutput().println("Gateways: " + formatClientAddresses(file, Role.GATEWAY));
         getOutput().println("Feeds:    " + formatClientAddresses(file, Role.FEED));
         getOutput().println("Console:  " + file.formatConsoleUrl());
-if (String.valueOf(new AdminClient(file).getNotReadyReason()).contains(ClusterStatus.SUSPENDED_LOGINS_PROBLEM)) {
-getOutput().println("Next:     " + ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
-}
+        if (String.valueOf(new AdminClient(file).getNotReadyReason())
+                .contains(ClusterStatus.SUSPENDED_LOGINS_PROBLEM)) {
+            getOutput().println("Next:     " + ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
+        }
     }
 
     /** Waits until the members are ready. Throws IllegalStateException as soon as isObsolete is true. */

@@ -1,12 +1,12 @@
 package io.beacon.cli;
 
-import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.SecretFiles;
 import io.beacon.cluster.SecretRotation;
+import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.catalog.CatalogDecoder;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.journal.archive.ArchiveDirectories;
@@ -211,7 +211,9 @@ final class JournalArchiveCommands {
                 manifests.put(member.getName(), restore.restoreReplica(member, file.getDataDirectory(member)));
             }
             json.printResult(
-                    manifests, results -> formatLines(results, result -> "restored " + formatManifest(result)) + "\nAfter the start, " + ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
+                    manifests,
+                    results -> formatLines(results, result -> "restored " + formatManifest(result))
+                            + "\nAfter the start, " + ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
             return ExitCode.OK;
         }
 

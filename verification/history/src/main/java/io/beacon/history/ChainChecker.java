@@ -31,7 +31,8 @@ final class ChainChecker {
             int pairId,
             int sessionId,
             @Nullable RecordedSession session,
-StreamExtent extent, Findings findings,
+            StreamExtent extent,
+            Findings findings,
             List<ChainSegment> failedSegments) {
         this.pairId = pairId;
         this.sessionId = sessionId;

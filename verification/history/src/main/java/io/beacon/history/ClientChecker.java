@@ -71,7 +71,8 @@ final class ClientChecker {
             case PROTOCOL_VIOLATION ->
                 violations.addViolation(
                         ViolationKind.INVALID_FRAME, "the client discarded a frame: %s; %s", client, record.getText());
-            case JOURNAL_END -> getDeliveries(record.getPairId()).lastOwedSequence = record.getLong(HistoryRecord.SEQUENCE_OFFSET);
+            case JOURNAL_END ->
+                getDeliveries(record.getPairId()).lastOwedSequence = record.getLong(HistoryRecord.SEQUENCE_OFFSET);
             case LOGIN, DISCONNECT, STREAM_OUTCOME -> {}
         }
     }

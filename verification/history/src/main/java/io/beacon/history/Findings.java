@@ -46,6 +46,8 @@ final class Findings {
                         getCount(Counter.OUTCOMES),
                         getCount(Counter.REPLAYED_OUTCOMES),
                         getCount(Counter.TRADES),
-                        getCount(Counter.DUPLICATE_ENTRIES), getCount(Counter.JOURNAL_ONLY_OUTCOMES), getCount(Counter.WAITING_CHAINS)));
+                        getCount(Counter.DUPLICATE_ENTRIES),
+                        getCount(Counter.JOURNAL_ONLY_OUTCOMES),
+                        getCount(Counter.WAITING_CHAINS)));
     }
 }

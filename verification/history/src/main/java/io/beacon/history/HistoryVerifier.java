@@ -84,7 +84,11 @@ public final class HistoryVerifier {
         // The longest replay determines the total time, so it starts first.
         List<CompletableFuture<Findings>> replayTasks = streamBlocksByPairId.entrySet().stream()
                 .sorted(Comparator.comparingInt(pair -> -pair.getValue().size()))
-                .map(pair -> startTask(() -> new ReplayChecker(pair.getKey(), pair.getValue(), !hasJournalCopy || journalPairIds.contains(pair.getKey())).replayStream()))
+                .map(pair -> startTask(() -> new ReplayChecker(
+                                pair.getKey(),
+                                pair.getValue(),
+                                !hasJournalCopy || journalPairIds.contains(pair.getKey()))
+                        .replayStream()))
                 .toList();
         clientTasks.forEach(task -> addClients(task.join()));
         checkStreams();

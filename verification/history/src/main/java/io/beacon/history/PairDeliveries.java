@@ -9,7 +9,8 @@ final class PairDeliveries {
     final List<ChainSegment> segments = new ArrayList<>();
     final Emissions emissions = new Emissions();
     /** The sequence of the pair's JOURNAL_END record, if it has one. */
-    @Nullable Long lastOwedSequence;
+    @Nullable
+    Long lastOwedSequence;
 
     void addAll(PairDeliveries other) {
         segments.addAll(other.segments);

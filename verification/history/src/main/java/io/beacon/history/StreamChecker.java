@@ -28,8 +28,12 @@ final class StreamChecker {
 
     /** blocks must be in the order in which each writer stored them. */
     StreamChecker(
-            int pairId, List<StoredBlock> blocks, PairDeliveries deliveries, Map<Integer, RecordedSession> sessions, StreamExtent extent) {
- this.extent = extent;
+            int pairId,
+            List<StoredBlock> blocks,
+            PairDeliveries deliveries,
+            Map<Integer, RecordedSession> sessions,
+            StreamExtent extent) {
+        this.extent = extent;
         this.pairId = pairId;
         this.blocks = blocks;
         this.deliveries = deliveries;

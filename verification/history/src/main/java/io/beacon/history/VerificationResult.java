@@ -37,7 +37,9 @@ public record VerificationResult(long violationCount, List<PromiseResult> promis
             long outcomeCount,
             long replayedOutcomeCount,
             long tradeCount,
-            long duplicateEntryCount, long journalOnlyOutcomeCount, long waitingChainCount) {}
+            long duplicateEntryCount,
+            long journalOnlyOutcomeCount,
+            long waitingChainCount) {}
 
     public boolean isPassed() {
         return violationCount == 0 && counts.unresolvedCommandCount() == 0;
@@ -84,8 +86,8 @@ public record VerificationResult(long violationCount, List<PromiseResult> promis
         }
         String labelWithoutViolation = isComplete() ? "pass" : "n/a ";
         for (PromiseResult promise : promises) {
-            text.append(
-                    String.format("%s  %s%n", promise.violationCount() == 0 ? labelWithoutViolation : "FAIL", promise.description()));
+            text.append(String.format(
+                    "%s  %s%n", promise.violationCount() == 0 ? labelWithoutViolation : "FAIL", promise.description()));
             for (Violation violation : promise.violations()) {
                 text.append(String.format("        %s: %s%n", violation.kind(), violation.message()));
             }
@@ -100,7 +102,7 @@ public record VerificationResult(long violationCount, List<PromiseResult> promis
                         isPassed() ? "PASSED" : "FAILED",
                         violationCount,
                         counts.unresolvedCommandCount(),
- isComplete() ? "" : "; the recording is incomplete, so the promises are not verified"))
+                        isComplete() ? "" : "; the recording is incomplete, so the promises are not verified"))
                 .toString();
     }
 }

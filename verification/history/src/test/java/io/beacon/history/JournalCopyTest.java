@@ -120,7 +120,9 @@ class JournalCopyTest extends ViolationTestBase {
                 if (!isStream || event.getOutcome().sequence() <= lastSubscriberSequence) {
                     event.writeTo(List.of(process));
                 }
-                if (isStream && event.getOutcome().sequence() <= (event.pairId == 1 ? lastJournalSequence : Long.MAX_VALUE)) {
+                if (isStream
+                        && event.getOutcome().sequence()
+                                <= (event.pairId == 1 ? lastJournalSequence : Long.MAX_VALUE)) {
                     event.writeTo(List.of(journal));
                 }
             }

@@ -157,7 +157,7 @@ class LostEntriesTest {
         restoreJournal(member -> member.role() == Role.COORDINATOR || member.equals(feed));
         assertStopped();
         run.cluster.callAdmin(AdminService::acceptJournalLoss);
-run.confirmRestore();
+        run.confirmRestore();
         placeOrders(NEW_ORDER_ID, 4);
         run.cluster
                 .catalog
@@ -392,40 +392,41 @@ run.confirmRestore();
         Member absent = run.cluster.getMember(Role.COORDINATOR, 1);
         run.world.runFor(3 * SECOND);
         CreatedKey revokedKey = createKey();
-run.world.runFor(3 * SECOND);
-oldImages = copyJournals();
-CreatedKey lostKey = createKey();
+        run.world.runFor(3 * SECOND);
+        oldImages = copyJournals();
+        CreatedKey lostKey = createKey();
         completeRequest(admin -> admin.revokeKey(revokedKey.sessionId()));
         run.world.runFor(3 * SECOND);
         run.injectFault(absent, NodeFault.PAUSE, ABSENCE_NANOS);
 
         restoreAndConfirmBackup(absent::equals);
         assertThat(isSessionRevoked(lostKey)).isTrue();
-assertThat(isKeyValid(revokedKey)).isTrue();
+        assertThat(isKeyValid(revokedKey)).isTrue();
         run.world.runFor(ABSENCE_NANOS);
 
         assertThat(isSessionRevoked(revokedKey)).isTrue();
         assertThat(isSessionRevoked(lostKey)).isTrue();
-}
+    }
 
-@Test
-void shouldAdmitNoTraderOrSubscriberUntilTheRestoreIsConfirmed() throws IOException {
-placeOrders(LOST_ORDER_ID, 4);
-oldImages = copyJournals();
-restoreBackup(member -> false);
-List<Long> clientOrderIds = new ArrayList<>();
-List<String> terminations = new ArrayList<>();
-startSubscriber(clientOrderIds, terminations);
-Trader trader = run.simulation.workload.startTrader(run.trader.identity);
+    @Test
+    void shouldAdmitNoTraderOrSubscriberUntilTheRestoreIsConfirmed() throws IOException {
+        placeOrders(LOST_ORDER_ID, 4);
+        oldImages = copyJournals();
+        restoreBackup(member -> false);
+        List<Long> clientOrderIds = new ArrayList<>();
+        List<String> terminations = new ArrayList<>();
+        startSubscriber(clientOrderIds, terminations);
+        Trader trader = run.simulation.workload.startTrader(run.trader.identity);
 
-assertThat(run.world.runUntil(trader::canSend, 10 * SECOND)).isFalse();
-assertThat(clientOrderIds).isEmpty();
-assertThat(run.simulation.findClusterProblem()).contains("beacon access confirm");
+        assertThat(run.world.runUntil(trader::canSend, 10 * SECOND)).isFalse();
+        assertThat(clientOrderIds).isEmpty();
+        assertThat(run.simulation.findClusterProblem()).contains("beacon access confirm");
 
-run.confirmRestore();
-assertThat(run.world.runUntil(() -> trader.canSend() && clientOrderIds.size() == 4, 10 * SECOND)).isTrue();
-assertThat(terminations).isEmpty();
-}
+        run.confirmRestore();
+        assertThat(run.world.runUntil(() -> trader.canSend() && clientOrderIds.size() == 4, 10 * SECOND))
+                .isTrue();
+        assertThat(terminations).isEmpty();
+    }
 
     /** Empties every other member's disk, and marks the journals as `journal restore` does. */
     private void restoreBackup(Predicate<Member> keepsDisk) throws IOException {
@@ -443,11 +444,11 @@ assertThat(terminations).isEmpty();
             }
         }
         run.world.runFor(20 * SECOND);
-}
+    }
 
-private void restoreAndConfirmBackup(Predicate<Member> keepsDisk) throws IOException {
-restoreBackup(keepsDisk);
-run.confirmRestore();
+    private void restoreAndConfirmBackup(Predicate<Member> keepsDisk) throws IOException {
+        restoreBackup(keepsDisk);
+        run.confirmRestore();
     }
 
     private CreatedKey createKey() {
@@ -570,7 +571,7 @@ run.confirmRestore();
 
     private void acceptLoss() {
         var result = run.cluster.callAdmin(AdminService::acceptJournalLoss);
-run.confirmRestore();
+        run.confirmRestore();
         run.simulation.waitUntilReady();
         assertThat(result.join().message()).contains("PAIR-1: lastLostSequence=");
     }

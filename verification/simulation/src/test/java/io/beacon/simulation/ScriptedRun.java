@@ -1,12 +1,12 @@
 package io.beacon.simulation;
 
-import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
-import io.beacon.coordinator.api.AdminService;
 import static io.beacon.simulation.Choices.MILLISECOND;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
 import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.history.VerificationResult;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.EntryType;
@@ -157,15 +157,19 @@ final class ScriptedRun {
         });
     }
 
-/** Runs `beacon access confirm` as soon as the leader has recorded the restore or the accepted loss. */
-void confirmRestore() {
-simulation.waitUntil("suspended logins", () -> {
-AccessSummary summary = cluster.callAdmin(AdminService::getAccessSummary);
-return summary != null && summary.loginsSuspended() && cluster.callAdmin(AdminService::confirmAccess) != null ? null : "the leader has not accepted the confirmation";
-});
-simulation.waitUntil("the confirmation", () -> {
-AccessSummary summary = cluster.callAdmin(AdminService::getAccessSummary);
-return summary != null && !summary.loginsSuspended() ? null : "it is not committed";
-});
-}
+    /** Runs `beacon access confirm` as soon as the leader has recorded the restore or the accepted loss. */
+    void confirmRestore() {
+        simulation.waitUntil("suspended logins", () -> {
+            AccessSummary summary = cluster.callAdmin(AdminService::getAccessSummary);
+            return summary != null
+                            && summary.loginsSuspended()
+                            && cluster.callAdmin(AdminService::confirmAccess) != null
+                    ? null
+                    : "the leader has not accepted the confirmation";
+        });
+        simulation.waitUntil("the confirmation", () -> {
+            AccessSummary summary = cluster.callAdmin(AdminService::getAccessSummary);
+            return summary != null && !summary.loginsSuspended() ? null : "it is not committed";
+        });
+    }
 }

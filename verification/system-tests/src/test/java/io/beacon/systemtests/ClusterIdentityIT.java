@@ -156,10 +156,10 @@ class ClusterIdentityIT {
             setList(cluster.file, "restored_journals", addresses);
             runCommand(cluster.file, "journal", "restore", backup);
             assertThat(runCommand(cluster.file, "cluster", "start")).contains("beacon access confirm");
-assertThat(runCommand(cluster.file, "access", "show")).contains("suspended");
-runCommand(cluster.file, "access", "confirm");
+            assertThat(runCommand(cluster.file, "access", "show")).contains("suspended");
+            runCommand(cluster.file, "access", "confirm");
 
-Catalog restored = cluster.admin.getCatalog();
+            Catalog restored = cluster.admin.getCatalog();
             assertThat(restored.getMembers(Role.JOURNAL))
                     .map(replica -> replica.getInternalAddress().toString())
                     .isEqualTo(addresses);

@@ -42,7 +42,8 @@ class DrainTimeoutIT {
         assertThat(result.exitCode()).as(result.output()).isZero();
         assertThat(result.output()).contains("drain timeout", "came only from the journal");
         assertThat(getVerifiedCount(readReport(), "journal_only_outcome_count")).isPositive();
-        assertThat(runCommand("verify", directory.resolve("output").toString()).exitCode()).isZero();
+        assertThat(runCommand("verify", directory.resolve("output").toString()).exitCode())
+                .isZero();
     }
 
     @Test
@@ -64,6 +65,7 @@ class DrainTimeoutIT {
     }
 
     private JsonNode readReport() throws IOException {
-        return new ObjectMapper().readTree(directory.resolve("output/report.json").toFile());
+        return new ObjectMapper()
+                .readTree(directory.resolve("output/report.json").toFile());
     }
 }

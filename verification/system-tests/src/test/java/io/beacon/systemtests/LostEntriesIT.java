@@ -100,7 +100,7 @@ class LostEntriesIT {
                             .output())
                     .contains("BTC-USD: lastLostSequence=", "beacon access confirm");
 
-cluster.confirmRestore();
+            cluster.confirmRestore();
             placeOrders(cluster, apiKey, 21, 22, 23, 24);
             assertThat(readOrderIds(cluster, apiKey, 6)).containsExactly(1L, 2L, 21L, 22L, 23L, 24L);
             assertThat(cluster.runReplay("BTC-USD").exitCode()).isZero();

@@ -56,8 +56,10 @@ class OldJournalDisksIT {
                         .contains("has lost committed entries");
             }
 
-            assertThat(TestCommands.runCommand(cluster.file, "journal", "accept-loss").exitCode()).isZero();
-cluster.confirmRestore();
+            assertThat(TestCommands.runCommand(cluster.file, "journal", "accept-loss")
+                            .exitCode())
+                    .isZero();
+            cluster.confirmRestore();
             cluster.processes.stop();
             cluster.start();
         }

@@ -110,7 +110,7 @@ class StoredDataIT {
                     "restore",
                     directory.resolve(StoredDataFixture.BACKUP_DIRECTORY).toString());
             assertThat(restore.exitCode()).as(restore.output()).isZero();
-assertThat(restore.output()).contains("beacon access confirm");
+            assertThat(restore.output()).contains("beacon access confirm");
             cluster.confirmRestore();
             checkPairs(cluster, expected);
             checkFixSession(cluster, expected.fixSession());

@@ -1,11 +1,12 @@
 package io.beacon.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.beacon.coordinator.admin.ClusterStatus;
+
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.launcher.LocalCluster;
 import io.beacon.runtime.Address;
 import io.beacon.systemtests.TestCommands.CommandResult;
@@ -37,18 +38,22 @@ final class TestCluster implements AutoCloseable {
     }
 
     /** Starts the stopped members, requires that only the confirmation of a restore is missing, and confirms it. */
-void confirmRestore() {
-processes.start();
-processes.awaitReady(() -> {
-String reason = String.valueOf(admin.getNotReadyReason());
-return reason.equals(ClusterStatus.SUSPENDED_LOGINS_PROBLEM) ? null : "expected suspended logins: problems=" + reason;
-}, Duration.ofMinutes(3));
-CommandResult result = TestCommands.runCommand(file, "access", "confirm");
-assertThat(result.exitCode()).as(result.output()).isZero();
-start();
-}
+    void confirmRestore() {
+        processes.start();
+        processes.awaitReady(
+                () -> {
+                    String reason = String.valueOf(admin.getNotReadyReason());
+                    return reason.equals(ClusterStatus.SUSPENDED_LOGINS_PROBLEM)
+                            ? null
+                            : "expected suspended logins: problems=" + reason;
+                },
+                Duration.ofMinutes(3));
+        CommandResult result = TestCommands.runCommand(file, "access", "confirm");
+        assertThat(result.exitCode()).as(result.output()).isZero();
+        start();
+    }
 
-List<Member> getMembers(Role role) {
+    List<Member> getMembers(Role role) {
         return file.getCatalog().getMembers(role);
     }
 

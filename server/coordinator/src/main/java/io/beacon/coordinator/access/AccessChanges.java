@@ -1,9 +1,5 @@
 package io.beacon.coordinator.access;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.UnaryOperator;
-import io.beacon.coordinator.catalog.CommandHistory.CommandType;
-import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Role;
@@ -14,12 +10,15 @@ import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.api.PendingRequests;
 import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.CatalogKeeper;
+import io.beacon.coordinator.catalog.CommandHistory.Command;
+import io.beacon.coordinator.catalog.CommandHistory.CommandType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores each revocation, and each change of an account, as a new revision of the catalog's access lists. It responds once
@@ -125,7 +124,8 @@ public final class AccessChanges {
             UnaryOperator<Catalog> change, int accountId, boolean denied, String message) {
         CompletableFuture<Acknowledgement> result = requests.addRequest("the journal, and the owner of every pair");
         AtomicBoolean committed = new AtomicBoolean();
-        storeRevision(denied ? null : new Command(CommandType.ENABLE_ACCOUNT, accountId), change, () -> committed.set(true));
+        storeRevision(
+                denied ? null : new Command(CommandType.ENABLE_ACCOUNT, accountId), change, () -> committed.set(true));
         changes.add(new Change(
                 catalogs.getLatest().keys().accessRevision(), committed, accountId, denied, result, message));
         return result;
@@ -133,11 +133,12 @@ public final class AccessChanges {
 
     /** Unchanged lists get a new revision too, so that no earlier report confirms a repeated request. */
     private void storeRevision(@Nullable Command command, UnaryOperator<Catalog> change, Runnable onCommitted) {
-UnaryOperator<Catalog> revisedChange = catalog -> {
-Catalog changed = change.apply(catalog);
-return changed.withKeys(changed.keys().withAccessRevision(changed.version()));
-};
-catalogs.storeCommand(command, revisedChange, streamPairRevisions().max().orElse(0), onCommitted);
+        UnaryOperator<Catalog> revisedChange = catalog -> {
+            Catalog changed = change.apply(catalog);
+            return changed.withKeys(changed.keys().withAccessRevision(changed.version()));
+        };
+        catalogs.storeCommand(
+                command, revisedChange, streamPairRevisions().max().orElse(0), onCommitted);
     }
 
     /** Returns the highest revision that is in effect on every trading pair and running gateway. */

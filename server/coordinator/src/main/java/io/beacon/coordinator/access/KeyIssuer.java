@@ -32,14 +32,13 @@ public final class KeyIssuer {
     private final RandomGenerator nonceSource;
     private final CatalogLog log;
     private final CatalogKeeper catalogs;
-    
+
     private final JournalLosses losses;
     private final ApiKeys apiKeys;
     private long limitUpdateNanos = RunClock.NEVER;
 
-    public KeyIssuer(
-            CoordinatorContext context, CatalogLog log, CatalogKeeper catalogs,  ApiKeys apiKeys) {
-        
+    public KeyIssuer(CoordinatorContext context, CatalogLog log, CatalogKeeper catalogs, ApiKeys apiKeys) {
+
         losses = context.losses;
         clock = context.clock;
         nonceSource = context.keyNonceSource;

@@ -17,58 +17,74 @@ import java.util.function.IntPredicate;
 
 /** The operator's review of the keys and disabled accounts after a restore, which ends the suspension of logins. */
 public final class RestoreConfirmation {
-private record CommittedRequest(long version, CompletableFuture<Acknowledgement> result) {}
+    private record CommittedRequest(long version, CompletableFuture<Acknowledgement> result) {}
 
-private final CoordinatorContext context;
-private final CatalogLog log;
-private final CatalogKeeper catalogs;
-private final PendingRequests requests;
-private final ArrayDeque<CommittedRequest> committedRequests = new ArrayDeque<>();
+    private final CoordinatorContext context;
+    private final CatalogLog log;
+    private final CatalogKeeper catalogs;
+    private final PendingRequests requests;
+    private final ArrayDeque<CommittedRequest> committedRequests = new ArrayDeque<>();
 
-public RestoreConfirmation(CoordinatorContext context, CatalogLog log, CatalogKeeper catalogs, PendingRequests requests) {
-this.context = context;
-this.log = log;
-this.catalogs = catalogs;
-this.requests = requests;
-}
+    public RestoreConfirmation(
+            CoordinatorContext context, CatalogLog log, CatalogKeeper catalogs, PendingRequests requests) {
+        this.context = context;
+        this.log = log;
+        this.catalogs = catalogs;
+        this.requests = requests;
+    }
 
-public AccessSummary summarizeAccess() {
-Catalog catalog = context.view.getCatalog();
-IntPredicate revoked = AccessLists.copyFromCatalog(catalog).createRevocationPredicate();
-int revokedKeyCount = (int) log.getKeys().streamKeysAfter(0).filter(key -> revoked.test(key.sessionId())).count();
-return new AccessSummary(
-catalog.keys().loginsSuspended() || catalogs.isRestorePending(),
-log.getKeys().getKeyCount() - revokedKeyCount,
-revokedKeyCount,
-catalog.keys().unregisteredRanges(),
-catalog.disabledAccountIds().stream().sorted().toList(),
-context.view.nodes.stream().filter(node -> node.catalogVersion < catalog.keys().accessRevision()).map(node -> node.member.getName()).toList());
-}
+    public AccessSummary summarizeAccess() {
+        Catalog catalog = context.view.getCatalog();
+        IntPredicate revoked = AccessLists.copyFromCatalog(catalog).createRevocationPredicate();
+        int revokedKeyCount = (int) log.getKeys()
+                .streamKeysAfter(0)
+                .filter(key -> revoked.test(key.sessionId()))
+                .count();
+        return new AccessSummary(
+                catalog.keys().loginsSuspended() || catalogs.isRestorePending(),
+                log.getKeys().getKeyCount() - revokedKeyCount,
+                revokedKeyCount,
+                catalog.keys().unregisteredRanges(),
+                catalog.disabledAccountIds().stream().sorted().toList(),
+                context.view.nodes.stream()
+                        .filter(node -> node.catalogVersion < catalog.keys().accessRevision())
+                        .map(node -> node.member.getName())
+                        .toList());
+    }
 
-/** Completes once every running gateway and feed accepts logins. A repeated request succeeds too. */
-public CompletableFuture<Acknowledgement> confirmAccess() {
-if (context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
-throw new AdminException(Kind.CONFLICT, "journal group 0 has lost committed entries; first restore its newest disks, or run `beacon journal accept-loss`");
-}
-if (catalogs.isRestorePending()) {
-throw new AdminException(Kind.UNAVAILABLE, "the leader is recording the restore");
-}
-CompletableFuture<Acknowledgement> result = requests.addRequest("the journal, and every running gateway and feed");
-catalogs.confirmRestore(() -> committedRequests.addLast(new CommittedRequest(context.view.getCatalog().version(), result)));
-return result;
-}
+    /** Completes once every running gateway and feed accepts logins. A repeated request succeeds too. */
+    public CompletableFuture<Acknowledgement> confirmAccess() {
+        if (context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
+            throw new AdminException(
+                    Kind.CONFLICT,
+                    "journal group 0 has lost committed entries; first restore its newest disks, or run `beacon journal accept-loss`");
+        }
+        if (catalogs.isRestorePending()) {
+            throw new AdminException(Kind.UNAVAILABLE, "the leader is recording the restore");
+        }
+        CompletableFuture<Acknowledgement> result =
+                requests.addRequest("the journal, and every running gateway and feed");
+        catalogs.confirmRestore(() -> committedRequests.addLast(
+                new CommittedRequest(context.view.getCatalog().version(), result)));
+        return result;
+    }
 
-/** Call it in each round. */
-public void completeRequests() {
-while (!committedRequests.isEmpty() && isVersionInEffect(committedRequests.getFirst().version())) {
-AccessSummary summary = summarizeAccess();
-PendingRequests.acknowledgeRequest(committedRequests.removeFirst().result(), "logins are accepted: validKeyCount=" + summary.validKeyCount() + ", revokedKeyCount=" + summary.revokedKeyCount() + ", disabledAccountCount=" + summary.disabledAccountIds().size());
-}
-}
+    /** Call it in each round. */
+    public void completeRequests() {
+        while (!committedRequests.isEmpty()
+                && isVersionInEffect(committedRequests.getFirst().version())) {
+            AccessSummary summary = summarizeAccess();
+            PendingRequests.acknowledgeRequest(
+                    committedRequests.removeFirst().result(),
+                    "logins are accepted: validKeyCount=" + summary.validKeyCount() + ", revokedKeyCount="
+                            + summary.revokedKeyCount() + ", disabledAccountCount="
+                            + summary.disabledAccountIds().size());
+        }
+    }
 
-private boolean isVersionInEffect(long version) {
-return context.view.nodes.stream()
-.filter(node -> node.member.role() == Role.GATEWAY || node.member.role() == Role.FEED)
-.allMatch(node -> node.catalogVersion >= version || !context.failures.isRunning(node));
-}
+    private boolean isVersionInEffect(long version) {
+        return context.view.nodes.stream()
+                .filter(node -> node.member.role() == Role.GATEWAY || node.member.role() == Role.FEED)
+                .allMatch(node -> node.catalogVersion >= version || !context.failures.isRunning(node));
+    }
 }

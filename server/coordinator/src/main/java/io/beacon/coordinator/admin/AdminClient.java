@@ -1,6 +1,5 @@
 package io.beacon.coordinator.admin;
 
-import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.ClusterTls;
@@ -10,6 +9,7 @@ import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.SecretRotation;
 import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
@@ -193,15 +193,15 @@ public final class AdminClient {
     }
 
     public AccessSummary getAccessSummary() {
-return transport.callLeader("GET", "/v1/access", null, AccessSummary.class);
-}
+        return transport.callLeader("GET", "/v1/access", null, AccessSummary.class);
+    }
 
-/** Ends the suspension of logins that follows a restore. */
-public Acknowledgement confirmAccess() {
-return transport.callLeader("POST", "/v1/access/confirm", null, Acknowledgement.class);
-}
+    /** Ends the suspension of logins that follows a restore. */
+    public Acknowledgement confirmAccess() {
+        return transport.callLeader("POST", "/v1/access/confirm", null, Acknowledgement.class);
+    }
 
-/** Returns once the owner has applied the status. */
+    /** Returns once the owner has applied the status. */
     public Acknowledgement setTradingStatus(int pairId, TradingStatus status) {
         return transport.callLeader(
                 "PUT",

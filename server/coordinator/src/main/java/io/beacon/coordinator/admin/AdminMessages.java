@@ -51,13 +51,19 @@ public final class AdminMessages {
     public record KeyPage(List<KeySummary> keys, boolean hasMore, List<KeyState.SessionIdRange> unregisteredRanges) {}
 
     /**
- * What {@code beacon access confirm} confirms. The counts are those of the registered keys.
- *
- * @param outdatedMembers have not reported these lists, so their copies of the catalog may have further revocations
- */
-public record AccessSummary(boolean loginsSuspended, int validKeyCount, int revokedKeyCount, List<KeyState.SessionIdRange> unregisteredRanges, List<Integer> disabledAccountIds, List<String> outdatedMembers) {}
+     * What {@code beacon access confirm} confirms. The counts are those of the registered keys.
+     *
+     * @param outdatedMembers have not reported these lists, so their copies of the catalog may have further revocations
+     */
+    public record AccessSummary(
+            boolean loginsSuspended,
+            int validKeyCount,
+            int revokedKeyCount,
+            List<KeyState.SessionIdRange> unregisteredRanges,
+            List<Integer> disabledAccountIds,
+            List<String> outdatedMembers) {}
 
-public record CreateKeyRequest(int accountId, boolean privileged, boolean readOnly) {}
+    public record CreateKeyRequest(int accountId, boolean privileged, boolean readOnly) {}
 
     public record CreatedKey(String key, int sessionId, int accountId, boolean privileged, boolean readOnly) {
         /** Omits the key, which must not reach a log. */

@@ -31,11 +31,12 @@ public record ClusterStatus(
     public static final String FULL_BOOK_SUFFIX =
             " refuses new orders: its book has reached its share of direct_memory_mebibytes";
 
-    public static final String SUSPENDED_LOGINS_PROBLEM = "logins are suspended, because a restore can lose revocations:"
-+ " check `beacon access show`, repeat the missing `key revoke` and `account disable` commands,"
-+ " then run `beacon access confirm`";
+    public static final String SUSPENDED_LOGINS_PROBLEM =
+            "logins are suspended, because a restore can lose revocations:"
+                    + " check `beacon access show`, repeat the missing `key revoke` and `account disable` commands,"
+                    + " then run `beacon access confirm`";
 
-/** Returns the problems other than full books and suspended logins. Those outlast a restart, and their remedy needs the running cluster. */
+    /** Returns the problems other than full books and suspended logins. Those outlast a restart, and their remedy needs the running cluster. */
     public List<String> listStartProblems() {
         return problems.stream()
                 .filter(problem -> !problem.endsWith(FULL_BOOK_SUFFIX) && !problem.equals(SUSPENDED_LOGINS_PROBLEM))

@@ -85,8 +85,8 @@ final class AdminRoutes {
                     case "POST /v1/keys" -> admin.createKey(parseBody(body, CreateKeyRequest.class));
                     case "POST /v1/keys/revoke-unregistered" -> admin.revokeUnregisteredKeys();
                     case "GET /v1/access" -> admin.getAccessSummary();
-case "POST /v1/access/confirm" -> admin.confirmAccess();
-case "GET /v1/secret" -> admin.getSecretStatus();
+                    case "POST /v1/access/confirm" -> admin.confirmAccess();
+                    case "GET /v1/secret" -> admin.getSecretStatus();
                     case "POST /v1/keys/{id}/revoke" -> admin.revokeKey(shortId);
                     case "POST /v1/keys/{id}/revoke-after" -> admin.revokeKeysAfter(shortId);
                     case "POST /v1/accounts/{id}/disable" -> admin.setAccountDisabled(shortId, true);

@@ -1,8 +1,5 @@
 package io.beacon.coordinator.api;
 
-import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
-import io.beacon.coordinator.catalog.CommandHistory.CommandType;
-import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
@@ -15,6 +12,7 @@ import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.Leader;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
@@ -32,6 +30,8 @@ import io.beacon.coordinator.admin.Overview;
 import io.beacon.coordinator.admin.UpgradeStatus;
 import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.CatalogLog;
+import io.beacon.coordinator.catalog.CommandHistory.Command;
+import io.beacon.coordinator.catalog.CommandHistory.CommandType;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.coordinator.catalog.Membership;
 import io.beacon.coordinator.catalog.TradingStatusChanges;
@@ -51,7 +51,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,8 +113,7 @@ public final class AdminService {
                 .getCatalog()
                 .withKeys(KeyState.EMPTY)
                 .withRevokedSessions(List.of())
-                .withDisabledAccounts(List.of())
-                ;
+                .withDisabledAccounts(List.of());
     }
 
     public Overview getOverview() {
@@ -233,8 +231,10 @@ public final class AdminService {
             throw createConflict("no node has reported lost entries");
         }
         CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
-        String nextStep = context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP) ? "\n" + ClusterStatus.SUSPENDED_LOGINS_PROBLEM : "";
-leader.lossAcceptances.acceptLosses(
+        String nextStep = context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP)
+                ? "\n" + ClusterStatus.SUSPENDED_LOGINS_PROBLEM
+                : "";
+        leader.lossAcceptances.acceptLosses(
                 createAcknowledger(result, "the loss is accepted:\n" + String.join("\n", losses) + nextStep));
         return result;
     }
@@ -265,10 +265,11 @@ leader.lossAcceptances.acceptLosses(
         if (context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
             throw createConflict("journal group 0, which numbers the pairs, has lost committed entries");
         }
-        if (leader.catalogs.isRestorePending() || leader.catalogs.getLatest().keys().loginsSuspended()) {
-throw createConflict("a copy of the catalog may still have the pair; first run `beacon access confirm`");
-}
-PairDefinition pair = CatalogAdditions.createPair(
+        if (leader.catalogs.isRestorePending()
+                || leader.catalogs.getLatest().keys().loginsSuspended()) {
+            throw createConflict("a copy of the catalog may still have the pair; first run `beacon access confirm`");
+        }
+        PairDefinition pair = CatalogAdditions.createPair(
                 leader.catalogs.getLatest(),
                 leader.control.drainingPartitionIds,
                 context.failures::hasJournalQuorum,
@@ -277,7 +278,11 @@ PairDefinition pair = CatalogAdditions.createPair(
         CompletableFuture<PairDefinition> result =
                 leader.requests.addRequest(STORE + ", and the owner of the session registry");
         LOG.info("adding a pair: {}", pair);
-        leader.catalogs.storeCommand(new Command(CommandType.OPEN_PAIR, pair.pairId()), next -> changed.withVersion(next.version()), 0, () -> leader.pairAdditions.onCommitted(pair, result));
+        leader.catalogs.storeCommand(
+                new Command(CommandType.OPEN_PAIR, pair.pairId()),
+                next -> changed.withVersion(next.version()),
+                0,
+                () -> leader.pairAdditions.onCommitted(pair, result));
         return result;
     }
 
@@ -371,14 +376,14 @@ PairDefinition pair = CatalogAdditions.createPair(
     }
 
     public AccessSummary getAccessSummary() {
-return requireLeader().restoreConfirmation.summarizeAccess();
-}
+        return requireLeader().restoreConfirmation.summarizeAccess();
+    }
 
-public CompletableFuture<Acknowledgement> confirmAccess() {
-return requireLeader().restoreConfirmation.confirmAccess();
-}
+    public CompletableFuture<Acknowledgement> confirmAccess() {
+        return requireLeader().restoreConfirmation.confirmAccess();
+    }
 
-public SecretStatus getSecretStatus() {
+    public SecretStatus getSecretStatus() {
         requireLeader();
         Catalog catalog = context.view.getCatalog();
         return new SecretStatus(

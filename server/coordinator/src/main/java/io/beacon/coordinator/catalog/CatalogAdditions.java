@@ -1,7 +1,7 @@
 package io.beacon.coordinator.catalog;
 
-import io.beacon.cluster.DisabledAccount;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.DisabledAccount;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
@@ -38,16 +38,18 @@ public final class CatalogAdditions {
     }
 
     /** Records the version of catalog as that of the command, also for an account that is already disabled. */
-public static Catalog setAccountDisabled(Catalog catalog, int accountId, boolean disabled) {
-List<DisabledAccount> others = catalog.listDisabledAccounts().stream().filter(account -> account.accountId() != accountId).toList();
-if (!disabled) {
-return catalog.withAccountDisables(others);
-}
-requireCapacity("disabled accounts", others.size(), MAX_DISABLED_ACCOUNT_COUNT);
-return catalog.withAccountDisables(appendElement(others, new DisabledAccount(accountId, catalog.version())));
-}
+    public static Catalog setAccountDisabled(Catalog catalog, int accountId, boolean disabled) {
+        List<DisabledAccount> others = catalog.listDisabledAccounts().stream()
+                .filter(account -> account.accountId() != accountId)
+                .toList();
+        if (!disabled) {
+            return catalog.withAccountDisables(others);
+        }
+        requireCapacity("disabled accounts", others.size(), MAX_DISABLED_ACCOUNT_COUNT);
+        return catalog.withAccountDisables(appendElement(others, new DisabledAccount(accountId, catalog.version())));
+    }
 
-public static void requireCapacity(String description, int count, int maxCount) {
+    public static void requireCapacity(String description, int count, int maxCount) {
         if (count >= maxCount) {
             throw new AdminException(
                     Kind.CONFLICT, "the catalog has reached its limit of " + description + ": maxCount=" + maxCount);
@@ -76,8 +78,7 @@ public static void requireCapacity(String description, int count, int maxCount) 
                 .filter(member -> !member.spare() && !drainingPartitionIds.contains(member.index()))
                 .map(Member::index)
                 .toList();
-        int pairId =
-                catalog.computeNextPairId();
+        int pairId = catalog.computeNextPairId();
         PairDefinition defaults = PairDefinition.createDefault(
                 pairId,
                 symbol,

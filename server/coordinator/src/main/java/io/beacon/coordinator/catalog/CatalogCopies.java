@@ -1,12 +1,11 @@
 package io.beacon.coordinator.catalog;
 
-import java.util.Comparator;
 import io.beacon.cluster.Catalog;
 import io.beacon.coordinator.view.ClusterView;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps the newest of the nodes' copies of the catalog in the view, and retains those with changes that it lacks. */
 public final class CatalogCopies {
@@ -31,10 +30,11 @@ public final class CatalogCopies {
     }
 
     /** Returns the copies with changes that logCatalog lacks, the newest first. */
-List<Catalog> listUnimportedCopies(Catalog logCatalog) {
+    List<Catalog> listUnimportedCopies(Catalog logCatalog) {
         return Stream.concat(Stream.of(view.getCatalog()), divergedCopies.stream())
                 .filter(copy -> !logCatalog.descendsFrom(copy))
-                .sorted(Comparator.comparingLong(Catalog::version).reversed()).toList();
+                .sorted(Comparator.comparingLong(Catalog::version).reversed())
+                .toList();
     }
 
     private void retainIfDiverged(Catalog copy) {

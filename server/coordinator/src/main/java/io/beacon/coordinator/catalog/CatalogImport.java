@@ -25,18 +25,21 @@ final class CatalogImport {
     static Catalog importCopy(Catalog stored, Catalog copy, KeyRegistry registry, CommandHistory commands) {
         return new PairImport(importMembers(stored, copy), copy, commands)
                 .importPairs()
-                .withRevokedSessions(Stream.concat(stored.revokedSessionIds().stream(), copy.revokedSessionIds().stream())
-                        .distinct()
-                        .toList())
+                .withRevokedSessions(
+                        Stream.concat(stored.revokedSessionIds().stream(), copy.revokedSessionIds().stream())
+                                .distinct()
+                                .toList())
                 .withAccountDisables(importDisabledAccounts(stored, copy, commands))
                 .withKeys(KeyImport.importKeys(stored.keys(), copy, registry))
-                .withMinFeatureLevel(copy.featureLevel()).withSkippedVersions(SkippedVersions.computeIntersection(stored, copy))
+                .withMinFeatureLevel(copy.featureLevel())
+                .withSkippedVersions(SkippedVersions.computeIntersection(stored, copy))
                 .withVersion(Math.max(stored.version(), copy.version()));
     }
 
     private static List<DisabledAccount> importDisabledAccounts(Catalog stored, Catalog copy, CommandHistory commands) {
         Stream<DisabledAccount> imported = copy.listDisabledAccounts().stream()
-                .filter(account -> account.version() > commands.getLastVersion(CommandType.ENABLE_ACCOUNT, account.accountId()));
+                .filter(account ->
+                        account.version() > commands.getLastVersion(CommandType.ENABLE_ACCOUNT, account.accountId()));
         Map<Integer, DisabledAccount> accountsById = new LinkedHashMap<>();
         Stream.concat(stored.listDisabledAccounts().stream(), imported)
                 .forEachOrdered(account -> accountsById.merge(
@@ -54,7 +57,8 @@ final class CatalogImport {
         Catalog result = stored;
         for (Member member : copy.members()) {
             Member previous = result.findMember(member.role(), member.index());
-            boolean added = copy.memberChanges().added().contains(member) && !MemberNumbering.isAddressKnown(member, result);
+            boolean added =
+                    copy.memberChanges().added().contains(member) && !MemberNumbering.isAddressKnown(member, result);
             if (previous == null && (member.role() == Role.JOURNAL ? isGroupImported(stored, copy, member) : added)) {
                 result = result.changeMembers(List.of(), List.of(member));
             }
@@ -62,7 +66,9 @@ final class CatalogImport {
                 continue;
             }
             if (copy.memberChanges().removed().contains(previous)) {
-                result = copy.version() > stored.version() ? result.changeMembers(List.of(previous), List.of(member)) : result;
+                result = copy.version() > stored.version()
+                        ? result.changeMembers(List.of(previous), List.of(member))
+                        : result;
             } else if (MemberNumbering.isIdentifiedByAddress(member)) {
                 result = addWithUnusedIndex(result, copy, member);
             }
@@ -74,7 +80,8 @@ final class CatalogImport {
     private static boolean isGroupImported(Catalog stored, Catalog copy, Member replica) {
         for (int group = replica.index() / Catalog.JOURNAL_GROUP_SIZE; group < copy.getJournalGroupCount(); group++) {
             if (copy.hasLogs(group)
-                    || copy.getJournalGroup(group).stream().noneMatch(member -> MemberNumbering.isAddressKnown(member, stored))) {
+                    || copy.getJournalGroup(group).stream()
+                            .noneMatch(member -> MemberNumbering.isAddressKnown(member, stored))) {
                 return true;
             }
         }

@@ -1,24 +1,18 @@
 package io.beacon.coordinator.catalog;
 
-import java.util.function.UnaryOperator;
-import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
-import io.beacon.cluster.LegacyCatalog;
 import io.beacon.cluster.Member;
-import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.access.AccessChanges;
-import io.beacon.coordinator.store.StoredRecord;
+import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.coordinator.view.NodeView;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +23,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogKeeper.class);
-    
 
     private final CoordinatorContext context;
     private final ControlState control;
@@ -37,15 +30,15 @@ public final class CatalogKeeper {
     private final ApiKeys apiKeys;
     private final Runnable distributeCatalog;
     private final RestoreDetector restores;
-private final long termStartNanos;
+    private final long termStartNanos;
 
     private List<String> problems = List.of();
     /** Is null once the log has a catalog. */
-private @Nullable FirstCatalog firstCatalog;
+    private @Nullable FirstCatalog firstCatalog;
 
     private boolean appended;
     private boolean fileApplied;
-private int uncommittedRestoreCount;
+    private int uncommittedRestoreCount;
     private boolean synchronizedOnce;
 
     public CatalogKeeper(
@@ -61,16 +54,16 @@ private int uncommittedRestoreCount;
         this.apiKeys = apiKeys;
         this.distributeCatalog = distributeCatalog;
         restores = new RestoreDetector(context, log);
-termStartNanos = context.clock.getNanos();
-Catalog stored = log.getCatalog();
-if (!stored.isCommitted()) {
-firstCatalog = new FirstCatalog(context, storeRecords);
-} else if (restores.hasUnrecordedRestore()) {
-// Nodes receive this version before the suspension commits, and it may have revoked keys as valid.
-context.adoptCatalog(stored.withKeys(stored.keys().withLoginsSuspended(true)));
-} else {
-context.adoptCatalog(stored);
-}
+        termStartNanos = context.clock.getNanos();
+        Catalog stored = log.getCatalog();
+        if (!stored.isCommitted()) {
+            firstCatalog = new FirstCatalog(context, storeRecords);
+        } else if (restores.hasUnrecordedRestore()) {
+            // Nodes receive this version before the suspension commits, and it may have revoked keys as valid.
+            context.adoptCatalog(stored.withKeys(stored.keys().withLoginsSuspended(true)));
+        } else {
+            context.adoptCatalog(stored);
+        }
     }
 
     /** Returns the newest version that was read from the log or appended to it. */
@@ -89,65 +82,75 @@ context.adoptCatalog(stored);
     }
 
     /** Returns whether the suspension of logins after a restore is due, or not committed yet. */
-public boolean isRestorePending() {
-return uncommittedRestoreCount > 0 || restores.hasUnrecordedRestore();
-}
+    public boolean isRestorePending() {
+        return uncommittedRestoreCount > 0 || restores.hasUnrecordedRestore();
+    }
 
-/** Call it in each round. */
-public void synchronizeCatalog() {
-List<Catalog> copies = context.copies.listUnimportedCopies(getLatest());
-if (fileApplied && copies.isEmpty() && !restores.hasUnrecordedRestore()) {
-TradingStatusPublisher.publishStatuses(context, this);
-if (!apiKeys.isStateCurrent(getLatest().keys())) {
-storeCatalog(applySecret(getLatest()), () -> {});
-}
-return;
-}
-boolean restored = restores.hasUnrecordedRestore() || restores.isLogBehind(copies);
-if (!haveNodesReported() || (restored && !haveCopiesArrived())) {
-return;
-}
-Catalog stored = firstCatalog == null ? importCopies(copies) : firstCatalog.pollCatalog();
-if (stored != null) {
-firstCatalog = null;
-storeSynchronized(applyClusterFile(restored && stored.isCommitted() ? restores.applyRestore(stored) : stored), restored);
-} else if (firstCatalog != null) {
-problems = firstCatalog.getProblems();
-}
-}
+    /** Call it in each round. */
+    public void synchronizeCatalog() {
+        List<Catalog> copies = context.copies.listUnimportedCopies(getLatest());
+        if (fileApplied && copies.isEmpty() && !restores.hasUnrecordedRestore()) {
+            TradingStatusPublisher.publishStatuses(context, this);
+            if (!apiKeys.isStateCurrent(getLatest().keys())) {
+                storeCatalog(applySecret(getLatest()), () -> {});
+            }
+            return;
+        }
+        boolean restored = restores.hasUnrecordedRestore() || restores.isLogBehind(copies);
+        if (!haveNodesReported() || (restored && !haveCopiesArrived())) {
+            return;
+        }
+        Catalog stored = firstCatalog == null ? importCopies(copies) : firstCatalog.pollCatalog();
+        if (stored != null) {
+            firstCatalog = null;
+            storeSynchronized(
+                    applyClusterFile(restored && stored.isCommitted() ? restores.applyRestore(stored) : stored),
+                    restored);
+        } else if (firstCatalog != null) {
+            problems = firstCatalog.getProblems();
+        }
+    }
 
-/** Ends the suspension of logins, and adds the cluster file's pairs that have waited for that. */
-public void confirmRestore(Runnable onStored) {
-storeCatalog(applyClusterFile(getLatest().withKeys(getLatest().keys().withLoginsSuspended(false))), onStored);
-}
+    /** Ends the suspension of logins, and adds the cluster file's pairs that have waited for that. */
+    public void confirmRestore(Runnable onStored) {
+        storeCatalog(applyClusterFile(getLatest().withKeys(getLatest().keys().withLoginsSuspended(false))), onStored);
+    }
 
-/** Appends changed as the next version. onStored runs once that is committed and has been sent to the nodes. */
+    /** Appends changed as the next version. onStored runs once that is committed and has been sent to the nodes. */
     public void storeCatalog(Catalog changed, Runnable onStored) {
         storeCatalog(changed, 0, onStored);
     }
 
     /** The next version also exceeds usedVersion. */
     public void storeCatalog(Catalog changed, long usedVersion, Runnable onStored) {
-        appendVersion(changed.version(), changed.withVersion(computeNextVersion(Math.max(changed.version(), usedVersion))), null, onStored);
-}
+        appendVersion(
+                changed.version(),
+                changed.withVersion(computeNextVersion(Math.max(changed.version(), usedVersion))),
+                null,
+                onStored);
+    }
 
-/**
- * Applies change to the latest catalog, which already has its next version. That exceeds usedVersion.
- *
- * @param command is recorded, so that no import undoes it
- */
-public void storeCommand(@Nullable Command command, UnaryOperator<Catalog> change, long usedVersion, Runnable onStored) {
-long baseVersion = getLatest().version();
-long version = computeNextVersion(Math.max(baseVersion, usedVersion));
-appendVersion(baseVersion, change.apply(getLatest().withVersion(version)), command, onStored);
-}
+    /**
+     * Applies change to the latest catalog, which already has its next version. That exceeds usedVersion.
+     *
+     * @param command is recorded, so that no import undoes it
+     */
+    public void storeCommand(
+            @Nullable Command command, UnaryOperator<Catalog> change, long usedVersion, Runnable onStored) {
+        long baseVersion = getLatest().version();
+        long version = computeNextVersion(Math.max(baseVersion, usedVersion));
+        appendVersion(baseVersion, change.apply(getLatest().withVersion(version)), command, onStored);
+    }
 
-private void appendVersion(long baseVersion, Catalog changed, @Nullable Command command, Runnable onStored) {
-// Lost entries may follow the version that this term has read, and that of an imported copy.
-boolean skipsVersions = baseVersion >= Catalog.MIN_COMMITTED_VERSION && (!appended || baseVersion > getLatest().version());
-Catalog next = skipsVersions ? changed.withSkippedVersions(changed.skippedVersions().withGap(baseVersion, changed.version())) : changed;
-appended = true;
-log.appendCatalog(AccessChanges.assignRevision(getLatest(), next), command, catalog -> {
+    private void appendVersion(long baseVersion, Catalog changed, @Nullable Command command, Runnable onStored) {
+        // Lost entries may follow the version that this term has read, and that of an imported copy.
+        boolean skipsVersions = baseVersion >= Catalog.MIN_COMMITTED_VERSION
+                && (!appended || baseVersion > getLatest().version());
+        Catalog next = skipsVersions
+                ? changed.withSkippedVersions(changed.skippedVersions().withGap(baseVersion, changed.version()))
+                : changed;
+        appended = true;
+        log.appendCatalog(AccessChanges.assignRevision(getLatest(), next), command, catalog -> {
             context.adoptCatalog(catalog);
             distributeCatalog.run();
             onStored.run();
@@ -162,49 +165,55 @@ log.appendCatalog(AccessChanges.assignRevision(getLatest(), next), command, cata
 
     public void closeScan() {
         if (firstCatalog != null) {
-firstCatalog.closeScan();
-}
-}
+            firstCatalog.closeScan();
+        }
+    }
 
-private Catalog importCopies(List<Catalog> copies) {
-// A new secret would otherwise revoke the imported keys, which it may have signed.
-Catalog result = applySecret(getLatest());
-for (Catalog copy : copies) {
-LOG.warn("importing a copy of the catalog with changes that the journal lacks: copyVersion={}, journalVersion={}", copy.version(), getLatest().version());
-result = CatalogImport.importCopy(result, copy, log.getKeys(), log.getCommands());
-}
-return result;
-}
+    private Catalog importCopies(List<Catalog> copies) {
+        // A new secret would otherwise revoke the imported keys, which it may have signed.
+        Catalog result = applySecret(getLatest());
+        for (Catalog copy : copies) {
+            LOG.warn(
+                    "importing a copy of the catalog with changes that the journal lacks: copyVersion={}, journalVersion={}",
+                    copy.version(),
+                    getLatest().version());
+            result = CatalogImport.importCopy(result, copy, log.getKeys(), log.getCommands());
+        }
+        return result;
+    }
 
-private Catalog applyClusterFile(Catalog stored) {
-ClusterFileChanges changes = ClusterFileChanges.applyFile(stored, context.fileCatalog, this::isMemberInUse);
-fileApplied = true;
-problems = changes.conflicts();
-problems.forEach(LOG::error);
-// An adopted log names no cluster, and that of a separate copy names the original.
-Catalog next = applySecret(changes.catalog()).withClusterId(context.fileCatalog.clusterId());
-return next.keys().legacyKeysListed() ? next : next.withKeys(next.keys().withLegacyKeys(log.getKeys().streamDigests()));
-}
+    private Catalog applyClusterFile(Catalog stored) {
+        ClusterFileChanges changes = ClusterFileChanges.applyFile(stored, context.fileCatalog, this::isMemberInUse);
+        fileApplied = true;
+        problems = changes.conflicts();
+        problems.forEach(LOG::error);
+        // An adopted log names no cluster, and that of a separate copy names the original.
+        Catalog next = applySecret(changes.catalog()).withClusterId(context.fileCatalog.clusterId());
+        return next.keys().legacyKeysListed()
+                ? next
+                : next.withKeys(next.keys().withLegacyKeys(log.getKeys().streamDigests()));
+    }
 
-private void storeSynchronized(Catalog next, boolean restored) {
-// The journal's disks may have been exchanged while the cluster was stopped. No late copy may then outrank the log.
-boolean clusterStarting = context.view.pairs.stream().allMatch(pair -> pair.lastOwner == null);
-if (restored) {
-LOG.warn("the catalog's log may have lost entries, so logins are suspended until `beacon access confirm`");
-uncommittedRestoreCount++;
-storeCatalog(next, () -> {
-uncommittedRestoreCount--;
-synchronizedOnce = true;
-});
-restores.recordRestore();
-} else if (clusterStarting || !next.equals(getLatest())) {
-storeCatalog(next, () -> synchronizedOnce = true);
-} else {
-context.view.setCatalog(next);
-distributeCatalog.run();
-synchronizedOnce = true;
-}
-}
+    private void storeSynchronized(Catalog next, boolean restored) {
+        // The journal's disks may have been exchanged while the cluster was stopped. No late copy may then outrank the
+        // log.
+        boolean clusterStarting = context.view.pairs.stream().allMatch(pair -> pair.lastOwner == null);
+        if (restored) {
+            LOG.warn("the catalog's log may have lost entries, so logins are suspended until `beacon access confirm`");
+            uncommittedRestoreCount++;
+            storeCatalog(next, () -> {
+                uncommittedRestoreCount--;
+                synchronizedOnce = true;
+            });
+            restores.recordRestore();
+        } else if (clusterStarting || !next.equals(getLatest())) {
+            storeCatalog(next, () -> synchronizedOnce = true);
+        } else {
+            context.view.setCatalog(next);
+            distributeCatalog.run();
+            synchronizedOnce = true;
+        }
+    }
 
     private Catalog applySecret(Catalog catalog) {
         KeyState keys = catalog.keys();
@@ -229,12 +238,14 @@ synchronizedOnce = true;
     }
 
     /** A node accepts the view's catalog only if its own copy has no other change, and otherwise sends that copy. */
-private boolean haveCopiesArrived() {
-return context.clock.hasElapsed(termStartNanos, context.settings.reconnectGraceMillis())
-|| context.view.nodes.stream().allMatch(node -> node.catalogVersion == context.view.getCatalog().version());
-}
+    private boolean haveCopiesArrived() {
+        return context.clock.hasElapsed(termStartNanos, context.settings.reconnectGraceMillis())
+                || context.view.nodes.stream()
+                        .allMatch(node ->
+                                node.catalogVersion == context.view.getCatalog().version());
+    }
 
-private boolean isMemberInUse(Member member) {
+    private boolean isMemberInUse(Member member) {
         NodeView node = context.view.findNode(member.role().getCode(), member.index());
         return (member.role() == Role.PARTITION && control.addedPartitionIds.contains(member.index()))
                 || (node != null && node.connection != null);

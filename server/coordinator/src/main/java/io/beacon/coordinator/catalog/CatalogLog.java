@@ -1,10 +1,10 @@
 package io.beacon.coordinator.catalog;
 
-import io.beacon.coordinator.catalog.CommandHistory.Command;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogChange;
 import io.beacon.cluster.Json;
+import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
 import io.beacon.journal.client.JournalClient;
 import io.beacon.runtime.Environment;
@@ -31,14 +31,15 @@ public final class CatalogLog implements RecordStore {
     /** One of change, key and records is present. command accompanies the change that it caused. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Document(
-            @Nullable CatalogChange change, @Nullable Command command,
+            @Nullable CatalogChange change,
+            @Nullable Command command,
             @Nullable IssuedKey key,
             @Nullable Map<String, String> records) {}
 
     private final KeyRegistry keys = new KeyRegistry();
     private final Map<String, String> records = new TreeMap<>();
     private final CommandHistory commands = CommandHistory.createEmpty();
-private final DocumentLog log;
+    private final DocumentLog log;
     private Catalog catalog = Catalog.EMPTY;
 
     /** Follows the log until {@link #startTerm}, so that an election replays only its end. */
@@ -66,16 +67,17 @@ private final DocumentLog log;
     }
 
     CommandHistory getCommands() {
-return commands;
-}
+        return commands;
+    }
 
-public Map<String, String> getRecords() {
+    public Map<String, String> getRecords() {
         return Collections.unmodifiableMap(records);
     }
 
     void appendCatalog(Catalog next, @Nullable Command command, Consumer<Catalog> onCommitted) {
         appendDocument(
-                new Document(CatalogChange.computeChange(catalog, next), command, null, null), () -> onCommitted.accept(next));
+                new Document(CatalogChange.computeChange(catalog, next), command, null, null),
+                () -> onCommitted.accept(next));
     }
 
     public void appendKey(IssuedKey key, Runnable onCommitted) {
@@ -112,12 +114,12 @@ public Map<String, String> getRecords() {
     private void applyDocument(Document document) {
         if (document.change() != null) {
             Catalog base = catalog;
-catalog = document.change().applyTo(base);
-commands.recordImpliedCommands(base, document.change(), catalog);
-}
-if (document.command() != null) {
-commands.recordCommand(document.command(), catalog.version());
-}
+            catalog = document.change().applyTo(base);
+            commands.recordImpliedCommands(base, document.change(), catalog);
+        }
+        if (document.command() != null) {
+            commands.recordCommand(document.command(), catalog.version());
+        }
         if (document.key() != null) {
             keys.addKey(document.key());
         }

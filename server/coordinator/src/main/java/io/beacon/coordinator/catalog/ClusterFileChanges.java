@@ -63,8 +63,7 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
             Catalog stored, Catalog file, int fileGroupCount, List<String> conflicts) {
         Map<String, PairDefinition> pairsBySymbol = new LinkedHashMap<>();
         stored.pairs().forEach(pair -> pairsBySymbol.put(pair.symbol(), pair));
-        int nextPairId =
-                stored.computeNextPairId();
+        int nextPairId = stored.computeNextPairId();
 
         for (PairDefinition filePair : file.pairs()) {
             PairDefinition storedPair = pairsBySymbol.get(filePair.symbol());
@@ -75,9 +74,9 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
                         .orElse(null);
             }
             if (storedPair == null && stored.isCommitted() && stored.keys().loginsSuspended()) {
-continue; // Until a restore is confirmed, a copy may still bring the pair with its pairId.
-}
-if (storedPair == null && filePair.journalGroup() >= Math.max(1, file.getJournalGroupCount())) {
+                continue; // Until a restore is confirmed, a copy may still bring the pair with its pairId.
+            }
+            if (storedPair == null && filePair.journalGroup() >= Math.max(1, file.getJournalGroupCount())) {
                 conflicts.add(CONFLICT_PREFIX + "symbol=" + filePair.symbol() + " has journal_group="
                         + filePair.journalGroup() + ", which was removed");
                 continue;

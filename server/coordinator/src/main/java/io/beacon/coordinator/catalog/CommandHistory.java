@@ -30,14 +30,17 @@ public record CommandHistory(Map<CommandType, Map<Integer, Long>> versionsByType
     }
 
     void recordCommand(Command command, long version) {
-        versionsByTypeAndId.computeIfAbsent(command.type(), type -> new TreeMap<>()).put(command.targetId(), version);
+        versionsByTypeAndId
+                .computeIfAbsent(command.type(), type -> new TreeMap<>())
+                .put(command.targetId(), version);
     }
 
     /** Records the commands that change implies, because the documents of releases 0.2.0 and 0.3.0 name none. */
     void recordImpliedCommands(Catalog base, CatalogChange change, Catalog result) {
         change.enabledAccountIds().stream()
                 .filter(accountId -> !change.disabledAccountIds().contains(accountId))
-                .forEach(accountId -> recordCommand(new Command(CommandType.ENABLE_ACCOUNT, accountId), change.version()));
+                .forEach(accountId ->
+                        recordCommand(new Command(CommandType.ENABLE_ACCOUNT, accountId), change.version()));
         if (change.tradingStatusesByPairId() != null) {
             base.tradingStatusesByPairId().keySet().stream()
                     .filter(pairId -> !result.tradingStatusesByPairId().containsKey(pairId)

@@ -16,9 +16,11 @@ final class KeyImport {
 
     static KeyState importKeys(KeyState stored, Catalog copy, KeyRegistry registry) {
         int storedLimit = Math.max(stored.sessionIdLimit(), registry.getSessionIdLimit());
-        KeyState result = stored.withSessionIdLimit(Math.max(stored.sessionIdLimit(), copy.keys().sessionIdLimit()))
+        KeyState result = stored.withSessionIdLimit(
+                        Math.max(stored.sessionIdLimit(), copy.keys().sessionIdLimit()))
                 .withUnregisteredRange(findFirstIssuedSession(copy.keys(), storedLimit))
-                .withAccessRevision(Math.max(stored.accessRevision(), copy.keys().accessRevision()))
+                .withAccessRevision(
+                        Math.max(stored.accessRevision(), copy.keys().accessRevision()))
                 .addEarlierSecretDigests(copy.keys().earlierSecretDigests().streamDigests())
                 .addRevokedRanges(streamRevokedRanges(copy, registry));
         for (LostRange lost : copy.keys().lostRanges()) {

@@ -58,7 +58,10 @@ final class PairImport {
             importStatus(storedPair.pairId(), copyPairId);
             pairsById.put(storedPair.pairId(), importSettings(storedPair, copyPair));
             if (!idUsed) {
-                LOG.warn("the symbol was added again, so its earlier pair is halted: symbol={}, newSymbol={}", copyPair.symbol(), recoveredSymbol);
+                LOG.warn(
+                        "the symbol was added again, so its earlier pair is halted: symbol={}, newSymbol={}",
+                        copyPair.symbol(),
+                        recoveredSymbol);
                 addPair(copyPair.withSymbol(recoveredSymbol), copyPairId);
                 if (copy.getTradingStatus(copyPairId) != TradingStatus.DELISTED) {
                     setStatus(copyPairId, TradingStatus.HALTED, Math.max(stored.version(), copy.version()));
@@ -67,7 +70,8 @@ final class PairImport {
         } else if (!idUsed) {
             addPair(copyPair, copyPairId);
         } else if (!copyPair.symbol().equals(recoveredSymbol)) {
-            int pairId = Math.max(pairsById.lastKey() + 1, Math.max(stored.computeNextPairId(), copy.computeNextPairId()));
+            int pairId =
+                    Math.max(pairsById.lastKey() + 1, Math.max(stored.computeNextPairId(), copy.computeNextPairId()));
             LOG.error(
                     "the journal has another pair with this pairId, so the pair starts empty: symbol={}, pairId={}, newPairId={}",
                     copyPair.symbol(),
@@ -89,13 +93,15 @@ final class PairImport {
     private void importStatus(int pairId, int copyPairId) {
         TradingStatus status = copy.getTradingStatus(copyPairId);
         if (status == TradingStatus.OPEN
-                || STATUSES_BY_RESTRICTION.indexOf(status) < STATUSES_BY_RESTRICTION.indexOf(stored.getTradingStatus(pairId))) {
+                || STATUSES_BY_RESTRICTION.indexOf(status)
+                        < STATUSES_BY_RESTRICTION.indexOf(stored.getTradingStatus(pairId))) {
             return;
         }
         long revision = copy.statusRevisionsByPairId().getOrDefault(copyPairId, LEGACY_REVISION);
         long openVersion = commands.getLastVersion(CommandType.OPEN_PAIR, pairId);
         // A status of release 0.2.0 has no version. It is later than a command only if the copy has seen that command.
-        boolean laterThanOpening = revision == LEGACY_REVISION ? copy.includesVersion(openVersion) : revision > openVersion;
+        boolean laterThanOpening =
+                revision == LEGACY_REVISION ? copy.includesVersion(openVersion) : revision > openVersion;
         if (laterThanOpening && revision >= stored.getStatusRevision(pairId)) {
             setStatus(pairId, status, revision);
         }
@@ -111,7 +117,9 @@ final class PairImport {
         PairSettings storedSettings = PairSettings.copyFromPair(storedPair);
         PairSettings copySettings = PairSettings.copyFromPair(copyPair);
         int copyRevision = copyPair.rules().revision();
-        if (copyRevision < storedPair.rules().revision() || storedSettings.equals(copySettings) || storedPair.pairId() != copyPair.pairId()) {
+        if (copyRevision < storedPair.rules().revision()
+                || storedSettings.equals(copySettings)
+                || storedPair.pairId() != copyPair.pairId()) {
             return storedPair;
         }
         boolean copyIsLater = copyRevision > storedPair.rules().revision()
@@ -119,6 +127,8 @@ final class PairImport {
                 && storedPair.lotSize().compareTo(copyPair.lotSize()) == 0
                 && copy.includesVersion(commands.getLastVersion(CommandType.OPEN_PAIR, storedPair.pairId()))
                 && copy.includesVersion(commands.getLastVersion(CommandType.CHANGE_PAIR_SETTINGS, storedPair.pairId()));
-        return copyIsLater ? copySettings.applyTo(storedPair, copyRevision) : storedSettings.applyTo(storedPair, copyRevision + 1);
+        return copyIsLater
+                ? copySettings.applyTo(storedPair, copyRevision)
+                : storedSettings.applyTo(storedPair, copyRevision + 1);
     }
 }

@@ -1,7 +1,5 @@
 package io.beacon.coordinator.catalog;
 
-import io.beacon.coordinator.catalog.CommandHistory.CommandType;
-import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.PairDefinition;
@@ -11,6 +9,8 @@ import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.api.PendingRequests;
+import io.beacon.coordinator.catalog.CommandHistory.Command;
+import io.beacon.coordinator.catalog.CommandHistory.CommandType;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import java.util.ArrayList;
@@ -53,11 +53,13 @@ public final class PairSettingsChanges {
         }
         CompletableFuture<PairDefinition> result = requests.addRequest("the owner of pair " + pair.getId());
         LOG.info("changing a pair's settings: {}", changed);
-        catalogs.storeCommand(new Command(CommandType.CHANGE_PAIR_SETTINGS, pair.getId()), next -> next
-                        .withPairs(catalog.pairs().stream()
-                                .map(other -> other.pairId() == pair.getId() ? changed : other)
-                                .toList()),
-                0, () -> changes.add(new Change(pair, changed, result)));
+        catalogs.storeCommand(
+                new Command(CommandType.CHANGE_PAIR_SETTINGS, pair.getId()),
+                next -> next.withPairs(catalog.pairs().stream()
+                        .map(other -> other.pairId() == pair.getId() ? changed : other)
+                        .toList()),
+                0,
+                () -> changes.add(new Change(pair, changed, result)));
         return result;
     }
 

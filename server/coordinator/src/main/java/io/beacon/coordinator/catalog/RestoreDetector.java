@@ -15,60 +15,66 @@ import java.util.concurrent.TimeUnit;
  * journal group. All three count as a restore.
  */
 final class RestoreDetector {
-private static final String KEY = "lost-keys";
+    private static final String KEY = "lost-keys";
 
-/** The catalog last recorded a restore when the group's disks had this generation. */
-private record Document(long generation) {}
+    /** The catalog last recorded a restore when the group's disks had this generation. */
+    private record Document(long generation) {}
 
-private final CoordinatorContext context;
-private final CatalogLog log;
-private final StoredRecord record;
-private Document document;
+    private final CoordinatorContext context;
+    private final CatalogLog log;
+    private final StoredRecord record;
+    private Document document;
 
-RestoreDetector(CoordinatorContext context, CatalogLog log) {
-this.context = context;
-this.log = log;
-document = Objects.requireNonNullElse(StoredRecord.parseRecord(log.getRecords(), KEY, Document.class), new Document(0));
-record = new StoredRecord(log, KEY, () -> document);
-}
+    RestoreDetector(CoordinatorContext context, CatalogLog log) {
+        this.context = context;
+        this.log = log;
+        document = Objects.requireNonNullElse(
+                StoredRecord.parseRecord(log.getRecords(), KEY, Document.class), new Document(0));
+        record = new StoredRecord(log, KEY, () -> document);
+    }
 
-boolean hasUnrecordedRestore() {
-return getGeneration() > document.generation();
-}
+    boolean hasUnrecordedRestore() {
+        return getGeneration() > document.generation();
+    }
 
-/**
- * Returns whether one of copies continues the log without a recorded restore between them. Nothing else reveals old disks
- * that were copied without {@code journal restore}.
- */
-boolean isLogBehind(List<Catalog> copies) {
-Catalog stored = log.getCatalog();
-return copies.stream().anyMatch(copy -> copy.descendsFrom(stored)
-&& !copy.keys().secretFingerprint().isEmpty() // Release 0.1.0 had no log.
-&& copy.keys().getKeyGeneration(Integer.MAX_VALUE) == stored.keys().getKeyGeneration(Integer.MAX_VALUE));
-}
+    /**
+     * Returns whether one of copies continues the log without a recorded restore between them. Nothing else reveals old disks
+     * that were copied without {@code journal restore}.
+     */
+    boolean isLogBehind(List<Catalog> copies) {
+        Catalog stored = log.getCatalog();
+        return copies.stream()
+                .anyMatch(copy -> copy.descendsFrom(stored)
+                        && !copy.keys().secretFingerprint().isEmpty() // Release 0.1.0 had no log.
+                        && copy.keys().getKeyGeneration(Integer.MAX_VALUE)
+                                == stored.keys().getKeyGeneration(Integer.MAX_VALUE));
+    }
 
-/**
- * Suspends logins, and continues above the identifiers that lost entries may have assigned. It denies those of sessions, because a
- * key is valid without its registry entry.
- */
-Catalog applyRestore(Catalog catalog) {
-KeyState keys = catalog.keys();
-long epochNanos = context.clock.getEpochNanos();
-int first = Math.max(log.getKeys().getSessionIdLimit(), keys.sessionIdLimit());
-int base = Math.max(first, KeyRegistry.computeClockSessionId(epochNanos));
-int limit = Math.min(base + KeyRegistry.MAX_KEY_COUNT, KeyRegistry.MAX_ID + 1);
-long keyGeneration = Math.max(keys.getKeyGeneration(first) + 1, TimeUnit.NANOSECONDS.toSeconds(epochNanos));
-LostRange range = new LostRange(new SessionIdRange(first, limit), keyGeneration);
-return catalog.withKeys(keys.withLostRange(range).withLoginsSuspended(true)).skipLostPairIds();
-}
+    /**
+     * Suspends logins, and continues above the identifiers that lost entries may have assigned. It denies those of sessions, because a
+     * key is valid without its registry entry.
+     */
+    Catalog applyRestore(Catalog catalog) {
+        KeyState keys = catalog.keys();
+        long epochNanos = context.clock.getEpochNanos();
+        int first = Math.max(log.getKeys().getSessionIdLimit(), keys.sessionIdLimit());
+        int base = Math.max(first, KeyRegistry.computeClockSessionId(epochNanos));
+        int limit = Math.min(base + KeyRegistry.MAX_KEY_COUNT, KeyRegistry.MAX_ID + 1);
+        long keyGeneration = Math.max(keys.getKeyGeneration(first) + 1, TimeUnit.NANOSECONDS.toSeconds(epochNanos));
+        LostRange range = new LostRange(new SessionIdRange(first, limit), keyGeneration);
+        return catalog.withKeys(keys.withLostRange(range).withLoginsSuspended(true))
+                .skipLostPairIds();
+    }
 
-/** Call it after appending the result of {@link #applyRestore}, so that the record cannot commit without that. */
-void recordRestore() {
-document = new Document(Math.max(document.generation(), getGeneration()));
-record.writeDocument();
-}
+    /** Call it after appending the result of {@link #applyRestore}, so that the record cannot commit without that. */
+    void recordRestore() {
+        document = new Document(Math.max(document.generation(), getGeneration()));
+        record.writeDocument();
+    }
 
-private long getGeneration() {
-return Math.max(log.getDiskGeneration(), context.losses.getAcceptance(CatalogLog.JOURNAL_GROUP).generation());
-}
+    private long getGeneration() {
+        return Math.max(
+                log.getDiskGeneration(),
+                context.losses.getAcceptance(CatalogLog.JOURNAL_GROUP).generation());
+    }
 }

@@ -34,10 +34,10 @@ public final class UnlistedPairScan {
     }
 
     static String formatRecoveredSymbol(int pairId) {
-return "RECOVERED-" + pairId;
-}
+        return "RECOVERED-" + pairId;
+    }
 
-/** Call repeatedly. Returns the pairs once no journal group has a log with the next identifier, and null until then. */
+    /** Call repeatedly. Returns the pairs once no journal group has a log with the next identifier, and null until then. */
     public @Nullable List<PairDefinition> pollPairs() {
         for (Probe probe : probes) {
             if (probe.pair != null) {

@@ -16,6 +16,7 @@ import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
+import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;
@@ -162,9 +163,9 @@ public final class StatusBuilder {
                 problems.add("the leader has not stored the catalog yet");
             }
         }
-if (context.view.getCatalog().keys().loginsSuspended()) {
-problems.add(ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
-}
+        if (context.view.getCatalog().keys().loginsSuspended()) {
+            problems.add(ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
+        }
         if (leader == null) {
             problems.addAll(ClusterFileChanges.listMemberConflicts(context.view.getCatalog(), context.fileCatalog));
         }
@@ -289,7 +290,7 @@ problems.add(ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
         PairCopy successor = failures.findRunningCopy(pair, PairRole.TAKING_OVER);
 
         if (successor != null) {
-            return successor.partition.member.getName() + " is taking over";
+            return isHandoffTarget(successor) ? "in cutover" : successor.partition.member.getName() + " is taking over";
         }
         String cause = pair.describeMissingSuccessor(
                 context.view.partitions.stream().filter(failures::isReady).toList());
@@ -312,6 +313,16 @@ problems.add(ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
                 || (migration != null
                         && isRunning(migration.sourcePartitionId())
                         && isRunning(migration.targetPartitionId()));
+    }
+
+    /** The source can report the completion before the target reports that it owns the pair. */
+    private boolean isHandoffTarget(PairCopy successor) {
+        return Epochs.getHandoffCount(successor.epoch) > 0
+                && context.migrations.getNewestRecords(OVERVIEW_MIGRATION_COUNT).stream()
+                        .anyMatch(migration -> migration.isCompleted()
+                                && migration.pairId() == successor.pair.getId()
+                                && migration.targetPartitionId() == successor.partition.getId()
+                                && migration.sourceEpoch() + 1 == successor.epoch);
     }
 
     private boolean isRunning(int partitionId) {

@@ -1,7 +1,5 @@
 package io.beacon.coordinator.view;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
@@ -11,11 +9,13 @@ import io.beacon.protocol.Records;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +55,9 @@ public final class ClusterView {
     /** Keeps what is known about the members and pairs that remain. */
     public void setCatalog(Catalog newCatalog) {
         if (!catalog.isCommitted()) {
-removeAbsentPairs(newCatalog);
-}
-catalog = newCatalog;
+            removeAbsentPairs(newCatalog);
+        }
+        catalog = newCatalog;
         Map<Integer, NodeView> previousNodes = new HashMap<>(nodesByKey);
         nodesByKey.clear();
         nodes.clear();
@@ -75,24 +75,25 @@ catalog = newCatalog;
             if (pair.copies.removeIf(copy -> previousNodes.containsValue(copy.partition)) || added) {
                 pendingPairs.addPair(pair);
             }
-            }
-// A copy from lost entries may lack a committed pair. That stays, because the copy's import keeps it.
-pairs.clear();
-pairs.addAll(pairsById.values());
-pairs.sort(Comparator.comparingInt(PairView::getId));
-}
+        }
+        // A copy from lost entries may lack a committed pair. That stays, because the copy's import keeps it.
+        pairs.clear();
+        pairs.addAll(pairsById.values());
+        pairs.sort(Comparator.comparingInt(PairView::getId));
+    }
 
-/** A cluster file numbers pairs by position, so it can have a pairId that no committed catalog has. */
-private void removeAbsentPairs(Catalog newCatalog) {
-Set<Integer> pairIds = newCatalog.pairs().stream().map(PairDefinition::pairId).collect(Collectors.toSet());
-for (PairView pair : pairs) {
-if (!pairIds.contains(pair.getId())) {
-pairsById.remove(pair.getId());
-firstVersionsByPairId.remove(pair.getId());
-pendingPairs.removePair(pair);
-}
-}
-}
+    /** A cluster file numbers pairs by position, so it can have a pairId that no committed catalog has. */
+    private void removeAbsentPairs(Catalog newCatalog) {
+        Set<Integer> pairIds =
+                newCatalog.pairs().stream().map(PairDefinition::pairId).collect(Collectors.toSet());
+        for (PairView pair : pairs) {
+            if (!pairIds.contains(pair.getId())) {
+                pairsById.remove(pair.getId());
+                firstVersionsByPairId.remove(pair.getId());
+                pendingPairs.removePair(pair);
+            }
+        }
+    }
 
     public @Nullable NodeView findNode(short roleCode, int index) {
         return nodesByKey.get(getKey(roleCode, index));

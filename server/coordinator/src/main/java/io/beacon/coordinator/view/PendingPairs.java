@@ -17,10 +17,10 @@ public final class PendingPairs {
     }
 
     void removePair(PairView pair) {
-pairs.remove(pair);
-}
+        pairs.remove(pair);
+    }
 
-/** Empties the set. The caller adds each pair again that still needs an action. */
+    /** Empties the set. The caller adds each pair again that still needs an action. */
     public List<PairView> takeBusiestFirst() {
         List<PairView> sortedPairs = pairs.stream().sorted(BUSIEST_FIRST).toList();
         pairs = new LinkedHashSet<>(); // clear() would visit every bucket that the set has ever needed.

@@ -1,12 +1,12 @@
 package io.beacon.coordinator.catalog;
 
-import io.beacon.cluster.Json;
-import io.beacon.cluster.CatalogChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogChange;
+import io.beacon.cluster.Json;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.KeyState.LostRange;
 import io.beacon.cluster.KeyState.SessionIdRange;
@@ -15,16 +15,13 @@ import io.beacon.cluster.SkippedVersions;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.security.ClusterSecrets;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** ORIGINAL and RESTORED have both continued from ANCESTOR. Either can be the log's catalog. */
 class CatalogImportTest {
@@ -36,7 +33,7 @@ class CatalogImportTest {
             ANCESTOR.withVersion(40).withSkippedVersions(SkippedVersions.EMPTY.withGap(10, 40));
 
     private final KeyRegistry registry = new KeyRegistry();
-private final CommandHistory commands = CommandHistory.createEmpty();
+    private final CommandHistory commands = CommandHistory.createEmpty();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -79,7 +76,7 @@ private final CommandHistory commands = CommandHistory.createEmpty();
                                 .createRevocationPredicate()
                                 .negate()))
                 .isEqualTo(originalIsStored ? List.of(FIRST_ID, FIRST_ID + 2) : List.of());
-assertThat(result.keys().unregisteredRanges()).isEmpty();
+        assertThat(result.keys().unregisteredRanges()).isEmpty();
         assertThat(result.keys().sessionIdLimit()).isEqualTo(FIRST_ID + 10);
         assertThat(result.keys().getKeyGeneration(FIRST_ID + 2)).isZero();
         assertThat(result.keys().getKeyGeneration(FIRST_ID + 10)).isEqualTo(7);
@@ -114,62 +111,67 @@ assertThat(result.keys().unregisteredRanges()).isEmpty();
     }
 
     @Test
-void shouldKeepPairIdsOfTheJournalInUse() {
-Catalog original = ORIGINAL.withPairs(createPairs("A", "B", "C"));
-Catalog restored = RESTORED.withPairs(createPairs("A", "D"));
+    void shouldKeepPairIdsOfTheJournalInUse() {
+        Catalog original = ORIGINAL.withPairs(createPairs("A", "B", "C"));
+        Catalog restored = RESTORED.withPairs(createPairs("A", "D"));
 
-assertThat(importOtherSide(original, restored, true).pairs()).isEqualTo(createPairs("A", "B", "C", "D"));
-assertThat(importOtherSide(original, restored, false).pairs()).isEqualTo(createPairs("A", "D", "C", "B"));
-}
+        assertThat(importOtherSide(original, restored, true).pairs()).isEqualTo(createPairs("A", "B", "C", "D"));
+        assertThat(importOtherSide(original, restored, false).pairs()).isEqualTo(createPairs("A", "D", "C", "B"));
+    }
 
-/** The log has enabled account 1. The copy then has commands for 1,024 other accounts. */
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void shouldDisableAnEnabledAccountOnlyIfTheCopyHasALaterCommandForIt(boolean disabledAgain) {
-Catalog copy = disabledAgain ? CatalogAdditions.setAccountDisabled(RESTORED, 1, true) : RESTORED;
-for (int accountId = 100; accountId < 100 + 1_024; accountId++) {
-copy = CatalogAdditions.setAccountDisabled(copy.withVersion(copy.version() + 1), accountId, true);
-}
-String changeJson = Json.formatJson(CatalogChange.computeChange(ANCESTOR, copy));
-Catalog received = Json.parseJson(changeJson, CatalogChange.class).applyTo(ANCESTOR);
+    /** The log has enabled account 1. The copy then has commands for 1,024 other accounts. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldDisableAnEnabledAccountOnlyIfTheCopyHasALaterCommandForIt(boolean disabledAgain) {
+        Catalog copy = disabledAgain ? CatalogAdditions.setAccountDisabled(RESTORED, 1, true) : RESTORED;
+        for (int accountId = 100; accountId < 100 + 1_024; accountId++) {
+            copy = CatalogAdditions.setAccountDisabled(copy.withVersion(copy.version() + 1), accountId, true);
+        }
+        String changeJson = Json.formatJson(CatalogChange.computeChange(ANCESTOR, copy));
+        Catalog received = Json.parseJson(changeJson, CatalogChange.class).applyTo(ANCESTOR);
 
-Catalog result = importOtherSide(CatalogAdditions.setAccountDisabled(ORIGINAL, 1, false), received, true);
+        Catalog result = importOtherSide(CatalogAdditions.setAccountDisabled(ORIGINAL, 1, false), received, true);
 
-assertThat(result.disabledAccountIds().contains(1)).isEqualTo(disabledAgain);
-assertThat(result.disabledAccountIds()).contains(100, 1_123);
-}
+        assertThat(result.disabledAccountIds().contains(1)).isEqualTo(disabledAgain);
+        assertThat(result.disabledAccountIds()).contains(100, 1_123);
+    }
 
-@Test
-void shouldKeepAResumeWithoutARevision() {
-Map<Integer, TradingStatus> statuses = Map.of(1, TradingStatus.HALTED);
+    @Test
+    void shouldKeepAResumeWithoutARevision() {
+        Map<Integer, TradingStatus> statuses = Map.of(1, TradingStatus.HALTED);
 
-Catalog result = importIntoLog(ANCESTOR.withTradingStatuses(statuses, Map.of()), ORIGINAL, RESTORED.withTradingStatuses(statuses, Map.of(1, 1L)));
+        Catalog result = importIntoLog(
+                ANCESTOR.withTradingStatuses(statuses, Map.of()),
+                ORIGINAL,
+                RESTORED.withTradingStatuses(statuses, Map.of(1, 1L)));
 
-assertThat(result.getTradingStatus(1)).isEqualTo(TradingStatus.OPEN);
-}
+        assertThat(result.getTradingStatus(1)).isEqualTo(TradingStatus.OPEN);
+    }
 
-@Test
-void shouldImportAHaltWithoutARevision() {
-Catalog result = importOtherSide(ORIGINAL.withTradingStatuses(Map.of(1, TradingStatus.HALTED), Map.of()), RESTORED, false);
+    @Test
+    void shouldImportAHaltWithoutARevision() {
+        Catalog result = importOtherSide(
+                ORIGINAL.withTradingStatuses(Map.of(1, TradingStatus.HALTED), Map.of()), RESTORED, false);
 
-assertThat(result.getTradingStatus(1)).isEqualTo(TradingStatus.HALTED);
-}
+        assertThat(result.getTradingStatus(1)).isEqualTo(TradingStatus.HALTED);
+    }
 
-private static Catalog changeAccounts(Catalog catalog, int enabledAccountId, int disabledAccountId) {
-return CatalogAdditions.setAccountDisabled(CatalogAdditions.setAccountDisabled(catalog, enabledAccountId, false), disabledAccountId, true);
-}
+    private static Catalog changeAccounts(Catalog catalog, int enabledAccountId, int disabledAccountId) {
+        return CatalogAdditions.setAccountDisabled(
+                CatalogAdditions.setAccountDisabled(catalog, enabledAccountId, false), disabledAccountId, true);
+    }
 
-private Catalog importOtherSide(Catalog original, Catalog restored, boolean originalIsStored) {
-return importIntoLog(ANCESTOR, originalIsStored ? original : restored, originalIsStored ? restored : original);
-}
+    private Catalog importOtherSide(Catalog original, Catalog restored, boolean originalIsStored) {
+        return importIntoLog(ANCESTOR, originalIsStored ? original : restored, originalIsStored ? restored : original);
+    }
 
-/** The log has one change, from ancestor to stored. */
-private Catalog importIntoLog(Catalog ancestor, Catalog stored, Catalog copy) {
-commands.recordImpliedCommands(ancestor, CatalogChange.computeChange(ancestor, stored), stored);
-return CatalogImport.importCopy(stored, copy, registry, commands);
-}
+    /** The log has one change, from ancestor to stored. */
+    private Catalog importIntoLog(Catalog ancestor, Catalog stored, Catalog copy) {
+        commands.recordImpliedCommands(ancestor, CatalogChange.computeChange(ancestor, stored), stored);
+        return CatalogImport.importCopy(stored, copy, registry, commands);
+    }
 
-private static boolean isKeyValid(Catalog catalog, int sessionId, long keyGeneration) {
+    private static boolean isKeyValid(Catalog catalog, int sessionId, long keyGeneration) {
         ApiKeys apiKeys = new ApiKeys(new ClusterSecrets(new byte[] {1}), catalog::keys);
         String key = apiKeys.issueKey(new ApiKeys.Identity(sessionId, 1, false), keyGeneration, new Random(1));
         return apiKeys.authenticateKey(key) != null;

@@ -44,7 +44,8 @@ public record RunRecord(
     /** Returns the time at which the drain timed out, if it did. */
     public OptionalLong findDrainTimeoutEpochNanos() {
         return events.stream()
-                .filter(event -> event.action().equals("check") && event.subject().equals(DRAIN_EVENT_SUBJECT))
+                .filter(event ->
+                        event.action().equals("check") && event.subject().equals(DRAIN_EVENT_SUBJECT))
                 .mapToLong(event -> originEpochNanos + (long) (event.atSeconds() * 1e9))
                 .findFirst();
     }

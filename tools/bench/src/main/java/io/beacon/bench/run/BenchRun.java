@@ -50,7 +50,8 @@ public final class BenchRun {
      * @param validateCluster checks the nodes' settings before any node starts
      * @param journalReaders completes the recording after a drain timeout
      */
-    public Report runScenario(Consumer<ClusterFile> validateCluster, JournalOutcomeReader.Factory journalReaders) throws IOException, InterruptedException {
+    public Report runScenario(Consumer<ClusterFile> validateCluster, JournalOutcomeReader.Factory journalReaders)
+            throws IOException, InterruptedException {
         output.prepareDirectory(options.attachedClusterFile() != null);
         Catalog catalog;
         LoadPlan plan;

@@ -100,7 +100,8 @@ final class JournalRecorder {
             if (outcome.timestampNanos() <= endEpochNanos - TRANSIT_NANOS) {
                 lastOwedSequence = outcome.sequence();
             }
-            history.recordStreamOutcome(0, endEpochNanos, pairId, partitionId, epoch, outcome.buffer(), outcome.offset());
+            history.recordStreamOutcome(
+                    0, endEpochNanos, pairId, partitionId, epoch, outcome.buffer(), outcome.offset());
         }
     }
 }
