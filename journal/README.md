@@ -22,6 +22,8 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Book layout](book-layout.md)
 - [Commands whose time grew with the book](bounded-commands.md)
 - [Matcher and replay speed](matcher-speed.md)
+- [Small books](small-books.md)
+- [One feature level, and snapshots that outlive a release](feature-level.md)
 - [Changing a pair's rules](pair-rules.md)
 - [The partition as stages](partition-stages.md)
 - [A partition's memory budget](partition-memory.md)
