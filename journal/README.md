@@ -12,6 +12,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Relieving a saturated partition](relief.md)
 - [Recovery after an owner is killed: standbys and takeover targets](standby-placement.md)
 - [Failure detection in the coordinator](failure-detection.md)
+- [Telling a busy partition from a stopped one](process-probes.md)
 - [Partial network cuts](partial-cuts.md)
 - [A pair that crashes its partitions](quarantine.md)
 - [Snapshot capture and encoding](snapshot-encoding.md)

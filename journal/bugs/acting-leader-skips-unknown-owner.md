@@ -1,6 +1,6 @@
 # An acting leader does not replace an owner that it has never heard
 
-- **Status:** Open. The condition is also in 0.1.0 and 0.2.0. It costs availability, and no data.
+- **Status:** fixed, unless no running partition has a copy of any pair of the journal group.
 - **Found by:** the simulation's liveness check, in one of 30,000 seeds: 54011370 at commit 27e646e5. It was not run on real processes.
 - **Symptom:** A coordinator started 40 ms before the leader and an owner were paused, and was then cut off from two replicas of journal
   group 0. It was elected, could not read the catalog's log, and became the acting leader. It heard a ready partition, but ordered no
@@ -15,3 +15,9 @@
   lacks the log's `known-entries`, which detects a group that a restore left out. Without ZooKeeper it has neither.
 - **Test:** `UnknownOwnerTest.shouldReplaceAnUnknownOwnerWithoutTheCatalogLog` and `shouldReplaceAnUnknownOwnerWithoutZooKeeper` are
   expected to fail. The class's other two tests pause the owner 2 s later, and pass.
+
+## The fix
+
+A partition gets a copy only after a leader has checked the pair's journal group, and loses it when the group is stopped. Any running copy
+in the group therefore rules out a start, and its newest entry goes with each order. The acting leader now uses that condition, and all
+four tests of `UnknownOwnerTest` pass. A copy in another group was rejected as evidence: this group may be the one that a leader had stopped.

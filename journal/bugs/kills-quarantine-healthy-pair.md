@@ -25,3 +25,13 @@
   has no owner for 300 s, beside three running partitions.
 - **Seed 55005378** (bb2fe39b) has the same effect. Three partitions pause together, the retry goes to one that is cut off from the journal, and the only
   working partition cannot be drained for it. No fix was attempted.
+
+## Simultaneous losses, and later drains
+
+- **Seeds 55005378 and 55096729** (0.3.0) paused the owner and two other copies at once. That counted as three partitions stopped in turn.
+  A loss is now evidence only if its copy took its role after the first loss. `shouldNotQuarantineAPairWhoseThreeCopiesPauseTogether`
+  fails without that.
+- **The limit above is narrowed:** 3 minutes after a failed retry another partition is drained, while two more are ready.
+  `shouldRetryAHealthyPairWhoseFirstRetryIsKilled` passes.
+- **Cost:** if nobody restarts anything, a pair that really crashes its processes stops 5 of 7 partitions instead of 4, the last two
+  empty (`shouldLeaveTwoPartitionsToTheOtherPairsHoweverLongAPairCrashesEachOne`).

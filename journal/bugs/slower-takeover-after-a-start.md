@@ -1,6 +1,6 @@
 # A takeover starts later soon after a gateway's start, or after a stall
 
-- **Status:** open.
+- **Status:** fixed for a start and for a stall of the event loop. A recent pause of a whole process still lengthens the timeout, by design.
 - **Found by:** a model's review of the tests that were loosened before 0.2.0 (restored-tests.md).
 - **Symptom:** 3 s after a start, a failed owner's next ack takes 91 ms instead of 50, and an abandoned cutover 180 ms instead of 150.
 - **Cause:** the timeout of `PartitionMonitor` starts at 100 ms, rises after each stall that ends by itself, and decays to 20 ms.
@@ -12,3 +12,8 @@
   (bugs/takeover-of-healthy-owner.md).
 - **Tests:** `OwnerFailureTest.shouldContinueOnTheStandbySoonAfterTheClusterStarts` and
   `CutoverRecoveryTest.shouldAbandonACutoverSoonAfterTheClusterStarts` are expected to fail.
+
+## The fix
+
+The claim that no rule suffices was wrong: a second thread of the process gives other input during a stall of the event loop. See
+[process-probes.md](../process-probes.md). The timeout no longer starts high, and both tests pass.

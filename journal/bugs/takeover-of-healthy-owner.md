@@ -19,3 +19,6 @@
 `OwnershipStabilityTest.shouldKeepOwnerWhileAllPartitionsHaveLongSchedulingDelays` is expected to fail. Its first fault is a pause of the
 owner for 50 ms, on a calm cluster. Until that ends, every node has the same input as for an owner that never continues, which a standby
 must replace after 20 ms. No detector can keep this owner and that takeover time.
+
+That holds only for a pause of the whole process. A run queue delays single threads, which [probes](../process-probes.md) now show:
+`shouldKeepOwnerWhileAllEventLoopsHaveLongSchedulingDelays` failed at 2 of its 3 delays before them, and passes.
