@@ -39,6 +39,9 @@ public final class ApiKeys {
             Pattern.compile("bk1\\.([1-9]\\d{0,8})\\.([1-9]\\d{0,8})\\.([tpr])\\.([\\w-]{43})");
     private static final int NONCE_LENGTH = 16;
 
+    /** During a rotation, the nonce ends with this many bytes of a signature under the outgoing secret. It grants no access. */
+    private static final int ROTATION_TAG_LENGTH = 2;
+
     /** Precedes the signed claims of an issued key. Release 0.2.0 signed them without a prefix. */
     private static final String SIGNATURE_PREFIX = "2:";
 
@@ -80,9 +83,17 @@ public final class ApiKeys {
         return state.secretFingerprint().isEmpty() || fingerprints.contains(state.secretFingerprint());
     }
 
-    /** Returns whether the leader signs with a staged secret that this machine lacks, so that a refused key may be valid. */
-    public boolean lacksSigningSecret() {
-        return !matchesSecret(stateSource.get());
+    /** Returns whether a refused key may be valid, because the catalog or the key shows a staged secret that this machine lacks. */
+    public synchronized boolean lacksSigningSecret(String key) {
+        if (!matchesSecret(stateSource.get())) {
+            return true;
+        }
+        Matcher matcher = KEY.matcher(key);
+        if (macs.size() > 1 || !matcher.matches()) {
+            return false;
+        }
+        byte[] nonce = decodeNonce(matcher);
+        return MessageDigest.isEqual(nonce, addRotationTag(macs.get(0), nonce));
     }
 
     /** Returns whether state results from {@link #applySecrets} with the secrets that are now accepted. */
@@ -113,7 +124,8 @@ public final class ApiKeys {
         nonceSource.nextBytes(nonce);
         ByteBuffer.wrap(nonce).putInt((int) keyGeneration);
         loadSecrets();
-        return signKey(macs.get(0), SIGNATURE_PREFIX, identity, nonce);
+        return signKey(
+                macs.get(0), SIGNATURE_PREFIX, identity, macs.size() > 1 ? addRotationTag(macs.get(1), nonce) : nonce);
     }
 
     /** Returns the key's identity, or null if this cluster did not create it. The caller checks revocation. */
@@ -127,7 +139,7 @@ public final class ApiKeys {
                 Integer.parseInt(matcher.group(2)),
                 matcher.group(3).equals("p"),
                 matcher.group(3).equals("r"));
-        byte[] nonce = Arrays.copyOf(Base64.getUrlDecoder().decode(matcher.group(4)), NONCE_LENGTH);
+        byte[] nonce = decodeNonce(matcher);
         KeyState state = stateSource.get();
         loadSecrets();
         boolean valid = macs.stream().anyMatch(mac -> isSignedBy(mac, state, identity, nonce, key))
@@ -179,6 +191,19 @@ public final class ApiKeys {
         return isEqualKey(signKey(mac, SIGNATURE_PREFIX, identity, nonce), key)
                 || isEqualKey(deriveKey(mac, identity), key)
                 || (acceptsLegacySignature && isEqualKey(signKey(mac, LEGACY_SIGNATURE_PREFIX, identity, nonce), key));
+    }
+
+    private static byte[] decodeNonce(Matcher key) {
+        return Arrays.copyOf(Base64.getUrlDecoder().decode(key.group(4)), NONCE_LENGTH);
+    }
+
+    private static byte[] addRotationTag(Mac outgoingMac, byte[] nonce) {
+        int tagOffset = NONCE_LENGTH - ROTATION_TAG_LENGTH;
+        outgoingMac.update("rotation:".getBytes(UTF_8));
+        outgoingMac.update(nonce, 0, tagOffset);
+        byte[] taggedNonce = nonce.clone();
+        System.arraycopy(outgoingMac.doFinal(), 0, taggedNonce, tagOffset, ROTATION_TAG_LENGTH);
+        return taggedNonce;
     }
 
     private static boolean isEqualKey(String expectedKey, String key) {

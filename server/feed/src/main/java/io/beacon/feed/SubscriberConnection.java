@@ -201,9 +201,9 @@ final class SubscriberConnection implements ConnectionHandler {
             disconnect(DisconnectReason.PROTOCOL_ERROR, false, "invalid FeedLogin: apiKeyLength=" + keyLength);
             return;
         }
-        ApiKeys.Identity claimed =
-                server.apiKeys.authenticateKey(buffer.getStringWithoutLengthUtf8(keyOffset, keyLength));
-        if (claimed == null && server.apiKeys.lacksSigningSecret()) {
+        String apiKey = buffer.getStringWithoutLengthUtf8(keyOffset, keyLength);
+        ApiKeys.Identity claimed = server.apiKeys.authenticateKey(apiKey);
+        if (claimed == null && server.apiKeys.lacksSigningSecret(apiKey)) {
             disconnect(DisconnectReason.UNAVAILABLE, true, "the feed lacks the staged secret");
             return;
         }

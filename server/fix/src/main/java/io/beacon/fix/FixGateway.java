@@ -130,7 +130,7 @@ public final class FixGateway {
         @Override
         public int authenticateLogon(InboundMessage logon) throws LogonException {
             ApiKeys.Identity identity = context.apiKeys().authenticateKey(logon.getValue(Password.FIELD));
-            if (identity == null && context.apiKeys().lacksSigningSecret()) {
+            if (identity == null && context.apiKeys().lacksSigningSecret(logon.getValue(Password.FIELD))) {
                 throw new LogonException("UNAVAILABLE retryable=true: the gateway lacks the staged secret", false);
             }
             if (identity == null || identity.readOnly()) {

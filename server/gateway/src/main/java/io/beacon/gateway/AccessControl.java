@@ -27,8 +27,8 @@ final class AccessControl {
         return apiKeys.authenticateKey(apiKey);
     }
 
-    boolean lacksSigningSecret() {
-        return apiKeys.lacksSigningSecret();
+    boolean lacksSigningSecret(String apiKey) {
+        return apiKeys.lacksSigningSecret(apiKey);
     }
 
     boolean areLoginsSuspended() {

@@ -151,7 +151,7 @@ public final class Session {
             return;
         }
         ApiKeys.Identity identity = manager.getAccessControl().authenticateKey(request.apiKey());
-        if (identity == null && manager.getAccessControl().lacksSigningSecret()) {
+        if (identity == null && manager.getAccessControl().lacksSigningSecret(request.apiKey())) {
             disconnect(DisconnectReason.UNAVAILABLE, "the gateway lacks the staged secret");
             return;
         }

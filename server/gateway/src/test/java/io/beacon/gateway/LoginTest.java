@@ -4,17 +4,19 @@ import static io.beacon.gateway.ScriptedCluster.SPARE_PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.KeyState;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.HeartbeatEncoder;
 import io.beacon.protocol.codec.ListPairsEncoder;
-import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.runtime.security.ClusterSecrets;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoginTest {
     private final ScriptedCluster cluster = new ScriptedCluster(1, Map.of("max_pending_fence_count", 16));
@@ -100,18 +102,21 @@ class LoginTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the gateway has no evidence of the rotation",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotRejectKeyOfAStagedSecretWithAnOutdatedCatalog() {
-        ApiKeys leaderKeys = new ApiKeys(new byte[] {1});
-        var unused = leaderKeys.applySecrets(cluster.keyState, Stream.empty());
-        client.apiKey = leaderKeys.createKey(new ApiKeys.Identity(1, 1, false));
+        client.apiKey = issueKeyDuringRotation("test cluster secret");
 
         client.logIn(0);
 
-        var events = client.takeEvents();
-        BrokenPromiseException.checkPromise(!events.contains("DISCONNECT AUTHENTICATION_FAILED"), "events=" + events);
+        assertThat(client.takeEvents()).containsExactly("DISCONNECT UNAVAILABLE retryable");
+    }
+
+    @Test
+    void shouldRejectKeyOfAnotherClustersStagedSecret() {
+        client.apiKey = issueKeyDuringRotation("another cluster secret");
+
+        client.logIn(0);
+
+        assertThat(client.takeEvents()).containsExactly("DISCONNECT AUTHENTICATION_FAILED");
     }
 
     @Test
@@ -303,5 +308,12 @@ class LoginTest {
     private void sendHeartbeat() {
         client.message.beginMessage(new HeartbeatEncoder());
         client.sendMessage();
+    }
+
+    private static String issueKeyDuringRotation(String currentSecret) {
+        ClusterSecrets secrets =
+                new ClusterSecrets(List.of(new byte[] {1}, currentSecret.getBytes(StandardCharsets.UTF_8)));
+        return new ApiKeys(secrets, () -> KeyState.EMPTY)
+                .issueKey(new ApiKeys.Identity(1, 1, false), 0, new SplittableRandom(1));
     }
 }
