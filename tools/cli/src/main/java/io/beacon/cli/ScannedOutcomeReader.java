@@ -13,7 +13,7 @@ final class ScannedOutcomeReader implements JournalOutcomeReader {
     private final JournalScanner scanner;
 
     ScannedOutcomeReader(ClusterFile file, Catalog catalog, int timeoutSeconds) {
-        scanner = new JournalScanner(file, catalog, timeoutSeconds);
+        scanner = new JournalScanner(file, catalog.withClusterId(file.resolveClusterId()), timeoutSeconds);
     }
 
     @Override

@@ -16,7 +16,7 @@ public interface JournalOutcomeReader extends AutoCloseable {
     /**
      * Passes the outcomes of every entry that was committed before this call to listener, from sequence 1.
      *
-     * @throws IllegalStateException if no quorum confirms the end of the log
+     * @throws java.util.concurrent.CompletionException if no quorum confirms the end of the log
      */
     void readOutcomes(PairDefinition pair, Consumer<OutcomeDecoder> listener);
 

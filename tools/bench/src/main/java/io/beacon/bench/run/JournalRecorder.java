@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -70,9 +71,9 @@ final class JournalRecorder {
         StreamCopy copy = new StreamCopy(pair.pairId(), history);
         try {
             reader.readOutcomes(pair, copy::recordOutcome);
-        } catch (IllegalStateException e) {
+        } catch (CompletionException e) {
             failureCountsByGroup.merge(pair.journalGroup(), 1, Integer::sum);
-            progress.accept("WARNING: cannot read the journal: " + e.getMessage());
+            progress.accept("WARNING: cannot read the journal: " + e.getCause());
             return;
         }
         failureCountsByGroup.remove(pair.journalGroup());
