@@ -63,8 +63,8 @@ class JournalOperationsIT {
             offloadArchives();
             runCommand("journal backup " + backup);
             Path movedFile = Files.move(findFirstFile(backup), directory.resolve("moved"));
-            assertRefused("journal backup " + backup, "missing from the backup");
-            Files.move(movedFile, findFirstFile(backup));
+            runCommand("journal backup " + backup);
+            assertThat(findFirstFile(backup)).hasSameBinaryContentAs(movedFile);
             trader.awaitProgress();
             backedUpCount = trader.getAcceptedCount();
             runCommand("journal backup " + backup);
@@ -81,6 +81,7 @@ class JournalOperationsIT {
 
         runCommand("journal restore " + backup);
         runCommand("cluster start");
+        runCommand("access confirm");
 
         assertOrdersRest(backedUpCount);
         runCommand("replay PAIR-1");
