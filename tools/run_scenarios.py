@@ -49,6 +49,7 @@ def format_report(report: dict[str, Any]) -> str:
         "worst": [population["worst_window_p99_ms"] for population in populations],
         "p50": [find_maximum(populations, "settled_p50_ms")],
         "refused%": [100 * (find_maximum(populations, "refused_fraction") or 0)],
+        "takeovers": [len(report["takeovers"])],
         "recovery": [fault["recovery_ms"] for fault in report["faults"]],
         "cores": [statistics.median(core_counts or [0])],
         "steal%": [round(100 * (report["machine"].get("steal_fraction") or 0))],
@@ -76,8 +77,8 @@ def run_scenario(label: str, output_directory: Path) -> str:
         scenario_text = re.sub(r"(?m)^cluster:\n", rf"\g<0>  {NO_STANDBY_SETTINGS}\n", scenario_text)
         if NO_STANDBY_SETTINGS not in scenario_text:
             raise SystemExit(f"no-standby needs a cluster key: scenario={name}")
-    elif variant == "16-cores":
-        command = ["taskset", "-c", "0-15", *command]
+    elif re.fullmatch(r"[1-9]\d*-cores", variant):
+        command = ["taskset", "-c", f"0-{int(variant.removesuffix('-cores')) - 1}", *command]
     elif variant == "no-migration":
         command.append("--no-migration")
     elif variant:
@@ -102,7 +103,7 @@ def run_scenario(label: str, output_directory: Path) -> str:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, epilog=LEGEND)
-    parser.add_argument("labels", nargs="+", metavar="SCENARIO[:no-standby|:16-cores|:no-migration]")
+    parser.add_argument("labels", nargs="+", metavar="SCENARIO[:no-standby|:N-cores|:no-migration]")
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--output", type=Path, default=ROOT_DIRECTORY / "output" / "runs")
     arguments = parser.parse_args()
