@@ -45,3 +45,9 @@ Seed 53116609 still fails without its [duplicates](bugs/full-queue-fills-with-du
 with 8 work units per round and 4 unapplied entries per pair. Each of three pairs receives about 30 commands/s and serves 21, so a command
 waits for over 5 s. The minimum credits of `PartitionAdmission` admit that backlog. `CapacityMonitor` checks each limit alone, and counts one unit
 for a command that is not applied, so it proves a utilization of only 0.81. The check was not loosened for this case.
+
+The bound of two rounds per entry was too low. The matching thread's result arrives in a third round, unless the round's entries fit in one
+slice. With that bound, `CapacityMonitor` proves the overload, and the seed passes on release 0.3.0.
+
+Seed 55083481 still fails there. One slow partition inherits all six pairs, and its matcher does 2,109 of the 2,224 work units that the 9 s
+allow. Detecting the owner's failure accounts for most of the difference. A load at the capacity, and not above it, is not excused.

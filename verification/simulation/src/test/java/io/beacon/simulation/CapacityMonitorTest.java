@@ -11,9 +11,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CapacityMonitorTest {
     private static final long DELAY_NANOS = 10 * MILLISECOND;
 
-    /** Each plan limits the owner to 200 commands/s. */
+    /** Each plan limits the owner to at most 200 commands/s. */
     @ParameterizedTest
-    @CsvSource({"2, 32768, 50, false", "2, 32768, 400, true", "64, 4, 100, false", "64, 4, 400, true"})
+    @CsvSource({
+        "2, 32768, 50, false",
+        "2, 32768, 400, true",
+        "64, 4, 100, false",
+        "64, 4, 190, true",
+        "64, 4, 400, true"
+    })
     void shouldReportOnlyALoadAboveTheCapacity(
             int roundWorkUnits, int maxUnappliedCount, int commandsPerSecond, boolean expectedOverload) {
         ScriptedRun run = new ScriptedRun(

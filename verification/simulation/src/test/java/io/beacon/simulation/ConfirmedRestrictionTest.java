@@ -156,7 +156,9 @@ class ConfirmedRestrictionTest {
         run.simulation.restrictions.setAccountDisabled(MAKER_ID + 1, true);
         Response response = run.simulation.restrictions.setAccountDisabled(MAKER_ID, true);
 
-        run.world.runFor(20 * SECOND);
+        run.world.runFor(5 * SECOND);
+        run.cluster.ensemble.expireLeaderSession();
+        run.world.runFor(15 * SECOND);
 
         assertThat(response.isSuccess()).isFalse();
         assertThat(run.cluster.listGatewayCatalogs().get(0).disabledAccountIds())

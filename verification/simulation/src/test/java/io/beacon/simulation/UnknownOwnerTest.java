@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.protocol.Records;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinators restart and none can become the leader. The owner pauses before or after its first report to them. */
 class UnknownOwnerTest {
@@ -48,6 +52,22 @@ class UnknownOwnerTest {
         verifyTakeoverAfterOwnerPause();
     }
 
+    @Test
+    @Tag("without-standby")
+    @ExpectedToFail(
+            value = "without a running copy in the journal group, the cluster may be starting",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReplaceAnUnknownOwnerOfAllPairsOfItsGroup() {
+        run.waitUntilFinished(run.cluster
+                .callAdmin(admin -> admin.migratePair(Records.SESSION_REGISTRY_PAIR_ID, run.source.index()))
+                .migrationId());
+        run.world.runFor(2 * SECOND);
+        run.cluster.ensemble.setAvailable(false);
+        restartCoordinators();
+
+        verifyTakeoverAfterOwnerPause(35 * SECOND); // The leader waits for placement_timeout_millis, as at a start.
+    }
+
     private void cutCoordinatorsFromJournal() {
         for (Member coordinator : run.cluster.catalog.getMembers(Role.COORDINATOR)) {
             run.injectFault(coordinator, NodeFault.CUT, FAULT_DURATION_NANOS, run.journals.subList(0, 2));
@@ -61,8 +81,12 @@ class UnknownOwnerTest {
         }
     }
 
-    /** Also requires, before the promise, that a leader replaces the paused owner once the other faults end. */
     private void verifyTakeoverAfterOwnerPause() {
+        verifyTakeoverAfterOwnerPause(20 * SECOND);
+    }
+
+    /** Also requires, before the promise, that a leader replaces the paused owner once the other faults end. */
+    private void verifyTakeoverAfterOwnerPause(long leaderTimeoutNanos) {
         run.injectFault(run.source, NodeFault.PAUSE, FAULT_DURATION_NANOS);
         run.world.runFor(20 * SECOND);
         assertThat(run.cluster.findLeader()).isNull();
@@ -70,7 +94,7 @@ class UnknownOwnerTest {
 
         run.world.getNetwork().healAll();
         run.cluster.ensemble.setAvailable(true);
-        run.world.runFor(20 * SECOND);
+        run.world.runFor(leaderTimeoutNanos);
         assertThat(getOwnerHost()).isNotEqualTo(run.source.host());
         run.verifyRecovery();
 
