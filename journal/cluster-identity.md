@@ -33,6 +33,12 @@ Without `cluster_id`, a new machine's only inputs are the cluster file and the s
 `beacon node` have the same of both, no rule can give their machines different identifiers and still give one cluster's machines the same
 one. Release 0.3.0 told such clusters apart once their members had data, at the price of learning from peers.
 
+## Files without their directory
+
+An independent, model-run check copied another cluster's files with `cp wal/* wal/`, which left the own markers in place, and got 40 foreign
+orders. A segment's salt was already an opaque random number, so half of it now names the cluster, and 0.3.0 still reads the file. A replica
+always has an unarchived segment, so this covers a copied journal, but not single archive files.
+
 ## Restored copies
 
 A copy kept the original's identifier and secret, so only its addresses kept its gateway out of the original. A restore at entirely new

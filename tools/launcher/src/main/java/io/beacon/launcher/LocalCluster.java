@@ -204,7 +204,8 @@ public final class LocalCluster implements AutoCloseable {
 
     private synchronized Optional<ProcessHandle> findProcess(Member member) {
         NodeProcess child = children.get(member);
-        return child != null && child.isAlive()
+        // The process reports its exit only after its handle does, on which another command may have waited.
+return child != null && child.getHandle().isAlive()
                 ? Optional.of(child.getHandle())
                 : PidFile.findProcess(file.getDataDirectory(member));
     }

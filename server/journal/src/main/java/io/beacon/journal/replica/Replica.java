@@ -1,5 +1,6 @@
 package io.beacon.journal.replica;
 
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.journal.JournalSettings;
 import io.beacon.journal.ReceivedEntries;
@@ -184,6 +185,7 @@ public final class Replica {
         repair.onTimer();
         comparison.onTimer();
         backups.onTimer();
+if (group.catalogSource().get().isEnabled(Feature.NAMED_SEGMENTS)) { storage.requireNamedSegments(); }
     }
 
     private void onDamagedArchive(long segmentId) {

@@ -1,5 +1,6 @@
 package io.beacon.journal.storage;
 
+import io.beacon.runtime.security.ClusterIdentity;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.beacon.journal.archive.ArchiveRange;
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * The names of a replica's files, and the operations that all of them share. Usable from any thread.
  *
  * @param offloadedId the archive files up to this one are in OFFLOAD_DIRECTORY
+ * @param clusterId the cluster that the segments must name, or NONE
  */
-public record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId) {
+public record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId, String clusterId) {
+public JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId) { this(disk, memberIndex, offloadedId, ClusterIdentity.NONE); }
+
     public interface ArchiveRead<T> {
         T readFile(DiskFile file) throws IOException;
     }

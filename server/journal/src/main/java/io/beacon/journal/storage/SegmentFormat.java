@@ -76,7 +76,7 @@ public final class SegmentFormat {
         }
     }
 
-    private static Scan scanContent(JournalFiles files, long segmentId, ByteBuffer content) {
+    private static Scan scanContent(JournalFiles files, long segmentId, ByteBuffer content) throws IOException {
         String path = JournalFiles.getSegmentPath(segmentId);
         if (content.limit() < HEADER_LENGTH
                 || content.getInt() != MAGIC
@@ -88,7 +88,10 @@ public final class SegmentFormat {
         if (content.getLong() != segmentId) {
             return new Scan(List.of(), false, path + ": the header names another segment");
         }
-        return scanBatches(path, content, content.getLong());
+        long salt = content.getLong();
+Scan scan = scanBatches(path, content, salt);
+if (!scan.batches().isEmpty()) { SegmentSalts.requireOwnSegment(files, path, salt); }
+return scan;
     }
 
     private static Scan scanBatches(String path, ByteBuffer content, long salt) {
