@@ -1,5 +1,6 @@
 package io.beacon.cli;
 
+import io.beacon.cluster.KeyState;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.SecretFiles;
 import io.beacon.coordinator.admin.AdminClient;
@@ -37,7 +38,8 @@ final class SecretCommand {
                             paramLabel = "N",
                             defaultValue = "60",
                             description = "Fail after this long. Default: ${DEFAULT-VALUE}.")
-                    int timeoutSeconds) {
+                    int timeoutSeconds,
+@Option(names = "--keep-unregistered-keys", description = "Keep unregistered keys, such as those of release 0.1.0, valid, although the old secret can create them.") boolean keepsUnregisteredKeys) {
         ClusterFile file = options.cluster.readFile();
         return options.runRequest(unusedClient -> {
             List<byte[]> secrets = file.readSecrets().listAccepted();
@@ -49,7 +51,9 @@ final class SecretCommand {
             // A coordinator on another machine may have committed already, and then refuses the old admin token.
             byte[] staged = secrets.get(0);
             Duration timeout = Duration.ofSeconds(timeoutSeconds);
-            new AdminClient(file, staged, timeout).waitUntilSecretAccepted(staged, file.getTls(), timeout);
+            AdminClient client = new AdminClient(file, staged, timeout);
+client.waitUntilSecretAccepted(staged, file.getTls(), timeout);
+if (!keepsUnregisteredKeys) { requireNoUnregisteredKeys(client.getCatalog().keys()); }
             try {
                 SecretFiles.commitSecret(file.getSecretFile());
             } catch (IOException e) {
@@ -59,4 +63,11 @@ final class SecretCommand {
                     "replaced " + file.getSecretFile() + "; the admin and monitoring tokens have changed");
         });
     }
+
+private static void requireNoUnregisteredKeys(KeyState keys) {
+if (!keys.unregisteredRanges().isEmpty()) {
+throw new AdminException(AdminException.Kind.CONFLICT, "the old secret could still create the unregistered keys, such as those of release 0.1.0: sessionIdRanges="
++ keys.unregisteredRanges() + "; give their users new keys and run `beacon key revoke-unregistered`, or add --keep-unregistered-keys if it has not leaked");
+}
+}
 }
