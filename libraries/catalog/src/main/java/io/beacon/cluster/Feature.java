@@ -16,8 +16,8 @@ public enum Feature {
 
     /** The connection position in SESSION_LOGIN, which release 0.3.0 would ignore in a replay. */
     LOGIN_POSITIONS(2),
-/** The refusal of a journal segment that does not name its cluster, as release 0.3.0 writes them. */
-NAMED_SEGMENTS(2),
+    /** The refusal of a journal segment that does not name its cluster, as release 0.3.0 writes them. */
+    NAMED_SEGMENTS(2),
 
     /** The record of a FIX checkpoint for the orders that the session does not store. */
     FIX_SESSION_LOG_5(2),

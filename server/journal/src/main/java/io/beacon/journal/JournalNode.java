@@ -96,7 +96,8 @@ public final class JournalNode {
         CoordinatorClient coordinators =
                 new CoordinatorClient(environment, catalog, member, environment.getEpochNanos(), listener);
         GroupMembers group = new GroupMembers(coordinators::getCatalog, member);
-        JournalFiles files = new JournalFiles(environment.getDisk(), member.index(), new AtomicLong(), catalog.clusterId());
+        JournalFiles files =
+                new JournalFiles(environment.getDisk(), member.index(), new AtomicLong(), catalog.clusterId());
         long startTime = environment.getEpochNanos();
         AtomicReference<StorageLoader.Result> loaded = new AtomicReference<>();
         AtomicReference<@Nullable StorageLoader> previousLoader = new AtomicReference<>();

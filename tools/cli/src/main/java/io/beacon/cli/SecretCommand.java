@@ -1,7 +1,7 @@
 package io.beacon.cli;
 
-import io.beacon.cluster.KeyState;
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.KeyState;
 import io.beacon.cluster.SecretFiles;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
@@ -39,7 +39,11 @@ final class SecretCommand {
                             defaultValue = "60",
                             description = "Fail after this long. Default: ${DEFAULT-VALUE}.")
                     int timeoutSeconds,
-@Option(names = "--keep-unregistered-keys", description = "Keep unregistered keys, such as those of release 0.1.0, valid, although the old secret can create them.") boolean keepsUnregisteredKeys) {
+            @Option(
+                            names = "--keep-unregistered-keys",
+                            description =
+                                    "Keep unregistered keys, such as those of release 0.1.0, valid, although the old secret can create them.")
+                    boolean keepsUnregisteredKeys) {
         ClusterFile file = options.cluster.readFile();
         return options.runRequest(unusedClient -> {
             List<byte[]> secrets = file.readSecrets().listAccepted();
@@ -52,8 +56,10 @@ final class SecretCommand {
             byte[] staged = secrets.get(0);
             Duration timeout = Duration.ofSeconds(timeoutSeconds);
             AdminClient client = new AdminClient(file, staged, timeout);
-client.waitUntilSecretAccepted(staged, file.getTls(), timeout);
-if (!keepsUnregisteredKeys) { requireNoUnregisteredKeys(client.getCatalog().keys()); }
+            client.waitUntilSecretAccepted(staged, file.getTls(), timeout);
+            if (!keepsUnregisteredKeys) {
+                requireNoUnregisteredKeys(client.listKeys(key -> false).unregisteredRanges());
+            }
             try {
                 SecretFiles.commitSecret(file.getSecretFile());
             } catch (IOException e) {
@@ -64,10 +70,13 @@ if (!keepsUnregisteredKeys) { requireNoUnregisteredKeys(client.getCatalog().keys
         });
     }
 
-private static void requireNoUnregisteredKeys(KeyState keys) {
-if (!keys.unregisteredRanges().isEmpty()) {
-throw new AdminException(AdminException.Kind.CONFLICT, "the old secret could still create the unregistered keys, such as those of release 0.1.0: sessionIdRanges="
-+ keys.unregisteredRanges() + "; give their users new keys and run `beacon key revoke-unregistered`, or add --keep-unregistered-keys if it has not leaked");
-}
-}
+    private static void requireNoUnregisteredKeys(List<KeyState.SessionIdRange> ranges) {
+        if (!ranges.isEmpty()) {
+            throw new AdminException(
+                    AdminException.Kind.CONFLICT,
+                    "the old secret could still create the unregistered keys, such as those of release 0.1.0: sessionIdRanges="
+                            + ranges
+                            + "; give their users new keys and run `beacon key revoke-unregistered`, or add --keep-unregistered-keys if it has not leaked");
+        }
+    }
 }

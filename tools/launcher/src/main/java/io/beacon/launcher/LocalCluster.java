@@ -205,7 +205,7 @@ public final class LocalCluster implements AutoCloseable {
     private synchronized Optional<ProcessHandle> findProcess(Member member) {
         NodeProcess child = children.get(member);
         // The process reports its exit only after its handle does, on which another command may have waited.
-return child != null && child.getHandle().isAlive()
+        return child != null && child.getHandle().isAlive()
                 ? Optional.of(child.getHandle())
                 : PidFile.findProcess(file.getDataDirectory(member));
     }

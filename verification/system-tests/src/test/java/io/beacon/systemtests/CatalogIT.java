@@ -165,8 +165,8 @@ class CatalogIT {
                     .contains("no secret is staged");
 
             try (BackgroundTrader trader = new BackgroundTrader(cluster.getClientAddresses(Role.GATEWAY), key)) {
-                for (String step : List.of("stage", "commit")) {
-                    CommandResult result = TestCommands.runCommand(cluster.file, "secret", step);
+                for (String step : List.of("secret stage", "secret commit --keep-unregistered-keys")) {
+                    CommandResult result = TestCommands.runCommand(cluster.file, step.split(" "));
                     assertThat(result.exitCode()).as(result.output()).isZero();
                     trader.awaitProgress();
                 }
@@ -209,7 +209,11 @@ class CatalogIT {
 
     private TestCluster extractReleasedCluster() throws IOException {
         StoredDataFixture.extractArchive(Path.of("src/test/fixtures/0.1.0-snapshot-2.zip"), directory);
-        return new TestCluster(Files.readString(directory.resolve(StoredDataFixture.CLUSTER_FILE)), directory);
+        TestCluster cluster =
+                new TestCluster(Files.readString(directory.resolve(StoredDataFixture.CLUSTER_FILE)), directory);
+        assertThat(TestCommands.runCommand(cluster.file, "upgrade", "adopt").exitCode())
+                .isZero();
+        return cluster;
     }
 
     private Expected readExpected() throws IOException {

@@ -60,13 +60,24 @@ class ClusterIdentityIT {
             Member replica = cluster.file.getMember("journal-2");
             Path replicaDirectory = cluster.file.getDataDirectory(replica);
             cluster.processes.killMember(replica);
-String copyVisibleFiles = "for part in wal archive; do rm -rf $1/journal/$part/*; cp -r $2/journal/$part/* $1/journal/$part; done";
-new ProcessBuilder("sh", "-c", copyVisibleFiles, "sh", replicaDirectory.toString(), foreignDirectory.toString()).start().onExit().join();
-cluster.processes.start();
-assertThatThrownBy(() -> cluster.processes.awaitReady(() -> "journal-2 still runs", TIMEOUT)).hasMessageContaining("the segment does not name this cluster");
+            String copyVisibleFiles =
+                    "for part in wal archive; do rm -rf $1/journal/$part/*; cp -r $2/journal/$part/* $1/journal/$part; done";
+            new ProcessBuilder(
+                            "sh",
+                            "-c",
+                            copyVisibleFiles,
+                            "sh",
+                            replicaDirectory.toString(),
+                            foreignDirectory.toString())
+                    .start()
+                    .onExit()
+                    .join();
+            cluster.processes.start();
+            assertThatThrownBy(() -> cluster.processes.awaitReady(() -> "journal-2 still runs", TIMEOUT))
+                    .hasMessageContaining("the segment does not name this cluster");
 
-cluster.processes.killMember(replica);
-IoUtil.delete(replicaDirectory.toFile(), false);
+            cluster.processes.killMember(replica);
+            IoUtil.delete(replicaDirectory.toFile(), false);
             Files.move(foreignDirectory, replicaDirectory);
 
             assertThatThrownBy(cluster.processes::start).hasMessageContaining("the data of another cluster");

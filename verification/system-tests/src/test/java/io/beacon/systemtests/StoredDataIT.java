@@ -1,11 +1,11 @@
 package io.beacon.systemtests;
 
-import io.beacon.cluster.ApiKeys;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.client.BeaconClient;
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -204,25 +204,35 @@ class StoredDataIT {
     }
 
     @Test
-void shouldCommitASecretOnlyOnceTheOldOneCannotCreateKeys() throws Exception {
-Expected expected = extractFixture(Path.of("src/test/fixtures/0.1.0.zip"));
-try (TestCluster cluster = createCluster()) {
-cluster.start();
-checkPairs(cluster, expected);
-int sessionId = cluster.admin.getCatalog().keys().unregisteredRanges().get(0).first();
-String imitatedKey = new ApiKeys(cluster.file.readSecret()).createKey(new ApiKeys.Identity(sessionId, 999, true));
-assertThat(TestCommands.runCommand(cluster.file, "secret", "stage").exitCode()).isZero();
+    void shouldCommitASecretOnlyOnceTheOldOneCannotCreateKeys() throws Exception {
+        Expected expected = extractFixture(Path.of("src/test/fixtures/0.1.0.zip"));
+        try (TestCluster cluster = createCluster()) {
+            cluster.start();
+            checkPairs(cluster, expected);
+            int sessionId = cluster.admin
+                    .listKeys(key -> false)
+                    .unregisteredRanges()
+                    .get(0)
+                    .first();
+            String imitatedKey =
+                    new ApiKeys(cluster.file.readSecret()).createKey(new ApiKeys.Identity(sessionId, 999, true));
+            assertThat(TestCommands.runCommand(cluster.file, "secret", "stage").exitCode())
+                    .isZero();
 
-assertThat(TestCommands.runCommand(cluster.file, "secret", "commit").output()).contains("key revoke-unregistered");
-assertThat(SecretFiles.getStagedFile(cluster.file.getSecretFile())).exists();
+            assertThat(TestCommands.runCommand(cluster.file, "secret", "commit").output())
+                    .contains("key revoke-unregistered");
+            assertThat(SecretFiles.getStagedFile(cluster.file.getSecretFile())).exists();
 
-cluster.admin.revokeUnregisteredKeys();
-assertThat(TestCommands.runCommand(cluster.file, "secret", "commit").exitCode()).isZero();
-assertThatThrownBy(() -> BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), imitatedKey, report -> {})).hasMessageContaining("AUTHENTICATION_FAILED");
-}
-}
+            cluster.admin.revokeUnregisteredKeys();
+            assertThat(TestCommands.runCommand(cluster.file, "secret", "commit").exitCode())
+                    .isZero();
+            assertThatThrownBy(() ->
+                            BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), imitatedKey, report -> {}))
+                    .hasMessageContaining("AUTHENTICATION_FAILED");
+        }
+    }
 
-private Expected extractFixture(Path fixture) throws IOException {
+    private Expected extractFixture(Path fixture) throws IOException {
         StoredDataFixture.extractArchive(fixture, directory);
         adoptionRequired = fixture.getFileName().toString().matches("0\\.[12]\\..*");
         return Json.parseJson(Files.readString(directory.resolve(StoredDataFixture.EXPECTED_FILE)), Expected.class);

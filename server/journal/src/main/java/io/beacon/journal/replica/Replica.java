@@ -185,7 +185,9 @@ public final class Replica {
         repair.onTimer();
         comparison.onTimer();
         backups.onTimer();
-if (group.catalogSource().get().isEnabled(Feature.NAMED_SEGMENTS)) { storage.requireNamedSegments(); }
+        if (group.catalogSource().get().isEnabled(Feature.NAMED_SEGMENTS)) {
+            storage.requireNamedSegments();
+        }
     }
 
     private void onDamagedArchive(long segmentId) {

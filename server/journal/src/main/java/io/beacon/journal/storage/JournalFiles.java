@@ -1,12 +1,12 @@
 package io.beacon.journal.storage;
 
-import io.beacon.runtime.security.ClusterIdentity;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.beacon.journal.archive.ArchiveRange;
 import io.beacon.journal.archive.ArchiveReader;
 import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.disk.DiskFile;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId the cluster that the segments must name, or NONE
  */
 public record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId, String clusterId) {
-public JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId) { this(disk, memberIndex, offloadedId, ClusterIdentity.NONE); }
+    public JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId) {
+        this(disk, memberIndex, offloadedId, ClusterIdentity.NONE);
+    }
 
     public interface ArchiveRead<T> {
         T readFile(DiskFile file) throws IOException;

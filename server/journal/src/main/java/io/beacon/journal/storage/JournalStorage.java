@@ -75,7 +75,7 @@ public final class JournalStorage {
     private boolean skipping;
     private boolean incomplete;
     private boolean restored;
-private boolean namedSegmentsRequired;
+    private boolean namedSegmentsRequired;
     private @Nullable String writeFailureMessage;
 
     /** The segment's length with entries of fixed length. It decides when the segment is full, and so bounds the memory. */
@@ -218,14 +218,20 @@ private boolean namedSegmentsRequired;
     }
 
     /** Makes later starts refuse a segment that does not name the cluster.  */
-public void requireNamedSegments() {
-if (!namedSegmentsRequired) {
-namedSegmentsRequired = true;
-archiveJobs.startJob(stepBytes -> { files.createMarker(SegmentSalts.MARKER_PATH); return true; }, () -> true, () -> {});
-}
-}
+    public void requireNamedSegments() {
+        if (!namedSegmentsRequired) {
+            namedSegmentsRequired = true;
+            archiveJobs.startJob(
+                    stepBytes -> {
+                        SegmentSalts.writeMarker(files);
+                        return true;
+                    },
+                    () -> true,
+                    () -> {});
+        }
+    }
 
-/** Returns the disk error that currently prevents acknowledgements, or null. */
+    /** Returns the disk error that currently prevents acknowledgements, or null. */
     public @Nullable String getFailureMessage() {
         if (writeFailureMessage != null || (segment != null && hasCapacity())) {
             return writeFailureMessage;

@@ -89,9 +89,11 @@ public final class SegmentFormat {
             return new Scan(List.of(), false, path + ": the header names another segment");
         }
         long salt = content.getLong();
-Scan scan = scanBatches(path, content, salt);
-if (!scan.batches().isEmpty()) { SegmentSalts.requireOwnSegment(files, path, salt); }
-return scan;
+        Scan scan = scanBatches(path, content, salt);
+        if (!scan.batches().isEmpty()) {
+            SegmentSalts.requireOwnSegment(files, path, salt);
+        }
+        return scan;
     }
 
     private static Scan scanBatches(String path, ByteBuffer content, long salt) {

@@ -58,7 +58,8 @@ final class SegmentPreparer {
     /** Prepares the next segment. One call at a time is outstanding. */
     void prepareSegment(BooleanSupplier isOverdue, Consumer<Segment> onPrepared) {
         String sourcePath = reusablePaths.isEmpty() ? Segment.NEW_FILE_PATH : reusablePaths.remove();
-        long salt = SegmentSalts.createSalt(files.clusterId(), environment.getRandom().nextLong());
+        long salt = SegmentSalts.createSalt(
+                files.clusterId(), environment.getRandom().nextLong());
         Segment segment = new Segment(files, nextSegmentId++, salt, nextSizeBytes, sourcePath);
         nextSizeBytes = Math.min(settings.segmentBytes(), 2 * nextSizeBytes);
         jobs.startJob(stepBytes -> segment.prepareStep(zeros, stepBytes), isOverdue, () -> onPrepared.accept(segment));
