@@ -24,6 +24,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Commands whose time grew with the book](bounded-commands.md)
 - [Matcher and replay speed](matcher-speed.md)
 - [Small books](small-books.md)
+- [A one-way import instead of merging catalogs](catalog-import.md)
 - [One feature level, and snapshots that outlive a release](feature-level.md)
 - [Changing a pair's rules](pair-rules.md)
 - [The partition as stages](partition-stages.md)
