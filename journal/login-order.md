@@ -20,8 +20,18 @@ These sources of the position were compared by argument; only the last was built
 | `ConfirmOwner` when the connection is accepted | Exact on a healthy gateway, but a cut delays it together with the login. |
 | **That response if it arrives within 150 ms, and otherwise the cursor** | Chosen. After a pause of the thread, the cursor is that from before the pause, because the kernel accepts connections meanwhile. |
 
-The login waits for the response, which is one round trip without a disk write, shared by all connections of that moment. A numbered resume and a
-FIX logon have an exact order already and do not wait. A connection that closes during the wait submits nothing.
+The login waits for the response, which is one round trip without a disk write, shared by all connections of that moment. A numbered resume has
+an exact order already and does not wait. A connection that closes during the wait submits nothing.
+
+## FIX
+
+A FIX logon fences the session's log before it reaches the registry, and that already ends the working logon. The log's epoch orders two logons by their arrival, so it
+does not help either: an independent model-run check ended a working login with a `Logon` that had waited on a paused gateway.
+
+The check must precede the fence, and the registry has no read of one session. After a pause, the gateway therefore compares the registry's confirmed end with its
+cursor from before the pause, and closes the connection if any entry lies between (`LateLogonTest`). On a busy venue that costs each logon of that second a reconnect.
+
+This covers only a pause. A `Logon` that the client's network delays, or whose login waits for a cut-off registry while the key logs in over another protocol, still ends the later login.
 
 ## What the message cannot carry
 

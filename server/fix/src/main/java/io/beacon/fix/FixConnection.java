@@ -48,6 +48,7 @@ final class FixConnection implements ConnectionHandler {
     private @Nullable Connection connection;
     private @Nullable FixSession session;
     private @Nullable InboundMessage heldMessage;
+    private LogonHandler.@Nullable OrderCheck orderCheck;
     private String clientCompId = "";
     private int connectedSessionId;
     private int waitingMillis;
@@ -144,7 +145,7 @@ final class FixConnection implements ConnectionHandler {
 
     /** Returns whether progress depends on the connection's output draining, which has no callback. */
     boolean needsPolling() {
-        return !closed && session != null && (heldMessage != null || session.needsPolling());
+        return !closed && (heldMessage != null || (session != null && session.needsPolling()));
     }
 
     void onTick() {
@@ -231,6 +232,10 @@ final class FixConnection implements ConnectionHandler {
                 break;
             } else if (session == null) {
                 openSession(message);
+                heldMessage = session == null ? message : null;
+                if (session == null) {
+                    break;
+                }
             } else if (session.canAcceptMessage(message)) {
                 if (heldMessage != null) {
                     heldMessage = null;
@@ -283,25 +288,24 @@ final class FixConnection implements ConnectionHandler {
         return null;
     }
 
+    /** Leaves session null if it closes the connection, or if orderCheck has no result yet. The caller then repeats the call. */
     private void openSession(InboundMessage logon) {
         clientCompId = logon.getHeaderValue(SenderCompID.FIELD);
         if (!logon.getType().equals(MsgType.LOGON) || clientCompId.isEmpty()) {
             closeConnection();
             return;
         }
-        int sessionId = 0;
+        int sessionId = connectedSessionId;
         try {
-            sessionId = acceptor.logonHandler.authenticateLogon(logon);
-            LogonChecks.checkLogon(logon, acceptor.settings.compId());
-            if (!requireNonNull(connection).tryAdmit(Math.min(MAX_OUTPUT_BYTES, acceptor.getOutputShareBytes()))) {
-                throw new LogonHandler.LogonException(
-                        "UNAVAILABLE retryable=true: the gateway has its maximum number of connections", false);
+            if (orderCheck == null) {
+                sessionId = acceptor.logonHandler.authenticateLogon(logon);
+                LogonChecks.checkLogon(logon, acceptor.settings.compId());
+                admitSession(sessionId);
+                orderCheck = acceptor.logonHandler.startOrderCheck();
             }
-            if (!acceptor.connectedSessionIds.add(sessionId)) {
-                throw new LogonHandler.LogonException("the session has another connection to this gateway", false);
+            if (orderCheck.pollResult()) {
+                session = new FixSession(acceptor, this, sessionId, logon);
             }
-            connectedSessionId = sessionId;
-            session = new FixSession(acceptor, this, sessionId, logon);
         } catch (LogonHandler.LogonException e) {
             if (sessionId != 0) { // Anyone can open a connection, so only authenticated clients can add to the log.
                 LOG.info("refusing a Logon: sessionId={}: {}", sessionId, e.getMessage());
@@ -312,5 +316,16 @@ final class FixConnection implements ConnectionHandler {
                 closeConnection();
             }
         }
+    }
+
+    private void admitSession(int sessionId) throws LogonHandler.LogonException {
+        if (!requireNonNull(connection).tryAdmit(Math.min(MAX_OUTPUT_BYTES, acceptor.getOutputShareBytes()))) {
+            throw new LogonHandler.LogonException(
+                    "UNAVAILABLE retryable=true: the gateway has its maximum number of connections", false);
+        }
+        if (!acceptor.connectedSessionIds.add(sessionId)) {
+            throw new LogonHandler.LogonException("the session has another connection to this gateway", false);
+        }
+        connectedSessionId = sessionId;
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.cluster.PairIndex;
 import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.InboundMessage;
@@ -33,19 +34,19 @@ public final class FixGateway {
     /**
      * What the FIX threads of one process share.
      *
-     * @param accessSource returns {@link GatewayShard#findConfirmedAccessLists} of a running shard; any thread may call it
+     * @param shardSource returns a running shard of the binary port, for its thread-safe methods; any thread may call it
      */
     public record Context(
             Gateway gateway,
 
-            Supplier<@Nullable AccessLists> accessSource,
+            Supplier<@Nullable GatewayShard> shardSource,
             ApiKeys apiKeys,
             FixSettings settings,
             Set<Integer> connectedSessionIds) {
         public Context(
-                Gateway gateway, Supplier<@Nullable AccessLists> accessSource, ApiKeys apiKeys, FixSettings settings) {
+                Gateway gateway, Supplier<@Nullable GatewayShard> shardSource, ApiKeys apiKeys, FixSettings settings) {
 
-            this(gateway, accessSource, apiKeys, settings, ConcurrentHashMap.newKeySet());
+            this(gateway, shardSource, apiKeys, settings, ConcurrentHashMap.newKeySet());
         }
     }
 
@@ -140,7 +141,8 @@ public final class FixGateway {
                         true);
             }
             // The session layer resends stored reports without the core, so it cannot rely on the core's check.
-            AccessLists access = context.accessSource().get();
+            GatewayShard shard = context.shardSource().get();
+            AccessLists access = shard == null ? null : shard.findConfirmedAccessLists();
             if (access == null) {
                 String text = "UNAVAILABLE retryable=true: the gateway has not reached a partition yet";
                 LOG.info("refusing a Logon: sessionId={}: {}", identity.sessionId(), text);
@@ -158,6 +160,26 @@ public final class FixGateway {
                         true);
             }
             return identity.sessionId();
+        }
+
+        /** The pause is that of another thread, so that this thread's own work for a Logon does not count as one. */
+        @Override
+        public OrderCheck startOrderCheck() {
+            long cursor = requireNonNull(context.shardSource().get()).findRegistryCursorBeforePause();
+            if (cursor == 0) {
+                return OrderCheck.PASSED;
+            }
+            OwnerConfirmations registry = getOrStartBackend().node().getRegistryConfirmations();
+            long requestId = registry.requestConfirmation();
+            return () -> {
+                OwnerConfirmations.Response response = registry.findResponse(requestId);
+                if (response != null && response.lastSequence() > cursor) {
+                    throw new LogonException(
+                            "UNAVAILABLE retryable=true: the session may have logged in during a pause of the gateway",
+                            false);
+                }
+                return response != null;
+            };
         }
 
         @Override

@@ -21,6 +21,19 @@ interface LogonHandler {
         }
     }
 
+    /** Keeps a Logon that its client may have abandoned from fencing the session's log, which would end a later logon. */
+    interface OrderCheck {
+        OrderCheck PASSED = () -> true;
+
+        /** Returns false while the result is unknown. Throws LogonException if the session may have a later login. */
+        boolean pollResult() throws LogonException;
+    }
+
+    /** Call it once for each authenticated Logon, before any effect on the session. */
+    default OrderCheck startOrderCheck() {
+        return OrderCheck.PASSED;
+    }
+
     /** Returns the sessionId. */
     int authenticateLogon(InboundMessage logon) throws LogonException;
 

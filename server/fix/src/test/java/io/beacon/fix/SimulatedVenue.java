@@ -212,10 +212,8 @@ final class SimulatedVenue implements AutoCloseable {
                 GatewayShard shard = new GatewayShard(environment, catalog, gateway, apiKeys, 0);
                 shard.start();
                 shards.put(member, shard);
-                FixGateway fixGateway = new FixGateway(
-                        environment,
-                        new FixGateway.Context(gateway, shard::findConfirmedAccessLists, apiKeys, settings),
-                        0);
+                FixGateway fixGateway =
+                        new FixGateway(environment, new FixGateway.Context(gateway, () -> shard, apiKeys, settings), 0);
                 fixGateway.start();
                 fixGateways.add(fixGateway);
             }

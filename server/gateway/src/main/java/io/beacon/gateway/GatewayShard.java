@@ -7,6 +7,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogAnnouncements;
 import io.beacon.cluster.GatewayIds;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.runtime.ConnectionKind;
@@ -117,6 +118,15 @@ public final class GatewayShard {
     /** Returns the newest lists, or null until a partition has had its turn to send newer ones. Any thread may call it. */
     public @Nullable AccessLists findConfirmedAccessLists() {
         return router.getPartitionLinks().findConfirmedAccessLists();
+    }
+
+    /** Returns the session registry's last outcome before a recent pause of this shard, or 0 without one. Thread safe. */
+    public long findRegistryCursorBeforePause() {
+        return sessionManager.getRegistryPositions().findCursorBeforePause();
+    }
+
+    public OwnerConfirmations getRegistryConfirmations() {
+        return router.getRegistryConfirmations();
     }
 
     /** Returns lists that were current at sinceNanos or later, or null while they await their confirmation. */

@@ -18,6 +18,11 @@ final class RegistryPositions {
 
     private static final long TICK_NANOS = MILLISECONDS.toNanos(SessionManager.TICK_MILLIS);
 
+    /** How long another thread may need to read its backlog after a pause. A first FIX Logon loads many classes. */
+    private static final long OTHER_THREAD_BACKLOG_NANOS = MILLISECONDS.toNanos(1000);
+
+    private record Pause(long previousCursor, long endNanos) {}
+
     /** The last outcome of the registry that is taken to precede one connection. */
     static final class Position {
         private long sequence;
@@ -45,12 +50,13 @@ final class RegistryPositions {
 
     private final Environment environment;
     private final Router router;
-    private long lastTickNanos;
+    private volatile long lastTickNanos;
+    private volatile @Nullable Pause lastPause;
 
     /** Until this time, an accepted connection may have been established during a pause of this thread. */
     private long backlogEndNanos;
 
-    private long cursorBeforePause;
+    private volatile long cursorBeforePause;
 
     RegistryPositions(Environment environment, Router router) {
         this.environment = environment;
@@ -62,6 +68,9 @@ final class RegistryPositions {
     /** Runs every {@link SessionManager#TICK_MILLIS}. */
     void onTick() {
         long nowNanos = environment.getMonotonicNanos();
+        if (isTickOverdue(nowNanos)) {
+            lastPause = new Pause(cursorBeforePause, nowNanos);
+        }
         if (!checkRecentPause(nowNanos)) {
             cursorBeforePause = router.getRegistryChannel().getCursor();
         }
@@ -89,8 +98,24 @@ final class RegistryPositions {
         return position;
     }
 
+    /** Returns the registry's cursor before a current or recent pause of this thread, or 0. Any thread may call it. */
+    long findCursorBeforePause() {
+        long nowNanos = environment.getMonotonicNanos();
+        if (isTickOverdue(nowNanos)) {
+            return Math.max(0, cursorBeforePause);
+        }
+        Pause pause = lastPause;
+        return pause != null && nowNanos - pause.endNanos() < OTHER_THREAD_BACKLOG_NANOS
+                ? Math.max(0, pause.previousCursor())
+                : 0;
+    }
+
+    private boolean isTickOverdue(long nowNanos) {
+        return nowNanos - lastTickNanos > TICK_NANOS + MAX_DELAY_NANOS;
+    }
+
     private boolean checkRecentPause(long nowNanos) {
-        if (nowNanos - lastTickNanos > TICK_NANOS + MAX_DELAY_NANOS) {
+        if (isTickOverdue(nowNanos)) {
             backlogEndNanos = nowNanos + MAX_DELAY_NANOS;
         }
         return nowNanos < backlogEndNanos;

@@ -42,6 +42,10 @@ final class SessionManager {
         return session;
     }
 
+    RegistryPositions getRegistryPositions() {
+        return registryPositions;
+    }
+
     ShardResources getResources() {
         return resources;
     }

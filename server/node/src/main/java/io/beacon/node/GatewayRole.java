@@ -1,6 +1,5 @@
 package io.beacon.node;
 
-import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -85,17 +84,12 @@ final class GatewayRole implements NodeRole {
 
     private void startFixThreads(NodeContext context, Gateway gateway) {
         FixGateway.Context fixContext =
-                new FixGateway.Context(gateway, this::findAccessLists, context.createApiKeys(), fixSettings);
+                new FixGateway.Context(gateway, anyShard::get, context.createApiKeys(), fixSettings);
         for (int index = 0; index < fixSettings.threadCount(); index++) {
             int threadIndex = index;
             context.startEnvironment(
                     "gateway-fix-" + index,
                     environment -> new FixGateway(environment, fixContext, threadIndex).start());
         }
-    }
-
-    private @Nullable AccessLists findAccessLists() {
-        GatewayShard shard = anyShard.get();
-        return shard == null ? null : shard.findConfirmedAccessLists();
     }
 }

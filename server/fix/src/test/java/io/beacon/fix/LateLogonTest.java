@@ -1,0 +1,40 @@
+package io.beacon.fix;
+
+import org.junit.jupiter.api.Test;
+
+/** A Logon waits in the socket of a paused gateway. */
+class LateLogonTest extends VenueTest {
+    @Test
+    void shouldKeepTheLogonThatReplacedIt() {
+        String apiKey = venue.createKey(1, 1);
+        RawClient abandoned = sendLogonToPausedGateway(apiKey);
+        RawClient working = sendLogon(1, apiKey, 1, "|141=Y|8013=Y");
+        working.expectMessage("35=A");
+        placeOrder(working, "bid", BUY + "|44=1|38=1");
+
+        venue.getProcess(venue.getGateway(0)).resume();
+        venue.runForMillis(2000);
+
+        working.sendMessage("F", "11=cancel|41=bid|" + BUY);
+        working.expectMessage("150=4|11=cancel");
+        abandoned.expectClose();
+    }
+
+    @Test
+    void shouldAcceptItIfNobodyHasLoggedInSince() {
+        RawClient client = sendLogonToPausedGateway(venue.createKey(1, 1));
+
+        venue.getProcess(venue.getGateway(0)).resume();
+
+        client.expectMessage("35=A");
+        placeOrder(client, "bid", BUY + "|44=1|38=1");
+    }
+
+    private RawClient sendLogonToPausedGateway(String apiKey) {
+        venue.runForMillis(2000);
+        venue.getProcess(venue.getGateway(0)).pause();
+        RawClient client = sendLogon(0, apiKey, 1, "|141=Y");
+        venue.runForMillis(1000);
+        return client;
+    }
+}
