@@ -23,3 +23,9 @@
 - `WarmUpCluster`, `StoredSession` and `FixConnection` log the exceptions that they catch, and `MemberLookup` logs an unreachable coordinator.
 - `AdminServer` and `DirectSocket` do not log a peer's reset by default, because anyone who can connect could fill the log. `ArchiveReader` leaves the
   preceding file's damage to that file's own check.
+
+## `LostEntriesIT` used a leader whose session had expired
+
+The test paused the only coordinator beyond its ZooKeeper session timeout, resumed it, and took a successful `key list` as proof of a leader. After a pause of 10 s,
+the old leader still answered for 0.2 s, and the next term began at 0.45 s, in two runs each of 0.3.0 and 0.4.0. A write in flight at 0.2 s gets "the
+coordinator lost its leadership", which is true, and which `journal accept-loss` once printed in this test. The test now restarts the paused coordinator.

@@ -81,13 +81,7 @@ class LostEntriesIT {
             TestCommands.CommandResult start = TestCommands.runCommand(cluster.file, "cluster", "start");
             assertThat(start.exitCode()).isEqualTo(1);
             assertThat(start.output()).contains("keeps running", "beacon journal accept-loss");
-            cluster.processes.awaitReady(
-                    () -> {
-                        String status =
-                                TestCommands.runCommand(cluster.file, "status").output();
-                        return status.contains("BTC-USD: journal group 0 has lost committed entries") ? null : status;
-                    },
-                    TIMEOUT);
+            waitUntilLossIsReported(cluster);
             assertThat(cluster.admin.getStatus().findPair(1).available()).isFalse();
             TestCommands.CommandResult export = TestCommands.runCommand(cluster.file, "export", "book", "BTC-USD");
             assertThat(export.exitCode()).as(export.output()).isEqualTo(1);
@@ -96,6 +90,7 @@ class LostEntriesIT {
             cluster.processes.awaitReady(
                     () -> TestCommands.runCommand(cluster.file, "key", "list").exitCode() == 0 ? null : "no leader",
                     TIMEOUT);
+            waitUntilLossIsReported(cluster);
             assertThat(TestCommands.runCommand(cluster.file, "journal", "accept-loss")
                             .output())
                     .contains("BTC-USD: lastLostSequence=", "beacon access confirm");
@@ -172,7 +167,8 @@ class LostEntriesIT {
     private static void assertExportFailsWithoutLeader(TestCluster cluster, String expectedProblem) {
         cluster.getMembers(Role.COORDINATOR).forEach(cluster.processes::pauseMember);
         TestCommands.CommandResult export = TestCommands.runCommand(cluster.file, "export", "book", "BTC-USD");
-        cluster.getMembers(Role.COORDINATOR).forEach(cluster.processes::resumeMember);
+        // A resumed leader would accept requests until it learns that its ZooKeeper session has expired.
+        cluster.getMembers(Role.COORDINATOR).forEach(cluster.processes::restartMember);
 
         assertThat(export.exitCode()).as(export.output()).isEqualTo(1);
         assertThat(export.output()).contains(expectedProblem);
@@ -246,5 +242,15 @@ class LostEntriesIT {
                 Files.copy(path, target.resolve(source.relativize(path)));
             }
         }
+    }
+
+    private static void waitUntilLossIsReported(TestCluster cluster) {
+        cluster.processes.awaitReady(
+                () -> {
+                    String status =
+                            TestCommands.runCommand(cluster.file, "status").output();
+                    return status.contains("BTC-USD: journal group 0 has lost committed entries") ? null : status;
+                },
+                TIMEOUT);
     }
 }
