@@ -15,7 +15,7 @@ from findings import Findings
 from fix_check import FixSessionCheck
 from market_data_check import MarketDataCheck
 from pair_settings import check_setting_changes, read_setting_changes
-from recording import read_manifest, read_records
+from recording import read_manifest, read_records, select_traded_pairs
 from revocation import check_revocation
 from silence_check import check_silence, classify_stream_frame, create_market_data_classifier
 from stream_check import Streams, check_matching
@@ -72,9 +72,10 @@ def check_recording(directory, final_directories):
             streams.add_subscriber(str(path), read_records(path), expected_lengths)
     inherited_streams[:] = [streams]
     with multiprocessing.get_context("fork").Pool() as pool:
-        paths = [None, *sorted(directory.glob("market-data-*.rec"))]
-        results = pool.starmap_async(
-            check_pair, [(pair, path, manifest.end_time) for pair in manifest.pairs for path in paths], chunksize=1)
+        tasks = [(pair, path, manifest.end_time) for pair in select_traded_pairs(manifest.pairs)
+                 for path in sorted(directory.glob("market-data-*.rec"))]
+        tasks += [(pair, None, manifest.end_time) for pair in manifest.pairs]
+        results = pool.starmap_async(check_pair, sorted(tasks, key=lambda task: task[0]), chunksize=1)
         streams.check_streams([session.session_id for session in manifest.sessions])
         figures = check_sessions(directory, manifest, streams, findings)
         for path in sorted(directory.glob("drop-copy-*.rec")):

@@ -19,7 +19,8 @@ MEAN_COMMANDS_PER_LADDER = 2500
 MAX_LADDER_UNRESOLVED_COUNT = 200
 REPLAY_FRACTION, MAX_REPLAY_SECONDS = 0.2, 30
 # The share of mass cancels and complete lists that are for all pairs, on the protocols that have such requests.
-ALL_PAIRS_FRACTION = 0.3
+# It is lower on a large venue, so that one such request stands for at most MAX_MEAN_PAIR_COUNT commands on average.
+ALL_PAIRS_FRACTION, MAX_MEAN_PAIR_COUNT = 0.3, 20
 
 # `addresses` are the members' (host, port); each protocol adds its offset. `end` is the event that stops the client.
 # `pairs` are those of `all_pairs` that the client trades or follows.
@@ -135,6 +136,9 @@ class Trader(Client):
 
     def is_recovering(self):
         return not self.next_send_time
+
+    def should_use_all_pairs(self) -> bool:
+        return self.random.random() < min(ALL_PAIRS_FRACTION, MAX_MEAN_PAIR_COUNT / len(self.environment.all_pairs))
 
     def draw_replay_nanos(self):
         """Returns the time for a login without state that only replays, or None for a resume."""

@@ -102,7 +102,10 @@ class WebSocketConnection(Connection):
 
     def send_frame(self, opcode, payload, recorded_message=None):
         length, mask = len(payload), os.urandom(4)
-        header = bytes([0x80 | length]) if length < 126 else struct.pack(">BH", 0x80 | 126, length)
+        if length < 1 << 16:
+            header = bytes([0x80 | length]) if length < 126 else struct.pack(">BH", 0x80 | 126, length)
+        else:
+            header = struct.pack(">BQ", 0x80 | 127, length)
         masked = int.from_bytes(payload, "big") ^ int.from_bytes((mask * length)[:length], "big")
         self.send_bytes(bytes([self.FINAL_BIT | opcode]) + header + mask + masked.to_bytes(length, "big"), recorded_message)
 

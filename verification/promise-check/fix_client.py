@@ -1,7 +1,7 @@
 """A FIX 4.4 initiator that keeps its sequence numbers across connections and gateways, and resends on request."""
 import fix_protocol as fix
 import protocol as p
-from client import ALL_PAIRS_FRACTION, Trader
+from client import Trader
 from connection import SILENCE_TIMEOUT_SECONDS, FixConnection
 
 LOGON_TIMEOUT_SECONDS = 5
@@ -56,7 +56,7 @@ class FixTrader(Trader):
     def send_command(self):
         command, target = self.workload.create_command(needs_new_ids=True)
         body = fix.encode_request(command, target, self.workload.draw_id(), self.pairs[command.pair_id])
-        if command.entry_type == p.MASS_CANCEL and self.random.random() < ALL_PAIRS_FRACTION:
+        if command.entry_type == p.MASS_CANCEL and self.should_use_all_pairs():
             del body[fix.SYMBOL]
             body[fix.MASS_CANCEL_REQUEST_TYPE] = fix.ALL_PAIRS
         self.add_unresolved(fix.get_request_key(body))

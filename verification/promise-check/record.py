@@ -14,7 +14,7 @@ from client import Environment, TraderOptions
 from disabled_accounts import disable_account_temporarily
 from fix_client import FixTrader
 from migrate import create_admin_client
-from recording import Manifest, SessionDescription, write_manifest
+from recording import Manifest, SessionDescription, select_traded_pairs, write_manifest
 from revocation import MAX_NORMAL_LAG_SECONDS, Revocation, revoke_key
 from websocket_clients import MarketDataSubscriber, WebSocketTrader
 
@@ -73,6 +73,7 @@ class Recorder:
         self.traders = []
         self.feed_key = arguments.feed_key_file.read_text().strip()
         self.pairs = fetch_pairs(arguments.gateways[0], self.tls_context, self.feed_key)
+        self.traded_pairs = select_traded_pairs(self.pairs)
 
     def create_environment(self, addresses, pairs, end):
         return Environment(addresses, self.tls_context, pairs, self.pairs, random.Random(self.random.getrandbits(64)),
@@ -88,7 +89,7 @@ class Recorder:
         round_index, protocol_index = divmod(index, len(self.arguments.protocols))
         protocol, (session_id, account_id) = self.arguments.protocols[protocol_index], map(int, api_key.split(".")[1:3])
         session = SessionDescription(f"{protocol}-{index}", protocol, session_id, account_id, round_index % 3 == 1)
-        pairs = sorted({self.pairs[0], self.pairs[index % len(self.pairs)]})
+        pairs = sorted({self.pairs[0], self.traded_pairs[index % len(self.traded_pairs)]})
         environment = self.create_environment(self.arguments.gateways, pairs, self.traders_end)
         options = TraderOptions(*(getattr(self.arguments, name) for name in TraderOptions._fields))
         trader = TRADER_CLASSES[protocol](environment, api_key, session.cancel_on_disconnect, options)
@@ -101,11 +102,11 @@ class Recorder:
             environment = self.create_environment(self.arguments.feeds, self.pairs, self.subscribers_end)
             self.start_client(f"subscriber-{index}", StreamSubscriber(environment, self.feed_key), index)
             if self.arguments.key_file:
-                environment = self.create_environment(self.arguments.feeds, self.pairs, self.traders_end)
+                environment = self.create_environment(self.arguments.feeds, self.traded_pairs, self.traders_end)
                 self.start_client(f"market-data-{index}", MarketDataSubscriber(environment), index)
         key_file = self.arguments.drop_copy_key_file
         for index, api_key in enumerate(key_file.read_text().split() if key_file else []):
-            environment = self.create_environment(self.arguments.feeds, self.pairs, self.traders_end)
+            environment = self.create_environment(self.arguments.feeds, self.traded_pairs, self.traders_end)
             self.start_client(f"drop-copy-{api_key.split('.')[2]}", DropCopySubscriber(environment, api_key), index)
 
     def iterate_at_intervals(self, elements):

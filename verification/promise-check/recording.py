@@ -18,6 +18,12 @@ SessionDescription = namedtuple(
     "SessionDescription", "name protocol session_id account_id cancel_on_disconnect revocation disabled_intervals",
     defaults=[None, ()])
 Manifest = namedtuple("Manifest", "pairs sessions end_time")
+# Sessions trade this many of the first pairs, and as many of the last.
+TRADED_PAIR_COUNT = 6
+
+
+def select_traded_pairs(pairs: list[Pair]) -> list[Pair]:
+    return sorted({*pairs[:TRADED_PAIR_COUNT], *pairs[-TRADED_PAIR_COUNT:]})
 
 
 def write_record(file, direction, payload=b""):

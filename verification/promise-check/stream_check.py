@@ -33,8 +33,11 @@ class Streams:
         if (first_partition_id := self.emitters.setdefault((pair_id, epoch), partition_id)) != partition_id:
             self.findings.report_violation("two_emitters", f"{pair_id=} {epoch=} {first_partition_id=} {partition_id=}")
 
+    def get_length(self, pair_id: int) -> int:
+        return len(self.data.get(pair_id, b"")) // p.OUTCOME.size
+
     def get_lengths(self):
-        return {pair_id: len(data) // p.OUTCOME.size for pair_id, data in self.data.items()}
+        return {pair_id: self.get_length(pair_id) for pair_id in self.data}
 
     def get_outcome_bytes(self, pair_id, sequence):
         return self.data[pair_id][(sequence - 1) * p.OUTCOME.size:sequence * p.OUTCOME.size]
@@ -118,7 +121,7 @@ class Streams:
             if outcome.session_id in self.chains and outcome.outcome_type not in UNCHAINED_TYPES:
                 self.chains[outcome.session_id][pair_id].append(outcome)
         self.active_ticks[pair_id] = sorted(ticks)
-        self.findings.counts.update(outcomes=self.get_lengths()[pair_id], trades=trade_count)
+        self.findings.counts.update(outcomes=self.get_length(pair_id), trades=trade_count)
 
     def check_epochs(self, pair_id):
         current_epoch, seal = -1, None
@@ -158,7 +161,7 @@ def recover_entry(head):
 
 def check_matching(streams, pair_id, findings):
     """Recovers each entry from its head outcome, and stops at the first outcome that the matcher contradicts."""
-    matcher, last_sequence = Matcher(), streams.get_lengths().get(pair_id, 0)
+    matcher, last_sequence = Matcher(), streams.get_length(pair_id)
     scan_delivery_time, stalled_ticks = None, set()
     for entry_sequence, group in groupby(streams.iterate_outcomes(pair_id), attrgetter("entry_sequence")):
         outcomes = list(group)

@@ -3,7 +3,7 @@ import json
 
 import protocol as p
 import websocket_protocol
-from client import ALL_PAIRS_FRACTION, Client, Trader
+from client import Client, Trader
 from connection import WebSocketConnection
 
 
@@ -32,7 +32,7 @@ class WebSocketTrader(Trader):
         pairs = [self.pairs[command.pair_id]]
         message = websocket_protocol.encode_command(self.request_id + 1, command, pairs[0])
         is_mass_request = command.entry_type in (p.MASS_CANCEL, p.LIST_ORDERS) and "client_order_id" not in message
-        if is_mass_request and self.random.random() < ALL_PAIRS_FRACTION:
+        if is_mass_request and self.should_use_all_pairs():
             pairs = self.environment.all_pairs
             del message["symbol"]
             message["pair_count"] = len(pairs)
