@@ -1,5 +1,7 @@
 package io.beacon.fix;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
 
 /** A Logon waits in the socket of a paused gateway. */
@@ -37,4 +39,21 @@ class LateLogonTest extends VenueTest {
         venue.runForMillis(1000);
         return client;
     }
+
+@Test
+@ExpectedToFail(value = "only a pause of the gateway marks a Logon as late", withExceptions = BrokenPromiseException.class)
+void shouldKeepALogonIfAnOlderConnectionDeliversOneLater() {
+String apiKey = venue.createKey(1, 1);
+RawClient abandoned = connectClient(0);
+venue.world.getNetwork().cut("client", "gateway-0");
+abandoned.sendMessage("A", "98=0|108=30|141=Y|554=" + apiKey);
+RawClient working = sendLogon(1, apiKey, 1, "|141=Y");
+working.expectMessage("35=A");
+placeOrder(working, "bid", BUY + "|44=1|38=1");
+
+venue.world.getNetwork().healAll();
+venue.runForMillis(5000);
+
+BrokenPromiseException.checkPromise(!working.isClosed(), "the delayed Logon has ended the working one");
+}
 }
