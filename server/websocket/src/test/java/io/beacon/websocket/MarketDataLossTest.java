@@ -83,7 +83,7 @@ class MarketDataLossTest {
     }
 
     @Test
-    void shouldNeedAnIdentifierOnlyForTheSequencesAfterARestore() throws IOException {
+    void shouldNeedAnIdentifierAfterARestoreExceptForASessionsOlderCursor() throws IOException {
         SimulatedVenue venue = new SimulatedVenue(1);
         JsonNode earlierAck = placeBid(venue, 1, "100.00");
         for (Member journal : venue.catalog.getMembers(Role.JOURNAL)) {
@@ -106,8 +106,7 @@ class MarketDataLossTest {
 
         resumeSession(venue, 1, earlierAck, 0).expectMessage("{'type':'login_accepted'}");
         resumeSession(venue, 2, laterAck, 0).expectDisconnect("protocol_error", false);
-        assertThat(isResumed(venue, "trades", earlierAck.required("sequence").asLong()))
-                .isTrue();
+        assertThat(isResumed(venue, "trades", earlierAck.required("sequence").asLong())).isFalse();
         assertThat(isResumed(venue, "trades", view.getBookSequence())).isFalse();
         assertThat(isResumed(venue, "trades", view.getBookSequence(), view.historyId))
                 .isTrue();
