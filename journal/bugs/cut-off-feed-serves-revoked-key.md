@@ -8,6 +8,8 @@
   that has heard neither its owner nor the journal for 2.5 s serves nothing, to subscribers or gateways.
 - **Options:** A lease alone would let a key that was revoked 1 s after the cut read the history. Asking only the session registry's owner would stop every feed
   with journal group 0.
+- **A fault of the first fix:** Any heartbeat of the leader counted as a confirmation. After a restore, the leader sends them before it has committed the suspension of logins,
+  and a feed with an old disk then served a revoked key. An independent model-run check found that. A heartbeat now names the catalog version that it confirms, if any.
 - **Cost:** A subscription starts one journal round trip later. A feed serves no history while its pair has neither an owner nor a journal quorum.
 - **Limit:** A running subscription continues for up to 2.5 s. Ending it sooner would need a round trip per block, or a `key revoke` that waits for a dead feed.
 - **Test:** `IsolatedFeedTest`.

@@ -299,7 +299,10 @@
   </sbe:message>
 
   <!-- Leader to each node, periodically, and from that node to each coordinator. -->
-  <sbe:message name="RelayedLeaderHeartbeat" id="193"/>
+  <sbe:message name="RelayedLeaderHeartbeat" id="193">
+    <!-- The cluster's current catalog. It is 0 from a node, and while the leader's may lack a restore's suspension of logins. -->
+    <field name="catalogVersion" id="1" type="int64"/>
+  </sbe:message>
 
   <!-- Coordinator to each connection: the address in the NodeHeartbeat of a connected coordinator. -->
   <sbe:message name="CoordinatorAddress" id="194">

@@ -8,6 +8,7 @@ import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.CoordinatorAddressDecoder;
 import io.beacon.protocol.codec.NodeHeartbeatEncoder;
 import io.beacon.protocol.codec.PingEncoder;
+import io.beacon.protocol.codec.RelayedLeaderHeartbeatDecoder;
 import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
@@ -38,7 +39,7 @@ public final class CoordinatorClient {
             return List.of();
         }
 
-        /** Runs for each heartbeat of the leader, which sends a newer catalog first. */
+        /** Runs for each heartbeat of the leader that confirms this node's catalog as current. */
         default void onLeaderHeartbeat() {}
 
         /** Receives a frame other than a catalog update. */
@@ -170,8 +171,12 @@ public final class CoordinatorClient {
                 message.beginMessage(ping);
                 connection.send(message.getBuffer(), message.getLength());
             } else if (Messages.getTemplateId(buffer, offset) == RelayedLeaderHeartbeatEncoder.TEMPLATE_ID) {
-                listener.onLeaderHeartbeat();
-                message.beginMessage(new RelayedLeaderHeartbeatEncoder());
+                long leaderVersion = Messages.wrapMessage(new RelayedLeaderHeartbeatDecoder(), buffer, offset)
+                        .catalogVersion();
+                if (leaderVersion > 0 && leaderVersion <= catalog.version()) {
+                    listener.onLeaderHeartbeat();
+                }
+                message.beginMessage(new RelayedLeaderHeartbeatEncoder()).catalogVersion(0);
                 broadcast(message.getBuffer(), message.getLength());
             } else if (Messages.getTemplateId(buffer, offset) == CoordinatorAddressDecoder.TEMPLATE_ID) {
                 links.addAnnouncedAddress(buffer, offset);

@@ -61,7 +61,7 @@ public final class CoordinatorNode {
         this.environment = environment;
         this.store = store;
         context = new CoordinatorContext(environment, catalog, member, apiKeys, settings);
-        connections = new NodeConnections(context, this::isLeading, this::scheduleRound);
+        connections = new NodeConnections(context, this::isLeading, this::isCatalogConfirmed, this::scheduleRound);
         election = new LeaderElection(
                 environment, context, store, apiKeys, connections::distributeCatalog, this::runRound);
         admin = new AdminService(context, election::getLeader, election::resignLeadership);
@@ -156,6 +156,11 @@ public final class CoordinatorNode {
             leader.reconcileCluster();
         }
         actingLeader.reconcileOwners(Objects.requireNonNull(coordinators), isLeading());
+    }
+
+    private boolean isCatalogConfirmed() {
+        Leader leader = election.getLeader();
+        return leader != null && leader.catalogs.isSynchronized() && !leader.catalogs.isRestorePending();
     }
 
     private boolean isLeading() {

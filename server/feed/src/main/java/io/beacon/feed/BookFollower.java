@@ -120,15 +120,16 @@ public final class BookFollower {
     }
 
     /**
- * Returns whether a subscriber's cursor is a position of this book. historyId may be NO_TIMESTAMP only if the pair has never been
- * restored: an earlier restore of an older backup may have reused any sequence, and a refusal costs only a snapshot.
- */
-public boolean isCursorCurrent(long sequence, long historyId) {
-if (replay == null || sequence > getSequence()) {
-return false;
-}
-boolean restored = replay.state.getHistoryBounds().getFirstAmbiguousSequence() != Cursors.NO_AMBIGUOUS_SEQUENCE;
-return Cursors.isCurrent(sequence, historyId, getHistoryId(sequence), restored ? 1 : Cursors.NO_AMBIGUOUS_SEQUENCE);
+     * Returns whether a subscriber's cursor is a position of this book. historyId may be NO_TIMESTAMP only if the pair has never been
+     * restored: an earlier restore of an older backup may have reused any sequence, and a refusal costs only a snapshot.
+     */
+    public boolean isCursorCurrent(long sequence, long historyId) {
+        if (replay == null || sequence > getSequence()) {
+            return false;
+        }
+        boolean restored = replay.state.getHistoryBounds().getFirstAmbiguousSequence() != Cursors.NO_AMBIGUOUS_SEQUENCE;
+        return Cursors.isCurrent(
+                sequence, historyId, getHistoryId(sequence), restored ? 1 : Cursors.NO_AMBIGUOUS_SEQUENCE);
     }
 
     public boolean isBetweenEntries() {

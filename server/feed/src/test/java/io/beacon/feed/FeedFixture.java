@@ -59,6 +59,8 @@ final class FeedFixture {
             FEED);
     static final Catalog CATALOG = createCatalog(0, List.of(PAIR), List.of());
 
+    private static final Catalog LEADER_CATALOG = CATALOG.withVersion(Catalog.MIN_COMMITTED_VERSION);
+
     final SimulatedWorld world;
     final List<SimulatedProcess> journals = new ArrayList<>();
     TestPartition partition;
@@ -126,12 +128,19 @@ final class FeedFixture {
 
     /** Starts a coordinator that answers each heartbeat as the leader, which confirms the feed's keys. */
     void startLeader() {
-        MessageBuffer message = new MessageBuffer();
-        message.beginMessage(new RelayedLeaderHeartbeatEncoder());
-        startCoordinator(message);
+        startLeader(LEADER_CATALOG.version());
     }
 
-    private void startCoordinator(MessageBuffer response) {
+    /** The leader sends LEADER_CATALOG, and names confirmedVersion as the current one. */
+    void startLeader(long confirmedVersion) {
+        MessageBuffer update = new MessageBuffer();
+        update.beginMessage(new CatalogUpdateEncoder()).json(Json.formatJson(LEADER_CATALOG));
+        MessageBuffer heartbeat = new MessageBuffer();
+        heartbeat.beginMessage(new RelayedLeaderHeartbeatEncoder()).catalogVersion(confirmedVersion);
+        startCoordinator(update, heartbeat);
+    }
+
+    private void startCoordinator(MessageBuffer... responses) {
         world.startProcess(
                 COORDINATOR.host(),
                 environment -> environment.listen(
@@ -139,7 +148,9 @@ final class FeedFixture {
                         ConnectionKind.INTERNAL,
                         () -> (connection, buffer, offset, length) -> {
                             if (Messages.getTemplateId(buffer, offset) != RelayedLeaderHeartbeatEncoder.TEMPLATE_ID) {
-                                connection.send(response.getBuffer(), response.getLength());
+                                for (MessageBuffer response : responses) {
+                                    connection.send(response.getBuffer(), response.getLength());
+                                }
                             }
                         }));
     }

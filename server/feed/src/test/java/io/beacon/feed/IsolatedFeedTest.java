@@ -11,6 +11,8 @@ import io.beacon.protocol.codec.SubscribeOutcomesEncoder;
 import io.beacon.runtime.ConnectionKind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A feed that is cut off may have missed a revocation or an accepted loss. */
 class IsolatedFeedTest {
@@ -65,6 +67,20 @@ class IsolatedFeedTest {
         fixture.startLeader();
         cutFeedFrom("partition", "journal-0", "journal-1", "journal-2");
         fixture.runMillis(3000);
+
+        TestConnection subscriber = subscribeFromStart();
+        fixture.runMillis(3000);
+
+        assertRefused(subscriber);
+    }
+
+    /** The leader has not committed a restore's suspension of logins yet, or has a catalog that the feed lacks. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3})
+    void shouldNotServeUnlessTheLeaderConfirmsTheFeedsCatalog(long confirmedVersion) {
+        fixture.startLeader(confirmedVersion);
+        cutFeedFrom("partition");
+        fixture.runMillis(1000);
 
         TestConnection subscriber = subscribeFromStart();
         fixture.runMillis(3000);

@@ -1,8 +1,8 @@
 package io.beacon.fix;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Logon waits in the socket of a paused gateway. */
 class LateLogonTest extends VenueTest {
@@ -40,20 +40,22 @@ class LateLogonTest extends VenueTest {
         return client;
     }
 
-@Test
-@ExpectedToFail(value = "only a pause of the gateway marks a Logon as late", withExceptions = BrokenPromiseException.class)
-void shouldKeepALogonIfAnOlderConnectionDeliversOneLater() {
-String apiKey = venue.createKey(1, 1);
-RawClient abandoned = connectClient(0);
-venue.world.getNetwork().cut("client", "gateway-0");
-abandoned.sendMessage("A", "98=0|108=30|141=Y|554=" + apiKey);
-RawClient working = sendLogon(1, apiKey, 1, "|141=Y");
-working.expectMessage("35=A");
-placeOrder(working, "bid", BUY + "|44=1|38=1");
+    @Test
+    @ExpectedToFail(
+            value = "only a pause of the gateway marks a Logon as late",
+            withExceptions = BrokenPromiseException.class)
+    void shouldKeepALogonIfAnOlderConnectionDeliversOneLater() {
+        String apiKey = venue.createKey(1, 1);
+        RawClient abandoned = connectClient(0);
+        venue.world.getNetwork().cut("client", "gateway-0");
+        abandoned.sendMessage("A", "98=0|108=30|141=Y|554=" + apiKey);
+        RawClient working = sendLogon(1, apiKey, 1, "|141=Y");
+        working.expectMessage("35=A");
+        placeOrder(working, "bid", BUY + "|44=1|38=1");
 
-venue.world.getNetwork().healAll();
-venue.runForMillis(5000);
+        venue.world.getNetwork().healAll();
+        venue.runForMillis(5000);
 
-BrokenPromiseException.checkPromise(!working.isClosed(), "the delayed Logon has ended the working one");
-}
+        BrokenPromiseException.checkPromise(!working.isClosed(), "the delayed Logon has ended the working one");
+    }
 }

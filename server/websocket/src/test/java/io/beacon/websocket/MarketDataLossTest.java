@@ -106,7 +106,8 @@ class MarketDataLossTest {
 
         resumeSession(venue, 1, earlierAck, 0).expectMessage("{'type':'login_accepted'}");
         resumeSession(venue, 2, laterAck, 0).expectDisconnect("protocol_error", false);
-        assertThat(isResumed(venue, "trades", earlierAck.required("sequence").asLong())).isFalse();
+        assertThat(isResumed(venue, "trades", earlierAck.required("sequence").asLong()))
+                .isFalse();
         assertThat(isResumed(venue, "trades", view.getBookSequence())).isFalse();
         assertThat(isResumed(venue, "trades", view.getBookSequence(), view.historyId))
                 .isTrue();

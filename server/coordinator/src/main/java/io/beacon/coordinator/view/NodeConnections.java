@@ -58,6 +58,7 @@ public final class NodeConnections {
     private final PeerReportDecoder peerReport = new PeerReportDecoder();
     private final CatalogDistributor distributor;
     private final CoordinatorAddresses coordinatorAddresses = new CoordinatorAddresses();
+    private final BooleanSupplier catalogConfirmed;
     private final MessageBuffer leaderMessage = new MessageBuffer();
     private final MessageBuffer pingMessage = new MessageBuffer();
     /** The open connections of members. */
@@ -67,12 +68,13 @@ public final class NodeConnections {
     private long catalogRequestNanos = RunClock.NEVER;
 
     /** onChange runs after an event that the leader should act on before its next tick. */
-    public NodeConnections(CoordinatorContext context, BooleanSupplier leading, Runnable onChange) {
+    public NodeConnections(
+            CoordinatorContext context, BooleanSupplier leading, BooleanSupplier catalogConfirmed, Runnable onChange) {
         this.context = context;
         this.leading = leading;
         distributor = new CatalogDistributor(context.view);
         this.onChange = onChange;
-        leaderMessage.beginMessage(new RelayedLeaderHeartbeatEncoder());
+        this.catalogConfirmed = catalogConfirmed;
         pingMessage.beginMessage(new PingEncoder());
     }
 
@@ -296,6 +298,12 @@ public final class NodeConnections {
             if (leading.getAsBoolean()
                     && context.clock.hasElapsed(leaderHeartbeatNanos, LEADER_HEARTBEAT_INTERVAL_MILLIS)) {
                 leaderHeartbeatNanos = context.clock.getNanos();
+                leaderMessage
+                        .beginMessage(new RelayedLeaderHeartbeatEncoder())
+                        .catalogVersion(
+                                catalogConfirmed.getAsBoolean()
+                                        ? context.view.getCatalog().version()
+                                        : 0);
                 connection.send(leaderMessage.getBuffer(), leaderMessage.getLength());
             }
             if (sender instanceof PartitionView) {
