@@ -23,7 +23,10 @@ public enum Feature {
     FIX_SESSION_LOG_5(2),
 
     /** Version 4 of the file .catalog, on which release 0.3.0 does not start. */
-    STORED_CATALOG_4(2);
+    STORED_CATALOG_4(2),
+
+/** The checkpoint documents of the catalog's log. */
+CATALOG_CHECKPOINTS(2);
 
     /** The level of a catalog that names none, and of a cluster file. */
     public static final int OLDEST_LEVEL = 1;

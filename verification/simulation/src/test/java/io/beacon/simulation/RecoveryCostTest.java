@@ -56,7 +56,6 @@ class RecoveryCostTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the catalog log has no checkpoint", withExceptions = BrokenPromiseException.class)
     void shouldLeadAfterARestartWithoutReplayingEveryCatalogChange() {
         long firstReadCount = countStartupReadsAfterChanges(50);
         long secondReadCount = countStartupReadsAfterChanges(950);

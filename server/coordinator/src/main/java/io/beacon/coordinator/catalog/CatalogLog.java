@@ -36,11 +36,9 @@ public final class CatalogLog implements RecordStore {
             @Nullable IssuedKey key,
             @Nullable Map<String, String> records) {}
 
-    private final KeyRegistry keys = new KeyRegistry();
-    private final Map<String, String> records = new TreeMap<>();
-    private final CommandHistory commands = CommandHistory.createEmpty();
+    private final CatalogLogState state = new CatalogLogState();
     private final DocumentLog log;
-    private Catalog catalog = Catalog.EMPTY;
+    private boolean writingCheckpoint;
 
     /** Follows the log until {@link #startTerm}, so that an election replays only its end. */
     public CatalogLog(Environment environment, JournalClient journal, DocumentLog.Listener listener) {
@@ -48,7 +46,7 @@ public final class CatalogLog implements RecordStore {
                 environment,
                 journal,
                 LOG_ID,
-                document -> applyDocument(Json.parseJson(document, Document.class)),
+                state,
                 listener);
     }
 
@@ -59,24 +57,24 @@ public final class CatalogLog implements RecordStore {
 
     /** Returns {@link Catalog#EMPTY} if the log has no catalog yet. */
     public Catalog getCatalog() {
-        return catalog;
+        return state.getCatalog();
     }
 
     public KeyRegistry getKeys() {
-        return keys;
+        return state.getKeys();
     }
 
     CommandHistory getCommands() {
-        return commands;
+        return state.getCommands();
     }
 
     public Map<String, String> getRecords() {
-        return Collections.unmodifiableMap(records);
+        return state.getRecords();
     }
 
     void appendCatalog(Catalog next, @Nullable Command command, Consumer<Catalog> onCommitted) {
         appendDocument(
-                new Document(CatalogChange.computeChange(catalog, next), command, null, null),
+                new Document(CatalogChange.computeChange(getCatalog(), next), command, null, null),
                 () -> onCommitted.accept(next));
     }
 
@@ -107,24 +105,25 @@ public final class CatalogLog implements RecordStore {
     }
 
     private void appendDocument(Document document, Runnable onCommitted) {
-        applyDocument(document);
-        log.appendDocument(Json.formatJson(document), onCommitted);
-    }
+        String text = Json.formatJson(document);
+state.applyDocument(document, text.length());
+log.appendDocument(text, onCommitted);
+if (!writingCheckpoint && state.isCheckpointDue()) {
+writingCheckpoint = true;
+continueCheckpoint(0);
+}
+}
 
-    private void applyDocument(Document document) {
-        if (document.change() != null) {
-            Catalog base = catalog;
-            catalog = document.change().applyTo(base);
-            commands.recordImpliedCommands(base, document.change(), catalog);
-        }
-        if (document.command() != null) {
-            commands.recordCommand(document.command(), catalog.version());
-        }
-        if (document.key() != null) {
-            keys.addKey(document.key());
-        }
-        if (document.records() != null) {
-            records.putAll(document.records());
-        }
-    }
+/** Appends one page of keys per commit, so that a large registry delays no command. Keys never change once registered. */
+private void continueCheckpoint(int firstKeyIndex) {
+int keyCount = getKeys().getKeyCount();
+int nextKeyIndex = firstKeyIndex + CatalogLogState.PAGE_KEY_COUNT;
+if (nextKeyIndex < keyCount) {
+log.appendDocument(state.formatKeyPage(firstKeyIndex), () -> continueCheckpoint(nextKeyIndex));
+return;
+}
+log.appendDocument(state.formatKeyPage(firstKeyIndex), () -> {});
+log.appendDocument(state.finishCheckpoint(), () -> {});
+writingCheckpoint = false;
+}
 }

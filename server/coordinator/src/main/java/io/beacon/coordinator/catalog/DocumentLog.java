@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A journal log of text documents, which is followed from its start and then written for one term. The term fences the
+ * A journal log of text documents, which is followed from a recent checkpoint and then written for one term. The term fences the
  * previous writer, and replays the remaining documents. docs/formats/catalog.md specifies how a document is split over entries.
  */
 public final class DocumentLog implements LogWriter.Listener {
@@ -35,7 +35,16 @@ public final class DocumentLog implements LogWriter.Listener {
         void onFenced();
     }
 
-    private record PendingAppend(long lastSequence, Runnable onCommitted) {}
+    /** The state that the documents describe. */
+interface StateMachine {
+/** Receives each document from the start of the log, or after the loaded checkpoint. */
+void applyDocument(String document);
+
+/** Receives consecutive documents from the middle of the log. Returns true if document completes a checkpoint. */
+boolean tryLoadCheckpoint(String document);
+}
+
+private record PendingAppend(long lastSequence, Runnable onCommitted) {}
 
     /** 0x3F plus the format version, which is no EntryType. */
     private static final int MARKER = 0x41;
@@ -46,11 +55,12 @@ public final class DocumentLog implements LogWriter.Listener {
     private static final int PAYLOAD_OFFSET = 2;
     private static final int MAX_PAYLOAD_LENGTH = TIMESTAMP_OFFSET - PAYLOAD_OFFSET;
     private static final int LAST_ENTRY_FLAG = 0x80;
+private static final long MIN_SEARCH_ENTRY_COUNT = 1_024;
 
     private final Environment environment;
     private final JournalClient journal;
     private final int logId;
-    private final Consumer<String> onDocument;
+    private final StateMachine state;
     private final Listener listener;
     private final ByteArrayOutputStream partialDocument = new ByteArrayOutputStream();
     private final ArrayDeque<PendingAppend> pendingAppends = new ArrayDeque<>();
@@ -60,14 +70,23 @@ public final class DocumentLog implements LogWriter.Listener {
     private long diskGeneration;
     private boolean replayed;
 
+/** The committed sequence at the first read, or 0 before it. */
+private long searchEndSequence;
+
+/** How many entries before searchEndSequence the search for a checkpoint has started, or 0 outside a search. */
+private long searchEntryCount;
+
+/** Whether the reader has started inside the log, and has not reached the end of a document yet. */
+private boolean documentTruncated;
+
     DocumentLog(
-            Environment environment, JournalClient journal, int logId, Consumer<String> onDocument, Listener listener) {
+            Environment environment, JournalClient journal, int logId, StateMachine state, Listener listener) {
         this.environment = environment;
         this.journal = journal;
         this.logId = logId;
-        this.onDocument = onDocument;
+        this.state = state;
         this.listener = listener;
-        reader = openReader(Long.MAX_VALUE);
+        reader = journal.read(logId, lastReadEntry, createReadListener(Long.MAX_VALUE));
         reader.setBatched(true);
     }
 
@@ -115,26 +134,65 @@ public final class DocumentLog implements LogWriter.Listener {
 
     @Override
     public void onStart(long epoch, long epochStartSequence, DirectBuffer entry, int entryOffset) {
-        if (epochStartSequence <= lastReadEntry.sequence()) {
+        if (epochStartSequence <= Math.max(lastReadEntry.sequence(), searchEndSequence)) {
             handleLoss();
             return;
         }
         // The reader stays open after the replay, because a writer cannot continue a log that was restored from an old
         // copy.
-        reader = openReader(epochStartSequence);
-    }
+        if (lastReadEntry.sequence() == 0) {
+restartReader(epochStartSequence);
+} else {
+reader = journal.read(logId, lastReadEntry, createReadListener(epochStartSequence));
+}
+}
 
-    private LogReader openReader(long epochStartSequence) {
-        return journal.read(logId, lastReadEntry, new LogReader.Listener() {
+/** Searches twice as many entries, or replays the whole log if they are half of it. */
+private void widenSearch(long epochStartSequence) {
+long entryCount = Math.max(MIN_SEARCH_ENTRY_COUNT, 2 * searchEntryCount);
+searchEntryCount = 2 * entryCount < searchEndSequence ? entryCount : 0;
+reader.close();
+restartReader(epochStartSequence);
+}
+
+private void restartReader(long epochStartSequence) {
+partialDocument.reset();
+lastReadEntry = EntryMark.NONE;
+documentTruncated = searchEntryCount > 0;
+reader = journal.read(logId, searchEntryCount > 0 ? searchEndSequence - searchEntryCount : 1, createReadListener(epochStartSequence));
+reader.setBatched(writer == null);
+}
+
+private void onDocument(String document) {
+if (documentTruncated) {
+documentTruncated = false;
+} else if (searchEntryCount == 0) {
+state.applyDocument(document);
+} else if (state.tryLoadCheckpoint(document)) {
+searchEntryCount = 0;
+}
+}
+
+    private LogReader.Listener createReadListener(long epochStartSequence) {
+return new LogReader.Listener() {
             @Override
             public void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount) {
-                for (int index = 0; index < entryCount && firstSequence + index < epochStartSequence; index++) {
-                    decodeEntry(logId, entries, offset + index * ENTRY_LENGTH, partialDocument, onDocument);
+                if (searchEndSequence == 0) {
+searchEndSequence = Math.min(Math.max(1, reader.getKnownCommittedSequence()), epochStartSequence);
+if (searchEndSequence > 2 * MIN_SEARCH_ENTRY_COUNT) {
+widenSearch(epochStartSequence);
+return;
+}
+}
+for (int index = 0; index < entryCount && firstSequence + index < epochStartSequence; index++) {
+                    decodeEntry(logId, entries, offset + index * ENTRY_LENGTH, partialDocument, DocumentLog.this::onDocument);
                 }
                 lastReadEntry = new EntryMark(
                         firstSequence + entryCount - 1,
                         EntryMark.readTimestampNanos(entries, offset + (entryCount - 1) * ENTRY_LENGTH));
-                if (!replayed && lastReadEntry.sequence() >= epochStartSequence) {
+                if (searchEntryCount > 0 && lastReadEntry.sequence() >= searchEndSequence) {
+widenSearch(epochStartSequence);
+} else if (!replayed && lastReadEntry.sequence() >= epochStartSequence) {
                     replayed = true;
                     listener.onReplayed();
                 }
@@ -143,8 +201,8 @@ public final class DocumentLog implements LogWriter.Listener {
             @Override
             public void onEntryLost(EntryMark lostEntry) {
                 handleLoss();
-            }
-        });
+}
+};
     }
 
     private void handleLoss() {

@@ -9,12 +9,13 @@ import io.beacon.runtime.Environment;
 /** Appends the first catalog without a clusterId, as release 0.2.0 did. */
 public final class ReleasedCatalogLog implements DocumentLog.Listener {
     private final Catalog catalog;
-    private final DocumentLog log;
+    private final CatalogLogState state = new CatalogLogState();
+private final DocumentLog log;
     private boolean committed;
 
     public ReleasedCatalogLog(Environment environment, JournalClient journal, Catalog catalog) {
         this.catalog = catalog;
-        log = new DocumentLog(environment, journal, CatalogLog.LOG_ID, ReleasedCatalogLog::rejectDocument, this);
+        log = new DocumentLog(environment, journal, CatalogLog.LOG_ID, state, this);
         log.startTerm(-2);
     }
 
@@ -22,12 +23,11 @@ public final class ReleasedCatalogLog implements DocumentLog.Listener {
         return committed;
     }
 
-    private static void rejectDocument(String document) {
-        throw new IllegalStateException("the catalog's log is not empty: document=" + document);
-    }
-
     @Override
     public void onReplayed() {
+if (state.getCatalog().isCommitted()) {
+throw new IllegalStateException("the catalog's log is not empty: version=" + state.getCatalog().version());
+}
         CatalogChange change = CatalogChange.computeChange(Catalog.EMPTY, catalog);
         log.appendDocument(Json.formatJson(new CatalogLog.Document(change, null, null, null)), () -> committed = true);
     }
