@@ -1,5 +1,10 @@
 package io.beacon.coordinator.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
+import java.util.List;
+import io.beacon.cluster.PairSettings;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogChange;
 import java.util.Map;
@@ -8,8 +13,11 @@ import java.util.TreeMap;
 /**
  * The catalog version of the last command of each type for each account or pair. {@link CatalogImport} consults it, so that it
  * undoes no later command, including one that changed no state. Only the catalog's log stores it, and nothing is evicted.
+ *
+ * @param settingVersionsByTarget for "PAIR_ID KEY" the last command for that setting, and for "PAIR_ID KEY=VALUE" the change that last
+ *     replaced that value
  */
-public record CommandHistory(Map<CommandType, Map<Integer, Long>> versionsByTypeAndId) {
+public record CommandHistory(Map<CommandType, Map<Integer, Long>> versionsByTypeAndId, Map<String, Long> settingVersionsByTarget) {
     public enum CommandType {
         ENABLE_ACCOUNT,
         /** {@code pair add}, or a resume of release 0.2.0. Later resumes have a status revision in the catalog. */
@@ -17,11 +25,19 @@ public record CommandHistory(Map<CommandType, Map<Integer, Long>> versionsByType
         CHANGE_PAIR_SETTINGS
     }
 
-    /** targetId is an accountId or a pairId. */
-    public record Command(CommandType type, int targetId) {}
+    /** targetId is an accountId or a pairId. Only CHANGE_PAIR_SETTINGS has settingKeys. */
+public record Command(CommandType type, int targetId, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> settingKeys) {
+public Command {
+settingKeys = Objects.requireNonNullElse(settingKeys, List.of());
+}
+
+public Command(CommandType type, int targetId) {
+this(type, targetId, List.of());
+}
+}
 
     static CommandHistory createEmpty() {
-        return new CommandHistory(new TreeMap<>());
+        return new CommandHistory(new TreeMap<>(), new TreeMap<>());
     }
 
     /** Returns 0 if the log has no such command. */
@@ -29,7 +45,15 @@ public record CommandHistory(Map<CommandType, Map<Integer, Long>> versionsByType
         return versionsByTypeAndId.getOrDefault(type, Map.of()).getOrDefault(targetId, 0L);
     }
 
-    void recordCommand(Command command, long version) {
+    /** Returns whether the log has a command for the setting, or a replacement of copyValue, that copy lacks. */
+boolean isSettingOverridden(Catalog copy, int pairId, String key, long copyValue) {
+String target = formatSettingTarget(pairId, key);
+return !copy.includesVersion(settingVersionsByTarget.getOrDefault(target, 0L))
+|| !copy.includesVersion(settingVersionsByTarget.getOrDefault(target + "=" + copyValue, 0L));
+}
+
+void recordCommand(Command command, long version) {
+command.settingKeys().forEach(key -> settingVersionsByTarget.put(formatSettingTarget(command.targetId(), key), version));
         versionsByTypeAndId
                 .computeIfAbsent(command.type(), type -> new TreeMap<>())
                 .put(command.targetId(), version);
@@ -41,11 +65,27 @@ public record CommandHistory(Map<CommandType, Map<Integer, Long>> versionsByType
                 .filter(accountId -> !change.disabledAccountIds().contains(accountId))
                 .forEach(accountId ->
                         recordCommand(new Command(CommandType.ENABLE_ACCOUNT, accountId), change.version()));
-        if (change.tradingStatusesByPairId() != null) {
+        recordReplacedSettings(base, change);
+if (change.tradingStatusesByPairId() != null) {
             base.tradingStatusesByPairId().keySet().stream()
                     .filter(pairId -> !result.tradingStatusesByPairId().containsKey(pairId)
                             && result.getStatusRevision(pairId) == 0)
                     .forEach(pairId -> recordCommand(new Command(CommandType.OPEN_PAIR, pairId), change.version()));
         }
     }
+
+private void recordReplacedSettings(Catalog base, CatalogChange change) {
+for (PairDefinition pair : change.pairs()) {
+PairDefinition previous = base.findPair(pair.pairId());
+if (previous != null && previous.rules().revision() != pair.rules().revision()) {
+Map<String, Long> replacedValues = PairSettings.copyFromPair(previous).convertToMap();
+PairSettings.copyFromPair(pair).convertToMap().forEach(replacedValues::remove);
+replacedValues.forEach((key, value) -> settingVersionsByTarget.put(formatSettingTarget(pair.pairId(), key) + "=" + value, change.version()));
+}
+}
+}
+
+private static String formatSettingTarget(int pairId, String key) {
+return pairId + " " + key;
+}
 }

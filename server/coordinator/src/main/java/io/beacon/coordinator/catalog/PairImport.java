@@ -1,5 +1,6 @@
 package io.beacon.coordinator.catalog;
 
+import java.util.ArrayList;
 import static io.beacon.coordinator.catalog.TradingStatusPublisher.LEGACY_REVISION;
 
 import io.beacon.cluster.Catalog;
@@ -112,23 +113,41 @@ final class PairImport {
         statusRevisionsByPairId.put(pairId, revision);
     }
 
-    /** The pair's log may have the copy's settings, and its owner journals only those of a higher revision. */
-    private PairDefinition importSettings(PairDefinition storedPair, PairDefinition copyPair) {
-        PairSettings storedSettings = PairSettings.copyFromPair(storedPair);
-        PairSettings copySettings = PairSettings.copyFromPair(copyPair);
-        int copyRevision = copyPair.rules().revision();
-        if (copyRevision < storedPair.rules().revision()
-                || storedSettings.equals(copySettings)
-                || storedPair.pairId() != copyPair.pairId()) {
-            return storedPair;
-        }
-        boolean copyIsLater = copyRevision > storedPair.rules().revision()
-                && storedPair.tickSize().compareTo(copyPair.tickSize()) == 0
-                && storedPair.lotSize().compareTo(copyPair.lotSize()) == 0
-                && copy.includesVersion(commands.getLastVersion(CommandType.OPEN_PAIR, storedPair.pairId()))
-                && copy.includesVersion(commands.getLastVersion(CommandType.CHANGE_PAIR_SETTINGS, storedPair.pairId()));
-        return copyIsLater
-                ? copySettings.applyTo(storedPair, copyRevision)
-                : storedSettings.applyTo(storedPair, copyRevision + 1);
-    }
+/** Imports each setting that the log has not overridden, unless the combination is out of range. */
+private PairDefinition importSettings(PairDefinition storedPair, PairDefinition copyPair) {
+int pairId = storedPair.pairId();
+PairSettings settings = PairSettings.copyFromPair(storedPair);
+PairSettings copySettings = PairSettings.copyFromPair(copyPair);
+if (settings.equals(copySettings) || pairId != copyPair.pairId()) {
+return storedPair;
+}
+if (storedPair.tickSize().compareTo(copyPair.tickSize()) == 0
+&& storedPair.lotSize().compareTo(copyPair.lotSize()) == 0
+&& copy.includesVersion(commands.getLastVersion(CommandType.OPEN_PAIR, pairId))) {
+Map<String, Long> values = settings.convertToMap();
+copySettings.convertToMap().forEach((key, value) -> {
+if (!commands.isSettingOverridden(copy, pairId, key, value)) {
+values.put(key, value);
+}
+});
+PairSettings combined = PairSettings.createFromMap(values);
+if (hasValidSettings(combined.applyTo(storedPair, 0))) {
+settings = combined;
+} else {
+LOG.error("the copy's settings contradict the journal's, and are not imported: symbol={}, copySettings={}", storedPair.symbol(), copySettings);
+}
+}
+return settings.applyTo(storedPair, Math.max(computeRevision(storedPair, settings), computeRevision(copyPair, settings)));
+}
+
+private static boolean hasValidSettings(PairDefinition pair) {
+List<Boolean> results = new ArrayList<>();
+PairSettings.visitSettings(pair, (key, value, minValue, maxValue) -> results.add(minValue <= value && value <= maxValue));
+return !results.contains(false);
+}
+
+/** The pair's log may have the settings of previous, and its owner journals only those of a higher revision. */
+private static int computeRevision(PairDefinition previous, PairSettings settings) {
+return previous.rules().revision() + (settings.equals(PairSettings.copyFromPair(previous)) ? 0 : 1);
+}
 }
