@@ -39,4 +39,18 @@ secret and appends nothing.
 | 4,000 pairs, 600,000 keys, 1 coordinator | 147 s | 12.5 s |
 
 A first run with 4,000 pairs and 3 coordinators reached its time limit after 529,000 keys in 210 s, and logged 2,126 fenced owners.
-A new leader replays the whole log; there is no checkpoint of it.
+Those runs had no checkpoints.
+
+## Checkpoints
+
+A coordinator replayed the whole log after its start and after its own term, so an election took longer with every change
+(`RecoveryCostTest.shouldLeadAfterARestartWithoutReplayingEveryCatalogChange`).
+
+| Question | Chosen | Rejected, and why (reasoned, not built) |
+|---|---|---|
+| Where | In the log, so that a restore or a loss cannot separate it from its entries | A file or ZooKeeper: a second authority, which must be verified against the log |
+| How to find it | Search backwards in doubling windows | A pointer in ZooKeeper: followers do not read its records |
+| Keys | One page per commit | One document: 40 MB for 1,000,000 keys, on a heap of 256 MiB |
+
+Checkpoints can double the log. At feature level 1 the search finds none, which can double the reads of a start.
+`CatalogCheckpointTest` restarts the coordinators with up to 9,000 keys. The times in the table above were not measured again.

@@ -25,8 +25,8 @@ public enum Feature {
     /** Version 4 of the file .catalog, on which release 0.3.0 does not start. */
     STORED_CATALOG_4(2),
 
-/** The checkpoint documents of the catalog's log. */
-CATALOG_CHECKPOINTS(2);
+    /** The checkpoint documents of the catalog's log. */
+    CATALOG_CHECKPOINTS(2);
 
     /** The level of a catalog that names none, and of a cluster file. */
     public static final int OLDEST_LEVEL = 1;

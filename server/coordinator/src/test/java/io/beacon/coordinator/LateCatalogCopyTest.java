@@ -184,21 +184,26 @@ class LateCatalogCopyTest {
         assertThat(getCatalog().findPair(1).maxPrice()).isEqualTo(500);
         assertThat(getCatalog().findPair(2).maxQuantity()).isEqualTo(70);
         long maxQuantity = getCatalog().findPair(1).maxQuantity();
-checkPromise(maxQuantity == 70, "the copy's limit of 70 is lost: maxQuantity=" + maxQuantity);
-}
+        checkPromise(maxQuantity == 70, "the copy's limit of 70 is lost: maxQuantity=" + maxQuantity);
+    }
 
-@Test
-void shouldImportTheSettingOfASecondCopyOnlyIfItIsNotTheReplacedValue() {
-Catalog lost = createLostVersion();
-addPair("NEW");
-long version = lost.version();
+    @Test
+    void shouldImportTheSettingOfASecondCopyOnlyIfItIsNotTheReplacedValue() {
+        Catalog lost = createLostVersion();
+        addPair("NEW");
+        long version = lost.version();
 
-for (long maxPrice : new long[] {900, 800, lost.findPair(1).maxPrice()}) {
-offerCopy(lost.withVersion(version++).withPairs(lost.pairs().stream().map(pair -> pair.pairId() == 1 ? createPriceLimit(maxPrice).applyTo(pair, 2) : pair).toList()));
-}
+        for (long maxPrice : new long[] {900, 800, lost.findPair(1).maxPrice()}) {
+            offerCopy(lost.withVersion(version++)
+                    .withPairs(lost.pairs().stream()
+                            .map(pair -> pair.pairId() == 1
+                                    ? createPriceLimit(maxPrice).applyTo(pair, 2)
+                                    : pair)
+                            .toList()));
+        }
 
-assertThat(getCatalog().findPair(1).maxPrice()).isEqualTo(800);
-}
+        assertThat(getCatalog().findPair(1).maxPrice()).isEqualTo(800);
+    }
 
     @Test
     void shouldNotRevokeAKeyIssuedAfterTheRevocationOfALostRange() {

@@ -13,12 +13,10 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.Side;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The work that a new owner, a feed or a new leader must replay. */
 class RecoveryCostTest {

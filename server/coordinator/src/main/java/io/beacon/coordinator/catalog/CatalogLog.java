@@ -9,9 +9,7 @@ import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
 import io.beacon.journal.client.JournalClient;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.RecordStore;
-import java.util.Collections;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,12 +40,7 @@ public final class CatalogLog implements RecordStore {
 
     /** Follows the log until {@link #startTerm}, so that an election replays only its end. */
     public CatalogLog(Environment environment, JournalClient journal, DocumentLog.Listener listener) {
-        log = new DocumentLog(
-                environment,
-                journal,
-                LOG_ID,
-                state,
-                listener);
+        log = new DocumentLog(environment, journal, LOG_ID, state, listener);
     }
 
     /** Fences the previous leader, and replays the rest of the log. */
@@ -106,24 +99,24 @@ public final class CatalogLog implements RecordStore {
 
     private void appendDocument(Document document, Runnable onCommitted) {
         String text = Json.formatJson(document);
-state.applyDocument(document, text.length());
-log.appendDocument(text, onCommitted);
-if (!writingCheckpoint && state.isCheckpointDue()) {
-writingCheckpoint = true;
-continueCheckpoint(0);
-}
-}
+        state.applyDocument(document, text.length());
+        log.appendDocument(text, onCommitted);
+        if (!writingCheckpoint && state.isCheckpointDue()) {
+            writingCheckpoint = true;
+            continueCheckpoint(0);
+        }
+    }
 
-/** Appends one page of keys per commit, so that a large registry delays no command. Keys never change once registered. */
-private void continueCheckpoint(int firstKeyIndex) {
-int keyCount = getKeys().getKeyCount();
-int nextKeyIndex = firstKeyIndex + CatalogLogState.PAGE_KEY_COUNT;
-if (nextKeyIndex < keyCount) {
-log.appendDocument(state.formatKeyPage(firstKeyIndex), () -> continueCheckpoint(nextKeyIndex));
-return;
-}
-log.appendDocument(state.formatKeyPage(firstKeyIndex), () -> {});
-log.appendDocument(state.finishCheckpoint(), () -> {});
-writingCheckpoint = false;
-}
+    /** Appends one page of keys per commit, so that a large registry delays no command. Keys never change once registered. */
+    private void continueCheckpoint(int firstKeyIndex) {
+        int keyCount = getKeys().getKeyCount();
+        int nextKeyIndex = firstKeyIndex + CatalogLogState.PAGE_KEY_COUNT;
+        if (nextKeyIndex < keyCount) {
+            log.appendDocument(state.formatKeyPage(firstKeyIndex), () -> continueCheckpoint(nextKeyIndex));
+            return;
+        }
+        log.appendDocument(state.formatKeyPage(firstKeyIndex), () -> {});
+        log.appendDocument(state.finishCheckpoint(), () -> {});
+        writingCheckpoint = false;
+    }
 }

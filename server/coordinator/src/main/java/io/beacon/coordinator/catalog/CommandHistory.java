@@ -1,13 +1,13 @@
 package io.beacon.coordinator.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Objects;
-import java.util.List;
-import io.beacon.cluster.PairSettings;
-import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogChange;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSettings;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -17,7 +17,8 @@ import java.util.TreeMap;
  * @param settingVersionsByTarget for "PAIR_ID KEY" the last command for that setting, and for "PAIR_ID KEY=VALUE" the change that last
  *     replaced that value
  */
-public record CommandHistory(Map<CommandType, Map<Integer, Long>> versionsByTypeAndId, Map<String, Long> settingVersionsByTarget) {
+public record CommandHistory(
+        Map<CommandType, Map<Integer, Long>> versionsByTypeAndId, Map<String, Long> settingVersionsByTarget) {
     public enum CommandType {
         ENABLE_ACCOUNT,
         /** {@code pair add}, or a resume of release 0.2.0. Later resumes have a status revision in the catalog. */
@@ -26,15 +27,18 @@ public record CommandHistory(Map<CommandType, Map<Integer, Long>> versionsByType
     }
 
     /** targetId is an accountId or a pairId. Only CHANGE_PAIR_SETTINGS has settingKeys. */
-public record Command(CommandType type, int targetId, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> settingKeys) {
-public Command {
-settingKeys = Objects.requireNonNullElse(settingKeys, List.of());
-}
+    public record Command(
+            CommandType type,
+            int targetId,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> settingKeys) {
+        public Command {
+            settingKeys = Objects.requireNonNullElse(settingKeys, List.of());
+        }
 
-public Command(CommandType type, int targetId) {
-this(type, targetId, List.of());
-}
-}
+        public Command(CommandType type, int targetId) {
+            this(type, targetId, List.of());
+        }
+    }
 
     static CommandHistory createEmpty() {
         return new CommandHistory(new TreeMap<>(), new TreeMap<>());
@@ -46,14 +50,15 @@ this(type, targetId, List.of());
     }
 
     /** Returns whether the log has a command for the setting, or a replacement of copyValue, that copy lacks. */
-boolean isSettingOverridden(Catalog copy, int pairId, String key, long copyValue) {
-String target = formatSettingTarget(pairId, key);
-return !copy.includesVersion(settingVersionsByTarget.getOrDefault(target, 0L))
-|| !copy.includesVersion(settingVersionsByTarget.getOrDefault(target + "=" + copyValue, 0L));
-}
+    boolean isSettingOverridden(Catalog copy, int pairId, String key, long copyValue) {
+        String target = formatSettingTarget(pairId, key);
+        return !copy.includesVersion(settingVersionsByTarget.getOrDefault(target, 0L))
+                || !copy.includesVersion(settingVersionsByTarget.getOrDefault(target + "=" + copyValue, 0L));
+    }
 
-void recordCommand(Command command, long version) {
-command.settingKeys().forEach(key -> settingVersionsByTarget.put(formatSettingTarget(command.targetId(), key), version));
+    void recordCommand(Command command, long version) {
+        command.settingKeys()
+                .forEach(key -> settingVersionsByTarget.put(formatSettingTarget(command.targetId(), key), version));
         versionsByTypeAndId
                 .computeIfAbsent(command.type(), type -> new TreeMap<>())
                 .put(command.targetId(), version);
@@ -66,7 +71,7 @@ command.settingKeys().forEach(key -> settingVersionsByTarget.put(formatSettingTa
                 .forEach(accountId ->
                         recordCommand(new Command(CommandType.ENABLE_ACCOUNT, accountId), change.version()));
         recordReplacedSettings(base, change);
-if (change.tradingStatusesByPairId() != null) {
+        if (change.tradingStatusesByPairId() != null) {
             base.tradingStatusesByPairId().keySet().stream()
                     .filter(pairId -> !result.tradingStatusesByPairId().containsKey(pairId)
                             && result.getStatusRevision(pairId) == 0)
@@ -74,18 +79,20 @@ if (change.tradingStatusesByPairId() != null) {
         }
     }
 
-private void recordReplacedSettings(Catalog base, CatalogChange change) {
-for (PairDefinition pair : change.pairs()) {
-PairDefinition previous = base.findPair(pair.pairId());
-if (previous != null && previous.rules().revision() != pair.rules().revision()) {
-Map<String, Long> replacedValues = PairSettings.copyFromPair(previous).convertToMap();
-PairSettings.copyFromPair(pair).convertToMap().forEach(replacedValues::remove);
-replacedValues.forEach((key, value) -> settingVersionsByTarget.put(formatSettingTarget(pair.pairId(), key) + "=" + value, change.version()));
-}
-}
-}
+    private void recordReplacedSettings(Catalog base, CatalogChange change) {
+        for (PairDefinition pair : change.pairs()) {
+            PairDefinition previous = base.findPair(pair.pairId());
+            if (previous != null && previous.rules().revision() != pair.rules().revision()) {
+                Map<String, Long> replacedValues =
+                        PairSettings.copyFromPair(previous).convertToMap();
+                PairSettings.copyFromPair(pair).convertToMap().forEach(replacedValues::remove);
+                replacedValues.forEach((key, value) -> settingVersionsByTarget.put(
+                        formatSettingTarget(pair.pairId(), key) + "=" + value, change.version()));
+            }
+        }
+    }
 
-private static String formatSettingTarget(int pairId, String key) {
-return pairId + " " + key;
-}
+    private static String formatSettingTarget(int pairId, String key) {
+        return pairId + " " + key;
+    }
 }

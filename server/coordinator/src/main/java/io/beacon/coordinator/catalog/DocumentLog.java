@@ -36,15 +36,15 @@ public final class DocumentLog implements LogWriter.Listener {
     }
 
     /** The state that the documents describe. */
-interface StateMachine {
-/** Receives each document from the start of the log, or after the loaded checkpoint. */
-void applyDocument(String document);
+    interface StateMachine {
+        /** Receives each document from the start of the log, or after the loaded checkpoint. */
+        void applyDocument(String document);
 
-/** Receives consecutive documents from the middle of the log. Returns true if document completes a checkpoint. */
-boolean tryLoadCheckpoint(String document);
-}
+        /** Receives consecutive documents from the middle of the log. Returns true if document completes a checkpoint. */
+        boolean tryLoadCheckpoint(String document);
+    }
 
-private record PendingAppend(long lastSequence, Runnable onCommitted) {}
+    private record PendingAppend(long lastSequence, Runnable onCommitted) {}
 
     /** 0x3F plus the format version, which is no EntryType. */
     private static final int MARKER = 0x41;
@@ -55,7 +55,7 @@ private record PendingAppend(long lastSequence, Runnable onCommitted) {}
     private static final int PAYLOAD_OFFSET = 2;
     private static final int MAX_PAYLOAD_LENGTH = TIMESTAMP_OFFSET - PAYLOAD_OFFSET;
     private static final int LAST_ENTRY_FLAG = 0x80;
-private static final long MIN_SEARCH_ENTRY_COUNT = 1_024;
+    private static final long MIN_SEARCH_ENTRY_COUNT = 1_024;
 
     private final Environment environment;
     private final JournalClient journal;
@@ -70,17 +70,16 @@ private static final long MIN_SEARCH_ENTRY_COUNT = 1_024;
     private long diskGeneration;
     private boolean replayed;
 
-/** The committed sequence at the first read, or 0 before it. */
-private long searchEndSequence;
+    /** The committed sequence at the first read, or 0 before it. */
+    private long searchEndSequence;
 
-/** How many entries before searchEndSequence the search for a checkpoint has started, or 0 outside a search. */
-private long searchEntryCount;
+    /** How many entries before searchEndSequence the search for a checkpoint has started, or 0 outside a search. */
+    private long searchEntryCount;
 
-/** Whether the reader has started inside the log, and has not reached the end of a document yet. */
-private boolean documentTruncated;
+    /** Whether the reader has started inside the log, and has not reached the end of a document yet. */
+    private boolean documentTruncated;
 
-    DocumentLog(
-            Environment environment, JournalClient journal, int logId, StateMachine state, Listener listener) {
+    DocumentLog(Environment environment, JournalClient journal, int logId, StateMachine state, Listener listener) {
         this.environment = environment;
         this.journal = journal;
         this.logId = logId;
@@ -141,58 +140,66 @@ private boolean documentTruncated;
         // The reader stays open after the replay, because a writer cannot continue a log that was restored from an old
         // copy.
         if (lastReadEntry.sequence() == 0) {
-restartReader(epochStartSequence);
-} else {
-reader = journal.read(logId, lastReadEntry, createReadListener(epochStartSequence));
-}
-}
+            restartReader(epochStartSequence);
+        } else {
+            reader = journal.read(logId, lastReadEntry, createReadListener(epochStartSequence));
+        }
+    }
 
-/** Searches twice as many entries, or replays the whole log if they are half of it. */
-private void widenSearch(long epochStartSequence) {
-long entryCount = Math.max(MIN_SEARCH_ENTRY_COUNT, 2 * searchEntryCount);
-searchEntryCount = 2 * entryCount < searchEndSequence ? entryCount : 0;
-reader.close();
-restartReader(epochStartSequence);
-}
+    /** Searches twice as many entries, or replays the whole log if they are half of it. */
+    private void widenSearch(long epochStartSequence) {
+        long entryCount = Math.max(MIN_SEARCH_ENTRY_COUNT, 2 * searchEntryCount);
+        searchEntryCount = 2 * entryCount < searchEndSequence ? entryCount : 0;
+        reader.close();
+        restartReader(epochStartSequence);
+    }
 
-private void restartReader(long epochStartSequence) {
-partialDocument.reset();
-lastReadEntry = EntryMark.NONE;
-documentTruncated = searchEntryCount > 0;
-reader = journal.read(logId, searchEntryCount > 0 ? searchEndSequence - searchEntryCount : 1, createReadListener(epochStartSequence));
-reader.setBatched(writer == null);
-}
+    private void restartReader(long epochStartSequence) {
+        partialDocument.reset();
+        lastReadEntry = EntryMark.NONE;
+        documentTruncated = searchEntryCount > 0;
+        reader = journal.read(
+                logId,
+                searchEntryCount > 0 ? searchEndSequence - searchEntryCount : 1,
+                createReadListener(epochStartSequence));
+        reader.setBatched(writer == null);
+    }
 
-private void onDocument(String document) {
-if (documentTruncated) {
-documentTruncated = false;
-} else if (searchEntryCount == 0) {
-state.applyDocument(document);
-} else if (state.tryLoadCheckpoint(document)) {
-searchEntryCount = 0;
-}
-}
+    private void onDocument(String document) {
+        if (documentTruncated) {
+            documentTruncated = false;
+        } else if (searchEntryCount == 0) {
+            state.applyDocument(document);
+        } else if (state.tryLoadCheckpoint(document)) {
+            searchEntryCount = 0;
+        }
+    }
 
     private LogReader.Listener createReadListener(long epochStartSequence) {
-return new LogReader.Listener() {
+        return new LogReader.Listener() {
             @Override
             public void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount) {
                 if (searchEndSequence == 0) {
-searchEndSequence = Math.min(Math.max(1, reader.getKnownCommittedSequence()), epochStartSequence);
-if (searchEndSequence > 2 * MIN_SEARCH_ENTRY_COUNT) {
-widenSearch(epochStartSequence);
-return;
-}
-}
-for (int index = 0; index < entryCount && firstSequence + index < epochStartSequence; index++) {
-                    decodeEntry(logId, entries, offset + index * ENTRY_LENGTH, partialDocument, DocumentLog.this::onDocument);
+                    searchEndSequence = Math.min(Math.max(1, reader.getKnownCommittedSequence()), epochStartSequence);
+                    if (searchEndSequence > 2 * MIN_SEARCH_ENTRY_COUNT) {
+                        widenSearch(epochStartSequence);
+                        return;
+                    }
+                }
+                for (int index = 0; index < entryCount && firstSequence + index < epochStartSequence; index++) {
+                    decodeEntry(
+                            logId,
+                            entries,
+                            offset + index * ENTRY_LENGTH,
+                            partialDocument,
+                            DocumentLog.this::onDocument);
                 }
                 lastReadEntry = new EntryMark(
                         firstSequence + entryCount - 1,
                         EntryMark.readTimestampNanos(entries, offset + (entryCount - 1) * ENTRY_LENGTH));
                 if (searchEntryCount > 0 && lastReadEntry.sequence() >= searchEndSequence) {
-widenSearch(epochStartSequence);
-} else if (!replayed && lastReadEntry.sequence() >= epochStartSequence) {
+                    widenSearch(epochStartSequence);
+                } else if (!replayed && lastReadEntry.sequence() >= epochStartSequence) {
                     replayed = true;
                     listener.onReplayed();
                 }
@@ -201,8 +208,8 @@ widenSearch(epochStartSequence);
             @Override
             public void onEntryLost(EntryMark lostEntry) {
                 handleLoss();
-}
-};
+            }
+        };
     }
 
     private void handleLoss() {

@@ -1,13 +1,13 @@
 package io.beacon.coordinator.catalog;
 
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 import static io.beacon.cluster.KeyDigests.DIGEST_LENGTH;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.KeyDigests;
 import io.beacon.cluster.KeyState.SessionIdRange;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.BitSet;
@@ -31,7 +31,7 @@ public final class KeyRegistry {
 
     static final int ENCODED_KEY_LENGTH = 2 * Integer.BYTES + 2 + DIGEST_LENGTH + Long.BYTES;
 
-private static final long SESSION_ID_ORIGIN_SECONDS =
+    private static final long SESSION_ID_ORIGIN_SECONDS =
             Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
     private static final long SECONDS_PER_SESSION_ID = 2;
 
@@ -119,31 +119,35 @@ private static final long SESSION_ID_ORIGIN_SECONDS =
     }
 
     /** Returns at most maxCount keys from firstIndex on, in the layout of a checkpoint (docs/formats/catalog.md). */
-byte[] encodeKeys(int firstIndex, int maxCount) {
-int count = Math.min(maxCount, getKeyCount() - firstIndex);
-ByteBuffer rows = ByteBuffer.allocate(count * ENCODED_KEY_LENGTH).order(ByteOrder.LITTLE_ENDIAN);
-for (int index = firstIndex; index < firstIndex + count; index++) {
-rows.putInt(sessionIds.getInt(index)).putInt(accountIds.getInt(index))
-.put((byte) (privilegedIndexes.get(index) ? 1 : 0)).put((byte) (readOnlyIndexes.get(index) ? 1 : 0))
-.put(digests.byteArray(), index * DIGEST_LENGTH, DIGEST_LENGTH).putLong(createdEpochMillis.getLong(index));
-}
-return rows.array();
-}
+    byte[] encodeKeys(int firstIndex, int maxCount) {
+        int count = Math.min(maxCount, getKeyCount() - firstIndex);
+        ByteBuffer rows = ByteBuffer.allocate(count * ENCODED_KEY_LENGTH).order(ByteOrder.LITTLE_ENDIAN);
+        for (int index = firstIndex; index < firstIndex + count; index++) {
+            rows.putInt(sessionIds.getInt(index))
+                    .putInt(accountIds.getInt(index))
+                    .put((byte) (privilegedIndexes.get(index) ? 1 : 0))
+                    .put((byte) (readOnlyIndexes.get(index) ? 1 : 0))
+                    .put(digests.byteArray(), index * DIGEST_LENGTH, DIGEST_LENGTH)
+                    .putLong(createdEpochMillis.getLong(index));
+        }
+        return rows.array();
+    }
 
-void addEncodedKeys(byte[] encodedKeys) {
-ByteBuffer rows = ByteBuffer.wrap(encodedKeys).order(ByteOrder.LITTLE_ENDIAN);
-while (rows.hasRemaining()) {
-addKey(new IssuedKey(rows.getInt(), rows.getInt(), rows.get() != 0, rows.get() != 0, readDigest(rows), rows.getLong()));
-}
-}
+    void addEncodedKeys(byte[] encodedKeys) {
+        ByteBuffer rows = ByteBuffer.wrap(encodedKeys).order(ByteOrder.LITTLE_ENDIAN);
+        while (rows.hasRemaining()) {
+            addKey(new IssuedKey(
+                    rows.getInt(), rows.getInt(), rows.get() != 0, rows.get() != 0, readDigest(rows), rows.getLong()));
+        }
+    }
 
-private static String readDigest(ByteBuffer rows) {
-byte[] digest = new byte[DIGEST_LENGTH];
-rows.get(digest);
-return Base64.getEncoder().encodeToString(digest);
-}
+    private static String readDigest(ByteBuffer rows) {
+        byte[] digest = new byte[DIGEST_LENGTH];
+        rows.get(digest);
+        return Base64.getEncoder().encodeToString(digest);
+    }
 
-void addKey(IssuedKey key) {
+    void addKey(IssuedKey key) {
         if (key.sessionId() < getSessionIdLimit()) {
             throw new IllegalStateException("session identifiers must increase: sessionId=" + key.sessionId()
                     + ", minSessionId=" + getSessionIdLimit());

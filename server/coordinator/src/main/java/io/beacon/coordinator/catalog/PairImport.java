@@ -1,6 +1,5 @@
 package io.beacon.coordinator.catalog;
 
-import java.util.ArrayList;
 import static io.beacon.coordinator.catalog.TradingStatusPublisher.LEGACY_REVISION;
 
 import io.beacon.cluster.Catalog;
@@ -8,6 +7,7 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.coordinator.catalog.CommandHistory.CommandType;
 import io.beacon.protocol.codec.TradingStatus;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -113,41 +113,46 @@ final class PairImport {
         statusRevisionsByPairId.put(pairId, revision);
     }
 
-/** Imports each setting that the log has not overridden, unless the combination is out of range. */
-private PairDefinition importSettings(PairDefinition storedPair, PairDefinition copyPair) {
-int pairId = storedPair.pairId();
-PairSettings settings = PairSettings.copyFromPair(storedPair);
-PairSettings copySettings = PairSettings.copyFromPair(copyPair);
-if (settings.equals(copySettings) || pairId != copyPair.pairId()) {
-return storedPair;
-}
-if (storedPair.tickSize().compareTo(copyPair.tickSize()) == 0
-&& storedPair.lotSize().compareTo(copyPair.lotSize()) == 0
-&& copy.includesVersion(commands.getLastVersion(CommandType.OPEN_PAIR, pairId))) {
-Map<String, Long> values = settings.convertToMap();
-copySettings.convertToMap().forEach((key, value) -> {
-if (!commands.isSettingOverridden(copy, pairId, key, value)) {
-values.put(key, value);
-}
-});
-PairSettings combined = PairSettings.createFromMap(values);
-if (hasValidSettings(combined.applyTo(storedPair, 0))) {
-settings = combined;
-} else {
-LOG.error("the copy's settings contradict the journal's, and are not imported: symbol={}, copySettings={}", storedPair.symbol(), copySettings);
-}
-}
-return settings.applyTo(storedPair, Math.max(computeRevision(storedPair, settings), computeRevision(copyPair, settings)));
-}
+    /** Imports each setting that the log has not overridden, unless the combination is out of range. */
+    private PairDefinition importSettings(PairDefinition storedPair, PairDefinition copyPair) {
+        int pairId = storedPair.pairId();
+        PairSettings settings = PairSettings.copyFromPair(storedPair);
+        PairSettings copySettings = PairSettings.copyFromPair(copyPair);
+        if (settings.equals(copySettings) || pairId != copyPair.pairId()) {
+            return storedPair;
+        }
+        if (storedPair.tickSize().compareTo(copyPair.tickSize()) == 0
+                && storedPair.lotSize().compareTo(copyPair.lotSize()) == 0
+                && copy.includesVersion(commands.getLastVersion(CommandType.OPEN_PAIR, pairId))) {
+            Map<String, Long> values = settings.convertToMap();
+            copySettings.convertToMap().forEach((key, value) -> {
+                if (!commands.isSettingOverridden(copy, pairId, key, value)) {
+                    values.put(key, value);
+                }
+            });
+            PairSettings combined = PairSettings.createFromMap(values);
+            if (hasValidSettings(combined.applyTo(storedPair, 0))) {
+                settings = combined;
+            } else {
+                LOG.error(
+                        "the copy's settings contradict the journal's, and are not imported: symbol={}, copySettings={}",
+                        storedPair.symbol(),
+                        copySettings);
+            }
+        }
+        return settings.applyTo(
+                storedPair, Math.max(computeRevision(storedPair, settings), computeRevision(copyPair, settings)));
+    }
 
-private static boolean hasValidSettings(PairDefinition pair) {
-List<Boolean> results = new ArrayList<>();
-PairSettings.visitSettings(pair, (key, value, minValue, maxValue) -> results.add(minValue <= value && value <= maxValue));
-return !results.contains(false);
-}
+    private static boolean hasValidSettings(PairDefinition pair) {
+        List<Boolean> results = new ArrayList<>();
+        PairSettings.visitSettings(
+                pair, (key, value, minValue, maxValue) -> results.add(minValue <= value && value <= maxValue));
+        return !results.contains(false);
+    }
 
-/** The pair's log may have the settings of previous, and its owner journals only those of a higher revision. */
-private static int computeRevision(PairDefinition previous, PairSettings settings) {
-return previous.rules().revision() + (settings.equals(PairSettings.copyFromPair(previous)) ? 0 : 1);
-}
+    /** The pair's log may have the settings of previous, and its owner journals only those of a higher revision. */
+    private static int computeRevision(PairDefinition previous, PairSettings settings) {
+        return previous.rules().revision() + (settings.equals(PairSettings.copyFromPair(previous)) ? 0 : 1);
+    }
 }

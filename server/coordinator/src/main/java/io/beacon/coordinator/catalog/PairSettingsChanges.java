@@ -54,7 +54,10 @@ public final class PairSettingsChanges {
         CompletableFuture<PairDefinition> result = requests.addRequest("the owner of pair " + pair.getId());
         LOG.info("changing a pair's settings: {}", changed);
         catalogs.storeCommand(
-                new Command(CommandType.CHANGE_PAIR_SETTINGS, pair.getId(), List.copyOf(settings.convertToMap().keySet())),
+                new Command(
+                        CommandType.CHANGE_PAIR_SETTINGS,
+                        pair.getId(),
+                        List.copyOf(settings.convertToMap().keySet())),
                 next -> next.withPairs(catalog.pairs().stream()
                         .map(other -> other.pairId() == pair.getId() ? changed : other)
                         .toList()),

@@ -10,7 +10,7 @@ import io.beacon.runtime.Environment;
 public final class ReleasedCatalogLog implements DocumentLog.Listener {
     private final Catalog catalog;
     private final CatalogLogState state = new CatalogLogState();
-private final DocumentLog log;
+    private final DocumentLog log;
     private boolean committed;
 
     public ReleasedCatalogLog(Environment environment, JournalClient journal, Catalog catalog) {
@@ -25,9 +25,10 @@ private final DocumentLog log;
 
     @Override
     public void onReplayed() {
-if (state.getCatalog().isCommitted()) {
-throw new IllegalStateException("the catalog's log is not empty: version=" + state.getCatalog().version());
-}
+        if (state.getCatalog().isCommitted()) {
+            throw new IllegalStateException("the catalog's log is not empty: version="
+                    + state.getCatalog().version());
+        }
         CatalogChange change = CatalogChange.computeChange(Catalog.EMPTY, catalog);
         log.appendDocument(Json.formatJson(new CatalogLog.Document(change, null, null, null)), () -> committed = true);
     }
