@@ -17,6 +17,7 @@ class CapacityMonitorTest {
         "2, 32768, 50, false",
         "2, 32768, 400, true",
         "64, 4, 100, false",
+        "64, 4, 150, false",
         "64, 4, 190, true",
         "64, 4, 400, true"
     })
