@@ -31,7 +31,8 @@ no replica. `beacon node` never asks.
 
 Without `cluster_id`, a new machine's only inputs are the cluster file and the secret. If two clusters that were both created with
 `beacon node` have the same of both, no rule can give their machines different identifiers and still give one cluster's machines the same
-one. Release 0.3.0 told such clusters apart once their members had data, at the price of learning from peers.
+one. Release 0.3.0 told such clusters apart once their members had data. To keep that, a new cluster's catalog records its creation time, and the
+handshake refuses two different ones. The value never admits a peer, and an empty member has none.
 
 ## Files without their directory
 

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param disableVersions for each of disabledAccountIds, the version of the last command that disabled it
  * @param minNewPairId exceeds each pairId that entries lost in a restore may have assigned
  * @param featureLevel enables each {@link Feature} up to that level, and never decreases
+ * @param creationMillis when the leader found the log empty and no node had a copy, or 0 in a cluster of release 0.3.0 or earlier
  */
 public record Catalog(
         long version,
@@ -43,7 +44,8 @@ public record Catalog(
         Map<Integer, Long> statusRevisionsByPairId,
         List<Long> disableVersions,
         int minNewPairId,
-        int featureLevel) {
+        int featureLevel,
+        long creationMillis) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
     public static final int MAX_MEMBER_COUNT = 1_000;
@@ -93,7 +95,8 @@ public record Catalog(
                 Map.of(),
                 Collections.nCopies(disabledAccountIds.size(), version),
                 0,
-                Feature.OLDEST_LEVEL);
+                Feature.OLDEST_LEVEL,
+                0);
     }
 
     public static int getMaxMemberCount(Role role) {
@@ -135,6 +138,10 @@ public record Catalog(
 
     public Catalog withSkippedVersions(SkippedVersions newSkippedVersions) {
         return copyWith(draft -> draft.skippedVersions = newSkippedVersions);
+    }
+
+    public Catalog withCreationMillis(long epochMillis) {
+        return copyWith(draft -> draft.creationMillis = epochMillis);
     }
 
     public Catalog withClusterId(String newClusterId) {
@@ -332,6 +339,7 @@ public record Catalog(
         int minNewPairId;
 
         int featureLevel;
+        long creationMillis;
 
         Draft(Catalog source) {
             version = source.version;
@@ -350,6 +358,7 @@ public record Catalog(
             disableVersions = source.disableVersions;
             minNewPairId = source.minNewPairId;
             featureLevel = source.featureLevel;
+            creationMillis = source.creationMillis;
         }
 
         Catalog buildCatalog() {
@@ -369,7 +378,8 @@ public record Catalog(
                     statusRevisionsByPairId,
                     disableVersions,
                     minNewPairId,
-                    featureLevel);
+                    featureLevel,
+                    creationMillis);
         }
     }
 }

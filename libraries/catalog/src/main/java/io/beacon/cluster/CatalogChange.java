@@ -47,7 +47,8 @@ public record CatalogChange(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int minNewPairId,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean loginsSuspended,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer featureLevel) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer featureLevel,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long creationMillis) {
 
     public CatalogChange {
         disableVersions = requireNonNullElse(disableVersions, Collections.nCopies(disabledAccountIds.size(), version));
@@ -92,7 +93,8 @@ public record CatalogChange(
                 disabled.stream().map(DisabledAccount::version).toList(),
                 target.minNewPairId(),
                 loginsSuspended,
-                base.featureLevel() == target.featureLevel() ? null : target.featureLevel());
+                base.featureLevel() == target.featureLevel() ? null : target.featureLevel(),
+                base.creationMillis() == target.creationMillis() ? null : target.creationMillis());
     }
 
     public Catalog applyTo(Catalog base) {
@@ -123,7 +125,8 @@ public record CatalogChange(
                 requireNonNullElse(statusRevisionsByPairId, base.statusRevisionsByPairId()),
                 base.disableVersions(),
                 minNewPairId,
-                requireNonNullElse(featureLevel, base.featureLevel()));
+                requireNonNullElse(featureLevel, base.featureLevel()),
+                requireNonNullElse(creationMillis, base.creationMillis()));
         return enabledAccountIds.isEmpty() && disabledAccountIds.isEmpty() ? result : applyAccountChanges(result);
     }
 

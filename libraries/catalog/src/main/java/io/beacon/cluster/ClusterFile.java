@@ -252,7 +252,9 @@ public final class ClusterFile {
 
     /** Links only with members of the cluster that storedCatalog names. */
     public NetworkSecurity createClientSecurity(Catalog storedCatalog) {
-        LinkKey linkKey = new LinkKey(readSecrets(), ClusterIdentity.createForTool(storedCatalog.clusterId()));
+        ClusterIdentity identity = ClusterIdentity.createForTool(storedCatalog.clusterId());
+        identity.setCreationMillis(storedCatalog.creationMillis());
+        LinkKey linkKey = new LinkKey(readSecrets(), identity);
         return new NetworkSecurity(linkKey, null, tls.createClientTls(), tls.encryptsLinks());
     }
 

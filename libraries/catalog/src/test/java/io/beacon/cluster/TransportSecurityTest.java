@@ -49,7 +49,7 @@ class TransportSecurityTest {
     private static final Duration VALID = Duration.ofDays(1);
     private static final String CLUSTER_ID = "00000000000000aa";
     private static final String OTHER_CLUSTER_ID = "00000000000000bb";
-    private static final int HELLO_LENGTH = 105;
+    private static final int HELLO_LENGTH = 113;
     private static final int PROOF_LENGTH = 32;
 
     private final NettyEnvironment server = NettyEnvironment.start("server");

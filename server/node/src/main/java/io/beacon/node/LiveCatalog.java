@@ -10,7 +10,7 @@ import io.beacon.cluster.Role;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import io.beacon.runtime.disk.Disk;
-import io.beacon.runtime.security.ProtocolVersions;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +32,7 @@ public final class LiveCatalog {
     private final Consumer<Catalog> checkMembership;
     private final Role role;
     private final String clusterId;
-    private final ProtocolVersions protocolVersions;
+    private final ClusterIdentity identity;
     private volatile Catalog catalog;
 
     // Used only on the thread of the writer's environment.
@@ -49,12 +49,12 @@ public final class LiveCatalog {
             Path directory,
             Catalog fileCatalog,
             Member self,
-            ProtocolVersions protocolVersions,
+            ClusterIdentity identity,
             Consumer<Catalog> checkMembership)
             throws IOException {
 
         clusterId = fileCatalog.clusterId();
-        this.protocolVersions = protocolVersions;
+        this.identity = identity;
 
         this.checkMembership = checkMembership;
         Path file = directory.resolve(CatalogFile.FILE_NAME);
@@ -62,7 +62,7 @@ public final class LiveCatalog {
         catalog = copy != null
                 ? MemberNumbering.createNodeCatalog(fileCatalog, copy, self)
                 : DataLayout.applyRecordedPairs(directory, fileCatalog);
-        applyFeatureLevel(catalog);
+        restrictLinks(catalog);
         role = self.role();
 
         storedCatalog = catalog;
@@ -110,14 +110,15 @@ public final class LiveCatalog {
     synchronized void adoptCatalog(Catalog received) {
 
         if (received.supersedes(catalog)) {
-            applyFeatureLevel(received);
+            restrictLinks(received);
             catalog = received.withClusterId(clusterId);
         }
     }
 
     /** Throws IllegalStateException if this build does not support the level of newest. */
-    private void applyFeatureLevel(Catalog newest) {
-        protocolVersions.raiseMinVersion(Feature.getProtocolVersion(newest.featureLevel()));
+    private void restrictLinks(Catalog newest) {
+        identity.setCreationMillis(newest.creationMillis());
+        identity.getProtocolVersions().raiseMinVersion(Feature.getProtocolVersion(newest.featureLevel()));
     }
 
     /** Returns a listener that adopts each catalog and stores it on a worker thread. A process has at most one. */

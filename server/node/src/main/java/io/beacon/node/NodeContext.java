@@ -68,8 +68,7 @@ public final class NodeContext {
         identity = new ClusterIdentity(member.getName(), file.getCatalog().clusterId());
         security = file.createNodeSecurity(member, secrets, identity);
         new SecretWatcher(file.getSecretFile(), secrets).start();
-        liveCatalog = new LiveCatalog(
-                getDataDirectory(), file.getCatalog(), member, identity.getProtocolVersions(), this::checkMembership);
+        liveCatalog = new LiveCatalog(getDataDirectory(), file.getCatalog(), member, identity, this::checkMembership);
     }
 
     /** Locks the member's data directory for the life of this process. */

@@ -14,7 +14,6 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.disk.FileDisk;
 import io.beacon.runtime.security.ClusterIdentity;
-import io.beacon.runtime.security.ProtocolVersions;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.IOException;
@@ -89,7 +88,8 @@ class LiveCatalogTest {
             CatalogFile.writeFile(disk, copy);
         }
         Member feed = new Member(Role.FEED, 0, "node", 1000, false);
-        LiveCatalog live = new LiveCatalog(directory, Catalog.EMPTY, feed, new ProtocolVersions(), catalog -> {});
+        LiveCatalog live = new LiveCatalog(
+                directory, Catalog.EMPTY, feed, new ClusterIdentity("node", ClusterIdentity.NONE), catalog -> {});
         world.startProcess("node", environment -> live.createWriter(environment).accept(merged));
 
         assertThatThrownBy(() -> world.runFor(SECONDS.toNanos(3))).hasStackTraceContaining("start the feed again");
@@ -166,7 +166,7 @@ class LiveCatalogTest {
                 root,
                 Catalog.EMPTY,
                 new Member(Role.JOURNAL, 0, "journal-0", 1000, false),
-                new ProtocolVersions(),
+                new ClusterIdentity("node", ClusterIdentity.NONE),
                 checkMembership);
     }
 

@@ -218,6 +218,42 @@ class ClusterIdentityIT {
         }
     }
 
+    @Test
+    void shouldRefuseTheDiskOfAnEarlierClusterWithTheSameId() throws IOException {
+        try (TestCluster cluster = new TestCluster(CLUSTER + "cluster_id: 00000000000000aa", directory)) {
+            Member replica = cluster.file.getMember("journal-2");
+            Path replicaDirectory = cluster.file.getDataDirectory(replica);
+            cluster.start();
+            placeOrders(cluster, 9_001, 9_002, 9_003);
+            cluster.processes.stop();
+            Path leftover = Files.move(replicaDirectory, directory.resolve("leftover"));
+            cluster.file
+                    .getCatalog()
+                    .members()
+                    .forEach(member ->
+                            IoUtil.delete(cluster.file.getDataDirectory(member).toFile(), true));
+            cluster.start();
+            placeOrders(cluster, 1_001);
+            cluster.processes.killMember(replica);
+            IoUtil.delete(replicaDirectory.toFile(), false);
+            Files.move(leftover, replicaDirectory);
+
+            cluster.processes.start();
+
+            cluster.processes.awaitReady(
+                    () -> {
+                        String reason = String.valueOf(cluster.admin.getNotReadyReason());
+                        return reason.contains("journal-2: its data belongs to another cluster") ? null : reason;
+                    },
+                    TIMEOUT);
+            assertThat(runCommand(cluster.file, "export", "book", "BTC-USD").lines())
+                    .hasSize(2)
+                    .last()
+                    .asString()
+                    .contains("1001");
+        }
+    }
+
     private static List<String> findFreeGroupAddresses() {
         int firstPort = FreePorts.findRange(Catalog.JOURNAL_GROUP_SIZE * Member.PORT_COUNT);
         return IntStream.range(0, Catalog.JOURNAL_GROUP_SIZE)

@@ -1,6 +1,7 @@
 package io.beacon.runtime.security;
 
 import java.security.GeneralSecurityException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +25,7 @@ public final class ClusterIdentity {
 
     private final String clusterId;
     private final Map<String, Long> refusalNanosByMessage = new TreeMap<>();
+    private volatile long creationMillis;
 
     /** memberName identifies this process in the messages of its peers. */
     public ClusterIdentity(String memberName, String clusterId) {
@@ -54,12 +56,28 @@ public final class ClusterIdentity {
         return memberName;
     }
 
-    synchronized void admitPeer(String peerName, String peerClusterId) throws GeneralSecurityException {
-        if (peerClusterId.equals(clusterId)) {
+    /** Sets the creation time in this process's catalog. It only excludes a cluster that was created again with the same clusterId. */
+    public void setCreationMillis(long epochMillis) {
+        creationMillis = epochMillis;
+    }
+
+    long getCreationMillis() {
+        return creationMillis;
+    }
+
+    synchronized void admitPeer(String peerName, String peerClusterId, long peerCreationMillis)
+            throws GeneralSecurityException {
+        String difference;
+        if (!peerClusterId.equals(clusterId)) {
+            difference = "clusterId=" + peerClusterId + ", expectedClusterId=" + clusterId;
+        } else if (peerCreationMillis != creationMillis && peerCreationMillis != 0 && creationMillis != 0) {
+            difference = "creationTime=" + Instant.ofEpochMilli(peerCreationMillis) + ", expectedCreationTime="
+                    + Instant.ofEpochMilli(creationMillis);
+        } else {
             return;
         }
-        String message = peerName + ": its data belongs to another cluster than that of " + memberName + ": clusterId="
-                + peerClusterId + ", expectedClusterId=" + clusterId + "; see docs/cluster-identity.md";
+        String message = peerName + ": its data belongs to another cluster than that of " + memberName + ": "
+                + difference + "; see docs/cluster-identity.md";
         removeExpiredRefusals();
         if (!peerName.equals(TOOL_NAME)) {
             refusalNanosByMessage.put(message, System.nanoTime());

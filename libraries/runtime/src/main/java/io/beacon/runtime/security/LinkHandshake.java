@@ -25,7 +25,8 @@ public final class LinkHandshake {
     private static final int NAME_LENGTH = 24;
     private static final int SENDER_NAME_OFFSET = NAME_OFFSET + NAME_LENGTH;
     private static final int CLUSTER_ID_OFFSET = SENDER_NAME_OFFSET + NAME_LENGTH;
-    private static final int HELLO_LENGTH = CLUSTER_ID_OFFSET + ClusterIdentity.ID_LENGTH;
+    private static final int CREATION_TIME_OFFSET = CLUSTER_ID_OFFSET + ClusterIdentity.ID_LENGTH;
+    private static final int HELLO_LENGTH = CREATION_TIME_OFFSET + Long.BYTES;
 
     private final LinkKey key;
     private final ProtocolVersions versions;
@@ -54,6 +55,7 @@ public final class LinkHandshake {
                 .put(listenAddress.memberName().getBytes(US_ASCII))
                 .put(SENDER_NAME_OFFSET, key.getIdentity().getMemberName().getBytes(US_ASCII))
                 .put(CLUSTER_ID_OFFSET, key.getIdentity().getClusterId().getBytes(US_ASCII))
+                .putLong(CREATION_TIME_OFFSET, key.getIdentity().getCreationMillis())
                 .array();
     }
 
@@ -121,7 +123,8 @@ public final class LinkHandshake {
         key.getIdentity()
                 .admitPeer(
                         readText(SENDER_NAME_OFFSET, NAME_LENGTH),
-                        readText(CLUSTER_ID_OFFSET, ClusterIdentity.ID_LENGTH));
+                        readText(CLUSTER_ID_OFFSET, ClusterIdentity.ID_LENGTH),
+                        ByteBuffer.wrap(received).getLong(CREATION_TIME_OFFSET));
     }
 
     private String readText(int offset, int paddedLength) {

@@ -10,6 +10,7 @@ import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.store.StoredRecord;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,9 @@ final class FirstCatalog {
     Catalog pollCatalog() {
         Catalog copy = context.view.getCatalog();
         if (copy.version() == 0) {
-            return context.fileCatalog.withMinFeatureLevel(Feature.NEWEST_LEVEL);
+            return context.fileCatalog
+                    .withMinFeatureLevel(Feature.NEWEST_LEVEL)
+                    .withCreationMillis(TimeUnit.NANOSECONDS.toMillis(context.clock.getEpochNanos()));
         }
         problems = hasLegacyRecord ? List.of() : describeAbsentHolders();
         if (!problems.isEmpty()) {
