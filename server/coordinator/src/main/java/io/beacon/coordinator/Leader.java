@@ -17,9 +17,12 @@ import io.beacon.coordinator.migration.Placements;
 import io.beacon.coordinator.migration.StandbyPlanner;
 import io.beacon.coordinator.takeover.OwnershipReconciler;
 import io.beacon.coordinator.takeover.PairSizes;
+import io.beacon.coordinator.view.PairAudit;
+import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.RunClock;
+import java.util.Collection;
 import java.util.Map;
 
 /** One term of leadership: the stored records, and the loop that reconciles the cluster with them. */
@@ -46,6 +49,7 @@ public final class Leader {
     private final CoordinatorContext context;
     private final RunClock clock;
     private final StandbyPlanner standbys;
+    private final PairAudit audit;
     private long slowRoundNanos = RunClock.NEVER;
 
     public Leader(
@@ -68,6 +72,7 @@ public final class Leader {
         placements = new Placements(context, log, log.getRecords(), store, records);
         pairSizes = new PairSizes(context, store, records);
         ownership = new OwnershipReconciler(context, control, placements);
+        audit = new PairAudit(context.view);
         standbys = new StandbyPlanner(context, ownership);
         migrations = new MigrationDriver(context, control, placements, ownership, standbys, store, records);
         requests = new PendingRequests(clock);
@@ -95,9 +100,10 @@ public final class Leader {
         restoreConfirmation.completeRequests();
         if (clock.hasElapsed(slowRoundNanos, SLOW_INTERVAL_MILLIS)) {
             slowRoundNanos = clock.getNanos();
-            standbys.reconcileStandbys();
+            Collection<PairView> pairs = audit.selectPairs();
+            standbys.reconcileStandbys(pairs);
             reserveSpareMemory();
-            placements.updatePlacements();
+            placements.updatePlacements(pairs);
             pairSizes.updateRecord();
             newestEntries.updateRecord();
             newestEntries.sendRequiredEntries();
@@ -109,9 +115,8 @@ public final class Leader {
     }
 
     private void reserveSpareMemory() {
-        long largestBytes = context.view.pairs.stream()
-                .flatMap(pair -> pair.copies.stream())
-                .mapToLong(copy -> copy.sizeBytes)
+        long largestBytes = context.view.partitions.stream()
+                .mapToLong(partition -> partition.index.getLargestCopyBytes())
                 .max()
                 .orElse(0);
         for (PartitionView partition : context.view.partitions) {

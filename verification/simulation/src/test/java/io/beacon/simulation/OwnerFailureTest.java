@@ -7,6 +7,7 @@ import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.ClusterStatus;
@@ -193,7 +194,17 @@ class OwnerFailureTest {
 
     @Test
     void shouldReturnToASlowHomeAtGrowingIntervals() {
-        startRun(WITH_STANDBY);
+        Catalog catalog = ClusterPlan.createFixed().catalog();
+        // A pair with this little demand returns only from a spare.
+        List<Member> members = catalog.members().stream()
+                .map(member -> new Member(
+                        member.role(),
+                        member.index(),
+                        member.host(),
+                        member.port(),
+                        member.role() == Role.PARTITION && member.index() > 0))
+                .toList();
+        startRun(TestPlans.createPlan(catalog.withMembers(members), WITH_STANDBY), 30 * SECOND);
         int term = Epochs.getTerm(getPair().epoch());
 
         slowDown(List.of(run.source));
@@ -224,7 +235,11 @@ class OwnerFailureTest {
     }
 
     private void startRun(String settings, long uptimeNanos) {
-        run = new ScriptedRun(1, TestPlans.createPlan(settings));
+        startRun(TestPlans.createPlan(settings), uptimeNanos);
+    }
+
+    private void startRun(ClusterPlan plan, long uptimeNanos) {
+        run = new ScriptedRun(1, plan);
         for (int sessionId = 10; sessionId < 16; sessionId++) {
             run.simulation.workload.startTrader(new ApiKeys.Identity(sessionId, sessionId, false));
         }

@@ -6,10 +6,12 @@ import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -85,9 +87,6 @@ class OwnershipStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a completed migration ends the exclusion of a target that reports SLOW",
-            withExceptions = BrokenPromiseException.class)
     void shouldResumeADrainWithASlowJournalAfterAnUnconfirmedHandoff() {
         ScriptedRun run = startDrainWithSlowJournal(3 * JOURNAL_DELAY_NANOS);
         run.world.runFor(8 * SECOND);
@@ -138,7 +137,15 @@ class OwnershipStabilityTest {
     }
 
     private static ScriptedRun startRunWithPendingReturn() {
-        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("partition: {handoff_timeout_millis: 50}"));
+        Catalog catalog = ClusterPlan.createFixed().catalog();
+        List<Member> members = catalog.members().stream()
+                .map(member -> member.getName().equals("partition-2")
+                        ? new Member(Role.PARTITION, 2, member.host(), member.port(), true)
+                        : member)
+                .toList();
+        ScriptedRun run = new ScriptedRun(
+                1, TestPlans.createPlan(catalog.withMembers(members), "partition: {handoff_timeout_millis: 50}"));
+        run.injectFault(run.target, NodeFault.KILL, 100 * SECOND); // An idle pair returns only from a spare.
         run.injectFault(run.source, NodeFault.KILL, SECOND);
         run.world.runFor(3 * SECOND);
         assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull().isNotEqualTo(run.source);

@@ -9,6 +9,7 @@ import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Progress;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
 import io.beacon.coordinator.policy.MigrationPolicy;
+import io.beacon.coordinator.policy.PlacementPlan;
 import io.beacon.coordinator.takeover.OwnershipReconciler;
 import io.beacon.coordinator.takeover.QuarantineDrain;
 import io.beacon.coordinator.view.PairCopy;
@@ -70,7 +71,7 @@ public final class MigrationDriver {
         this.ownership = ownership;
         this.standbys = standbys;
         log = context.migrations;
-        policy = new MigrationPolicy(context.settings.policy(), (partitionId, pairId) -> {
+        policy = new MigrationPolicy(context.settings.policy(), context.moveBudget, (partitionId, pairId) -> {
             PartitionView target = context.view.findPartition(partitionId);
             PairView pair = context.view.findPair(pairId);
             return target != null && pair != null && target.canConfirmHandoff(pair);
@@ -144,7 +145,9 @@ public final class MigrationDriver {
         sentNanos.put(migration.migrationId(), context.clock.getNanos());
         context.instructions.sendMigrate(owner.partition, migration);
         standbys.retainSourceIfNeeded(owner, targetPartitionId);
-        storeHistory();
+        if (trigger == Trigger.OPERATOR) {
+            storeHistory(); // The others are stored together, at the end of their round.
+        }
         LOG.info(
                 "ordering a migration: pairId={}, epoch={}, migrationId={}, source={}, target={}, trigger={}; {}",
                 migration.pairId(),
@@ -276,8 +279,12 @@ public final class MigrationDriver {
     }
 
     private void applyPolicy() {
+        PlacementPlan plan = ownership.placementInputs.createPlan();
         for (MigrationPolicy.Decision decision : policy.decideMigrations(
-                context.clock.getNanos(), ownership.placementInputs.createPlan(), control.policyEnabled)) {
+                context.clock.getNanos(),
+                plan,
+                ownership.placementInputs.listMigrationCandidates(plan),
+                control.policyEnabled)) {
             PairView pair = context.view.findPair(decision.pairId());
             PairCopy owner = pair == null ? null : context.failures.findOwner(pair);
             if (owner != null) {

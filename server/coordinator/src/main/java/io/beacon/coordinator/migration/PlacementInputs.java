@@ -8,40 +8,55 @@ import io.beacon.coordinator.policy.PairLoad;
 import io.beacon.coordinator.policy.PairLoad.CopyState;
 import io.beacon.coordinator.policy.PartitionLoad;
 import io.beacon.coordinator.policy.PlacementPlan;
+import io.beacon.coordinator.policy.StandbyPlan;
+import io.beacon.coordinator.policy.SurgeDetector;
 import io.beacon.coordinator.takeover.QuarantineDrain;
+import io.beacon.coordinator.view.CopyIndex;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
+import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.PairRole;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the coordinator's view to a {@link PlacementPlan}. */
 public final class PlacementInputs {
+
+    /** A round starts few migrations, so it considers only the smallest idle pairs of a partition. */
+    private static final int MAX_IDLE_CANDIDATE_COUNT = 64;
+
+    /** Standbys leave memory for the largest of this many pairs of each partition that lacks a copy there. */
+    private static final int MAX_LARGEST_PAIR_COUNT = 16;
 
     final QuarantineDrain quarantineDrain;
 
     private final CoordinatorContext context;
     private final ControlState control;
     private final Placements placements;
-    private final Predicate<PairView> isRecovering;
+    private final Collection<PairView> recoveringPairs;
     private final Function<PairView, @Nullable PartitionView> findSuccessor;
 
-    /** findSuccessor returns the partition that was ordered to take a pair over. */
+    /** recoveringPairs is a live set. findSuccessor returns the partition that was ordered to take a pair over. */
     public PlacementInputs(
             CoordinatorContext context,
             ControlState control,
             Placements placements,
-            Predicate<PairView> isRecovering,
+            Collection<PairView> recoveringPairs,
             Function<PairView, @Nullable PartitionView> findSuccessor) {
         this.context = context;
         this.control = control;
         this.placements = placements;
-        this.isRecovering = isRecovering;
+        this.recoveringPairs = recoveringPairs;
         this.findSuccessor = findSuccessor;
         quarantineDrain = new QuarantineDrain(context, control);
     }
@@ -62,13 +77,63 @@ public final class PlacementInputs {
     }
 
     private PlacementPlan createPlan(Predicate<PartitionView> isCandidate) {
-        return new PlacementPlan(
+        PlacementPlan plan = new PlacementPlan(
                 context.settings.policy(),
                 context.view.partitions.stream()
                         .filter(context.failures::isRunning)
                         .map(partition -> createPartitionLoad(partition, isCandidate.test(partition)))
                         .toList(),
-                context.view.pairs.stream().map(this::createPairLoad).toList());
+                pairId -> createPairLoad(Objects.requireNonNull(context.view.findPair(pairId))));
+        Stream.concat(
+                        recoveringPairs.stream().map(PairView::getId),
+                        context.migrations.getActiveRecords().stream().map(MigrationRecord::pairId))
+                .filter(pairId -> context.view.findPair(pairId) != null)
+                .distinct()
+                .forEach(plan::addActiveMove);
+        return plan;
+    }
+
+    StandbyPlan createStandbyPlan() {
+        PlacementPlan plan = createPlan();
+        return new StandbyPlan(
+                plan,
+                listPairs(plan, partition -> partition.index.standbys.stream()),
+                listPairs(plan, partition -> partition.index.ownersBySize.descendingSet().stream()
+                        .limit(MAX_LARGEST_PAIR_COUNT)),
+                context.settings.maxStandbyCountPerPartition());
+    }
+
+    /** Returns the pairs that may have a trigger. An idle pair has one only on a draining partition or on a spare. */
+    List<PairLoad> listMigrationCandidates(PlacementPlan plan) {
+        return listPairs(plan, partition -> {
+            boolean draining = isDraining(partition);
+            boolean overloaded = partition.overload.getThroughput().overloaded();
+            return Stream.concat(
+                    partition.index.active.stream()
+                            .filter(copy -> copy.isLatestOwner() && (draining || overloaded || hasOwnTrigger(copy))),
+                    partition.index.ownersBySize.stream()
+                            .limit(draining || partition.member.spare() ? MAX_IDLE_CANDIDATE_COUNT : 0));
+        });
+    }
+
+    private boolean hasOwnTrigger(PairCopy owner) {
+        return owner.outOfMemory
+                || owner.pair.surge.getState().isHot()
+                || (owner.pair.surge.hasMeasuredBaseline()
+                        && owner.partition.getId() != placements.getHomePartitionId(owner.pair));
+    }
+
+    private List<PairLoad> listPairs(PlacementPlan plan, Function<PartitionView, Stream<PairCopy>> selectCopies) {
+        return context.view.partitions.stream()
+                .flatMap(selectCopies)
+                .map(copy -> copy.pair)
+                .distinct()
+                .map(pair -> plan.getPair(pair.getId()))
+                .toList();
+    }
+
+    private boolean isDraining(PartitionView partition) {
+        return control.drainingPartitionIds.contains(partition.getId()) || quarantineDrain.isDraining(partition);
     }
 
     private PartitionLoad createPartitionLoad(PartitionView partition, boolean ready) {
@@ -78,25 +143,57 @@ public final class PlacementInputs {
                 partition.getId(),
                 partition.member.host(),
                 partition.member.spare(),
-                control.drainingPartitionIds.contains(partition.getId()) || quarantineDrain.isDraining(partition),
+                isDraining(partition),
                 ready ? nowNanos - partition.readyNanos : -1,
                 partition.getRemainingSuspicionNanos(nowNanos),
                 partition.pingResponses.getMeanResponseTimeNanos(),
                 partition.availableBytes - unloadedBytes,
                 partition.ownerAvailableBytes - unloadedBytes,
+                computeOccupancy(partition),
                 partition.overload.getThroughput());
+    }
+
+    private PartitionLoad.Occupancy computeOccupancy(PartitionView partition) {
+        CopyIndex index = partition.index;
+        PairView registry = context.view.findPair(Records.SESSION_REGISTRY_PAIR_ID);
+        PairCopy registryCopy = registry == null ? null : registry.findCopy(partition);
+        long demand = (long) index.ownersBySize.size()
+                - (registryCopy != null && registryCopy.role == PairRole.OWNER ? 1 : 0);
+        long expectedDemand = demand;
+        long largestSurgeDemand = 0;
+        int hotPairCount = 0;
+        for (PairCopy copy : index.active) {
+            if (copy.isLatestOwner()) {
+                SurgeDetector surge = copy.pair.surge;
+                demand += surge.getDemand();
+                expectedDemand += surge.getExpectedDemand();
+                hotPairCount += surge.getState().isHot() ? 1 : 0;
+                if (surge.getState() == SurgeDetector.State.SURGING && !placements.isPinned(copy)) {
+                    largestSurgeDemand = Math.max(largestSurgeDemand, surge.getDemand());
+                }
+            }
+        }
+        return new PartitionLoad.Occupancy(
+                index.ownersBySize.size(),
+                hotPairCount,
+                index.standbys.size(),
+                demand,
+                expectedDemand,
+                largestSurgeDemand,
+                index.getLargestOwnedBytes(),
+                index.getHeadroomBytes());
     }
 
     /** A partition's report charges a takeover only for what it has loaded so far. */
     private static long computeUnloadedBytes(PartitionView partition) {
-        return partition.copies.stream()
+        return partition.index.transitional.stream()
                 .filter(copy -> copy.role == PairRole.TAKING_OVER)
                 .mapToLong(copy -> Math.max(0, copy.pair.getRequiredBytes() - copy.requiredBytes))
                 .sum();
     }
 
     private PairLoad createPairLoad(PairView pair) {
-        PairCopy owner = isRecovering.test(pair) ? null : context.failures.findOwner(pair);
+        PairCopy owner = recoveringPairs.contains(pair) ? null : context.failures.findOwner(pair);
         // An idle pair has a minimal demand, so that a hot pair prefers an empty partition to one with idle pairs.
         long minDemand = pair.definition.isTradingPair() ? 1 : 0;
         return new PairLoad(
@@ -108,14 +205,17 @@ public final class PlacementInputs {
                 pair.quarantine::isPartitionAllowed,
                 owner != null && placements.isPinned(owner),
                 pair.surge.getState(),
-                Math.max(pair.surge.getDemand(), minDemand),
-                Math.max(pair.surge.getExpectedDemand(), minDemand),
+                pair.surge.getDemand() + minDemand,
+                pair.surge.getExpectedDemand() + minDemand,
+                pair.surge.hasMeasuredBaseline()
+                        ? Math.min(pair.surge.getBaselineRate(), (double) pair.surge.getDemand())
+                        : 0,
                 pair.surge.getThresholdRate(),
                 pair.getRequiredBytes(),
                 pair.getSizeBytes(),
                 owner != null && owner.outOfMemory,
                 pair.lastOwner == null ? 0 : StandbyPlanner.estimateLoadMillis(pair.lastOwner, context),
-                pair.surge.getCoolNanos());
+                pair.surge.getStateNanos(context.clock.getNanos()));
     }
 
     /** A pair between two owners counts as arriving at the next one, so that a spare stays reserved for it. */
@@ -128,13 +228,23 @@ public final class PlacementInputs {
         if (migration != null) {
             return migration.targetPartitionId();
         }
-        return owner != null
-                ? -1
-                : pair.copies.stream()
-                        .filter(copy -> !copy.isStandby() && context.failures.isRunning(copy.partition))
-                        .max(Comparator.comparing(copy -> copy != pair.lastOwner))
-                        .map(copy -> copy.partition.getId())
-                        .orElse(-1);
+        if (owner != null) {
+            return -1;
+        }
+        // A source may report a handoff before the target has reported any change of its standby.
+        for (MigrationRecord recent :
+                context.migrations.getNewestRecords(context.settings.policy().maxConcurrentMigrationCount())) {
+            if (recent.pairId() == pair.getId()
+                    && recent.isCompleted()
+                    && pair.highestEpoch <= Epochs.getNextHandoffEpoch(recent.sourceEpoch())) {
+                return recent.targetPartitionId();
+            }
+        }
+        return pair.copies.stream()
+                .filter(copy -> !copy.isStandby() && context.failures.isRunning(copy.partition))
+                .max(Comparator.comparing(copy -> copy != pair.lastOwner))
+                .map(copy -> copy.partition.getId())
+                .orElse(-1);
     }
 
     private Map<Integer, CopyState> getCopyStates(PairView pair, @Nullable PairCopy owner) {

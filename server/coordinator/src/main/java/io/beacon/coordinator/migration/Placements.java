@@ -10,6 +10,7 @@ import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
 import io.beacon.runtime.RecordStore;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -82,9 +83,9 @@ public final class Placements {
     }
 
     /** Stores the reported owners and surges where they have changed, and releases the pins of pairs that have cooled. */
-    public void updatePlacements() {
+    public void updatePlacements(Collection<PairView> pairs) {
         moves.listPinnedPairIds().forEach(this::updatePin);
-        context.view.pairs.forEach(this::updatePlacement);
+        pairs.forEach(this::updatePlacement);
     }
 
     private void updatePin(int pairId) {
@@ -96,7 +97,7 @@ public final class Placements {
         long coolDownNanos = MILLISECONDS.toNanos(context.settings.policy().coolDownMillis());
         if (pair.surge.getState().isHot()) {
             moves.putMove(pairId, new Move(move.homePartitionId(), move.pinnedPartitionId(), true));
-        } else if (move.releaseWhenCool() && pair.surge.getCoolNanos() >= coolDownNanos) {
+        } else if (move.releaseWhenCool() && pair.surge.getStateNanos(context.clock.getNanos()) >= coolDownNanos) {
             moves.putMove(pairId, new Move(move.homePartitionId(), NO_PARTITION, false));
         }
     }

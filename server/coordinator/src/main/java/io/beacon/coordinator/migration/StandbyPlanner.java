@@ -1,13 +1,17 @@
 package io.beacon.coordinator.migration;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.beacon.coordinator.CoordinatorContext;
-import io.beacon.coordinator.policy.PlacementPlan;
+import io.beacon.coordinator.policy.Backoff;
+import io.beacon.coordinator.policy.StandbyPlan;
 import io.beacon.coordinator.takeover.OwnershipReconciler;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.RunClock;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +45,7 @@ public final class StandbyPlanner {
     private final RunClock clock;
     private final Map<Integer, Long> neededNanosByPairId = new HashMap<>();
     private final Map<Integer, Long> orderedNanosByPairId = new HashMap<>();
+    private final Map<Integer, Backoff> movesByPairId = new HashMap<>();
     private final Map<Integer, Long> yieldedNanosByPartitionId = new HashMap<>();
 
     /** The standbys that are loading or were ordered in this round. */
@@ -63,19 +68,19 @@ public final class StandbyPlanner {
                 + owner.replayWorkCount * 1_000 / context.settings.replayEntriesPerSecond();
     }
 
-    public void reconcileStandbys() {
+    public void reconcileStandbys(Collection<PairView> pairs) {
         if (!context.failures.isViewReliable()) {
             return;
         }
-        PlacementPlan plan = ownership.placementInputs.createPlan();
+        StandbyPlan plan = ownership.placementInputs.createStandbyPlan();
         for (PartitionView partition : context.view.partitions) {
             loadingCountsByPartitionId.put(
                     partition.getId(),
-                    partition.copies.stream()
+                    partition.index.standbys.stream()
                             .filter(copy -> copy.role == PairRole.LOADING)
                             .count());
         }
-        context.view.pairs.stream()
+        pairs.stream()
                 .filter(pair ->
                         !ownership.isRecovering(pair) && context.migrations.findActiveRecord(pair.getId()) == null)
                 .map(context.failures::findOwner)
@@ -108,7 +113,7 @@ public final class StandbyPlanner {
         }
     }
 
-    private void reconcilePair(PairCopy owner, PlacementPlan plan) {
+    private void reconcilePair(PairCopy owner, StandbyPlan plan) {
         PairView pair = owner.pair;
         long recoveryMillis = estimateRecoveryMillis(owner, context);
         if (recoveryMillis >= context.settings.recoveryTargetMillis() / 2
@@ -121,11 +126,20 @@ public final class StandbyPlanner {
                 || pair.copies.stream().anyMatch(copy -> isFormerOwner(copy, owner))) {
             return;
         }
-        boolean ordered =
-                recoveryMillis >= context.settings.recoveryTargetMillis() && tryOrderStandby(owner, best, plan);
-        if (best != null && checkYield(best, plan) && !(ordered && plan.isLarge(pair.getId()))) {
+        boolean yields = best != null && checkYield(best, plan);
+        boolean ordered = recoveryMillis >= context.settings.recoveryTargetMillis()
+                && (best == null || yields || mayImproveStandby(pair))
+                && tryOrderStandby(owner, best, plan);
+        if (best != null && yields && !(ordered && plan.isLarge(pair.getId()))) {
             releaseStandby(best, "the partition is draining, or its owners need the time or the memory");
         }
+    }
+
+    /** Each move of a standby that could have stayed doubles the delay before the next. */
+    private boolean mayImproveStandby(PairView pair) {
+        Backoff moves = movesByPairId.get(pair.getId());
+        return moves == null
+                || hasElapsed(orderedNanosByPairId, pair.getId(), moves.getFactor() * ORDER_TIMEOUT_MILLIS);
     }
 
     /** An owner that was replaced during a stall becomes a standby by itself. */
@@ -133,8 +147,8 @@ public final class StandbyPlanner {
         return copy != owner && copy.role == PairRole.OWNER && context.failures.isRunning(copy.partition);
     }
 
-    private boolean checkYield(PairCopy standby, PlacementPlan plan) {
-        boolean yields = Double.isInfinite(plan.computeStandbyCost(standby.pair.getId(), standby.partition.getId()));
+    private boolean checkYield(PairCopy standby, StandbyPlan plan) {
+        boolean yields = plan.computeRank(standby.pair.getId(), standby.partition.getId()) == StandbyPlan.UNUSABLE_RANK;
         if (yields) {
             yieldedNanosByPartitionId.put(standby.partition.getId(), clock.getNanos());
         }
@@ -142,16 +156,15 @@ public final class StandbyPlanner {
     }
 
     /**
-     * Keeps the standby with the lowest cost and returns it. While that one loads, the best loaded one stays too. The loaded
+     * Keeps the standby with the best rank and returns it. While that one loads, the best loaded one stays too. The loaded
      * standby stores the checkpoints.
      */
-    private @Nullable PairCopy keepBestStandbys(PairCopy owner, PlacementPlan plan) {
+    private @Nullable PairCopy keepBestStandbys(PairCopy owner, StandbyPlan plan) {
         int pairId = owner.pair.getId();
         boolean needed = !hasElapsed(neededNanosByPairId, pairId, RETENTION_MILLIS);
         List<PairCopy> standbys = owner.pair.copies.stream()
                 .filter(copy -> copy.isStandby() && context.failures.isRunning(copy.partition))
-                .sorted(Comparator.comparingDouble(
-                                (PairCopy copy) -> plan.computeStandbyCost(pairId, copy.partition.getId()))
+                .sorted(Comparator.comparingInt((PairCopy copy) -> plan.computeRank(pairId, copy.partition.getId()))
                         .thenComparing(copy -> copy.role != PairRole.STANDBY))
                 .toList();
         PairCopy best = null;
@@ -161,8 +174,7 @@ public final class StandbyPlanner {
                 releaseStandby(standby, "recovery is fast without it, or standbys are disabled");
             } else if (loadedKept || (best != null && standby.role != PairRole.STANDBY)) {
                 releaseStandby(standby, "duplicate");
-            } else if (plan.tryEvictStandby(
-                    pairId, standby.partition.getId(), context.settings.maxStandbyCountPerPartition())) {
+            } else if (plan.tryEvictStandby(pairId, standby.partition.getId())) {
                 releaseStandby(standby, "the partition has too many standbys");
             } else {
                 best = best == null ? standby : best;
@@ -185,12 +197,11 @@ public final class StandbyPlanner {
         }
     }
 
-    private boolean tryOrderStandby(PairCopy owner, @Nullable PairCopy current, PlacementPlan plan) {
+    private boolean tryOrderStandby(PairCopy owner, @Nullable PairCopy current, StandbyPlan plan) {
         PairView pair = owner.pair;
         PartitionView host = context.view.findPartition(plan.assignStandby(
                 pair.getId(),
                 current == null ? -1 : current.partition.getId(),
-                context.settings.maxStandbyCountPerPartition(),
                 partitionId -> hasElapsed(yieldedNanosByPartitionId, partitionId, YIELD_MILLIS)
                         && !pair.quarantine.hasThrownOn(partitionId)));
         if (host != null
@@ -202,6 +213,13 @@ public final class StandbyPlanner {
                     host.getId(),
                     estimateRecoveryMillis(owner, context));
             orderedNanosByPairId.put(pair.getId(), clock.getNanos());
+            if (current != null) {
+                long coolDownNanos =
+                        MILLISECONDS.toNanos(context.settings.policy().coolDownMillis());
+                movesByPairId
+                        .computeIfAbsent(pair.getId(), pairId -> new Backoff(coolDownNanos))
+                        .recordEvent(clock.getNanos());
+            }
 
             context.instructions.sendFollow(host, pair);
         }

@@ -27,7 +27,7 @@ final class Explanations {
                         ? "The pair's " + formatRate(pair.demand()) + " leave an overloaded partition."
                         : "A busier pair needs the spare.";
             case RETURN ->
-                "The pair is away from its home partition, and has been cool for " + pair.coolNanos() / 1_000_000_000
+                "The pair is away from its home partition, and has been cool for " + pair.stateNanos() / 1_000_000_000
                         + " s.";
             case DRAIN -> "The pair's partition is draining.";
             default -> throw new IllegalArgumentException("the policy does not decide trigger=" + trigger);
@@ -39,7 +39,7 @@ final class Explanations {
         if (partition.getThroughput().saturated()) {
             return name + " is saturated by " + formatRate(partition.demand);
         }
-        return partition.demand <= partition.pairs.size()
+        return partition.demand <= partition.pairCount
                 ? name + " is idle"
                 : name + " serves " + formatRate(partition.demand);
     }

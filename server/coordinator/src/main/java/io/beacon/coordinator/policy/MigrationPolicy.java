@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import io.beacon.protocol.codec.AbortReason;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,29 +21,39 @@ public final class MigrationPolicy {
         boolean canConfirmHandoff(int partitionId, int pairId);
     }
 
+    /** A slow target may still be fast enough, which only a handoff shows, so it is retried after this many exclusion periods. */
+    private static final int SLOW_TARGET_PERIOD_COUNT = 5;
+
+    final MoveBudget budget;
+    final Explanations explanations = new Explanations();
+
     private final PolicySettings settings;
     private final HandoffPredicate handoffPredicate;
+
     /** The partitions that did not confirm their last handoff. Each further one would stall a pair until its timeout. */
-    private final Set<Integer> unconfirmedTargetIds = new HashSet<>();
+    private final Map<Integer, Long> unconfirmedNanosByTargetId = new HashMap<>();
+
+    private final Set<Integer> confirmedTargetIds = new HashSet<>();
 
     private final Map<Integer, PairHistory> histories = new HashMap<>();
-    private final Explanations explanations = new Explanations();
 
-    public MigrationPolicy(PolicySettings settings, HandoffPredicate handoffPredicate) {
+    public MigrationPolicy(PolicySettings settings, MoveBudget budget, HandoffPredicate handoffPredicate) {
         this.handoffPredicate = handoffPredicate;
+        this.budget = budget;
         this.settings = settings;
     }
 
-    /** Returns the migrations to start now. With automatic false, only those of drains. */
-    public List<Decision> decideMigrations(long nowNanos, PlacementPlan plan, boolean automatic) {
-        return new MigrationRound(settings, plan, this::getHistory, explanations, nowNanos).decideMigrations(automatic);
+    /** Returns which of the pairs start to migrate now. With automatic false, only those of drains. */
+    public List<Decision> decideMigrations(long nowNanos, PlacementPlan plan, List<PairLoad> pairs, boolean automatic) {
+        return new MigrationRound(this, settings, plan, pairs, nowNanos).decideMigrations(automatic);
     }
 
     /** Returns the target for an operator's request that names none, or -1: the best partition for a hot pair. */
     public int chooseTarget(long nowNanos, PlacementPlan plan, int pairId) {
         PlannedPartition target = plan.findTarget(
-                plan.getPair(pairId), PlacementCost.Role.DEDICATED_OWNER, partition -> !getHistory(pairId)
-                        .isExcluded(partition.getId(), nowNanos));
+                plan.getPair(pairId),
+                PlacementCost.Role.DEDICATED_OWNER,
+                partition -> !isExcluded(pairId, partition.getId(), nowNanos));
         return target == null ? -1 : target.getId();
     }
 
@@ -50,11 +61,13 @@ public final class MigrationPolicy {
         PairHistory history = getHistory(migration.pairId());
         if (migration.isCompleted()) {
             history.recordCompletion(migration, nowNanos);
-            unconfirmedTargetIds.remove(migration.targetPartitionId());
+            unconfirmedNanosByTargetId.remove(migration.targetPartitionId());
+            confirmedTargetIds.add(migration.targetPartitionId());
         } else {
             history.recordAbort(migration, nowNanos);
-            if (PairHistory.isHandoffUnconfirmed(migration)) {
-                unconfirmedTargetIds.add(migration.targetPartitionId());
+            confirmedTargetIds.remove(migration.targetPartitionId());
+            if (migration.progress().abortReason().equals(AbortReason.HANDOFF_UNCONFIRMED.name())) {
+                unconfirmedNanosByTargetId.put(migration.targetPartitionId(), nowNanos);
             }
         }
     }
@@ -63,12 +76,19 @@ public final class MigrationPolicy {
         getHistory(pairId).holdUntil(nowNanos + MILLISECONDS.toNanos(settings.operatorAbortHoldMillis()));
     }
 
-    private PairHistory getHistory(int pairId) {
-        return histories.computeIfAbsent(
-                pairId,
-                key -> new PairHistory(
-                        settings,
-                        partitionId -> unconfirmedTargetIds.contains(partitionId)
-                                && !handoffPredicate.canConfirmHandoff(partitionId, pairId)));
+    boolean isExcluded(int pairId, int partitionId, long nowNanos) {
+        long slowExclusionNanos = SLOW_TARGET_PERIOD_COUNT * MILLISECONDS.toNanos(settings.targetExclusionMillis());
+        return getHistory(pairId).isExcluded(partitionId, nowNanos)
+                || (unconfirmedNanosByTargetId.getOrDefault(partitionId, Long.MIN_VALUE) > nowNanos - slowExclusionNanos
+                        && !handoffPredicate.canConfirmHandoff(partitionId, pairId));
+    }
+
+    /** Returns whether the last migration to the partition completed. */
+    boolean isConfirmedTarget(int partitionId) {
+        return confirmedTargetIds.contains(partitionId);
+    }
+
+    PairHistory getHistory(int pairId) {
+        return histories.computeIfAbsent(pairId, key -> new PairHistory(settings));
     }
 }

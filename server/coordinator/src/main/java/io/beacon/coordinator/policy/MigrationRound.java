@@ -1,45 +1,50 @@
 package io.beacon.coordinator.policy;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
 import io.beacon.coordinator.policy.MigrationPolicy.Decision;
-import io.beacon.coordinator.policy.PlacementCost.Role;
+import io.beacon.coordinator.policy.MoveBudget.Priority;
 import io.beacon.coordinator.policy.SurgeDetector.State;
 import io.beacon.runtime.PeerLiveness;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One evaluation of the policy: each pair with a reason to move does so if that lowers its cost. */
+/** One evaluation of the policy: a pair with a trigger moves if that has a gain, and the budget has a token for it. */
 final class MigrationRound {
+    /** What a migration is taken to cost, in time of a matching thread. */
+    private static final long MOVE_COST_NANOS = MILLISECONDS.toNanos(50);
+
+    /** A hot pair with this share of its partition's demand does not wait until its move has repaid that cost. */
+    private static final double DOMINANT_SHARE = 0.25;
+
     /** A hot pair displaces a spare's pair whose expected demand is lower by this factor. */
     private static final int DISPLACEMENT_FACTOR = 2;
 
-    private static final double MAX_RETURN_DELAYED_FRACTION = 0.3;
+    /** After this time on a spare, a pair's expected demand shows how large its surge is. */
+    private static final long MIN_STAY_NANOS = SECONDS.toNanos(1);
 
+    private final MigrationPolicy policy;
     private final PolicySettings settings;
     private final PlacementPlan plan;
-    private final IntFunction<PairHistory> histories;
-    private final Explanations explanations;
+    private final List<PairLoad> pairs;
     private final long nowNanos;
     private final List<Decision> decisions = new ArrayList<>();
+    private final Set<Integer> movedPairIds = new HashSet<>();
     private long remainingCount;
 
     MigrationRound(
-            PolicySettings settings,
-            PlacementPlan plan,
-            IntFunction<PairHistory> histories,
-            Explanations explanations,
-            long nowNanos) {
-        this.explanations = explanations;
+            MigrationPolicy policy, PolicySettings settings, PlacementPlan plan, List<PairLoad> pairs, long nowNanos) {
+        this.policy = policy;
         this.settings = settings;
         this.plan = plan;
-        this.histories = histories;
+        this.pairs = pairs;
         this.nowNanos = nowNanos;
         remainingCount = settings.maxConcurrentMigrationCount()
                 - plan.partitions.values().stream()
@@ -49,24 +54,19 @@ final class MigrationRound {
 
     /** With automatic false, it decides only the migrations of drains. */
     List<Decision> decideMigrations(boolean automatic) {
-        List<PairLoad> candidates = plan.pairs.values().stream()
+        List<PairLoad> candidates = pairs.stream()
                 .filter(pair -> findTrigger(pair, automatic) != null)
-                .sorted(Comparator.comparingDouble(this::computePriority).reversed())
+                .sorted(Comparator.comparingDouble(this::computeInterference).reversed())
                 .toList();
         for (PairLoad pair : candidates) {
-            Trigger trigger = Objects.requireNonNull(findTrigger(pair, automatic));
-            if (trigger == Trigger.OVERLOAD && isSaturationEnding(getSource(pair))) {
+            // The moves so far may have removed the trigger.
+            Trigger trigger = findTrigger(pair, automatic);
+            if (trigger == null || !isMovable(pair) || countAvailableMoves(pair, trigger) == 0) {
                 continue;
             }
-            boolean urgent = (trigger == Trigger.SURGE || trigger == Trigger.OVERLOAD)
-                    && !getSource(pair).lacksMemoryFor(pair);
-            if ((!urgent && getSource(pair).leavingCount > 0) || !isMovable(pair)) {
-                continue;
-            }
-            Role role = Role.getOwnerRole(pair);
-            PlannedPartition target = plan.findTarget(pair, role, createTargetFilter(pair, role, trigger));
-            if (target != null && (urgent || target.arrivingCount == 0)) {
-                addDecision(pair, target, trigger);
+            PlannedPartition target = plan.findTarget(pair, partition -> isValidTarget(pair, trigger, partition));
+            if (target != null && canStartNow(pair, trigger, target)) {
+                addDecision(pair, target, trigger, getPriority(pair, trigger));
             } else if (target == null && trigger == Trigger.SURGE) {
                 displaceSmallerPair(pair);
             }
@@ -89,64 +89,99 @@ final class MigrationRound {
         if (source.lacksMemoryFor(pair)) {
             return Trigger.OVERLOAD;
         }
-        if (pair.state() == State.SURGING) {
-            return Trigger.SURGE;
+        long overloadedNanos = source.getThroughput().overloadedNanos();
+        if (pair.state().isHot()) {
+            boolean due =
+                    isDominant(pair) || isRepaid(pair, pair.demand(), Math.max(pair.stateNanos(), overloadedNanos));
+            return pair.state() == State.SURGING && due ? Trigger.SURGE : null;
         }
-        if (pair.state() == State.COOL && pair.demand() > 1 && isOverloadLasting(source)) {
+        if (hasExcess(source) && isRepaid(pair, pair.demand(), overloadedNanos)) {
             return Trigger.OVERLOAD;
         }
-        boolean returns = pair.state() == State.COOL
-                && pair.ownerPartitionId() != pair.homePartitionId()
-                && pair.coolNanos() >= getHistory(pair).getCoolDownNanos()
-                && getHistory(pair).isSettled(nowNanos)
-                && !getHistory(pair).isReturnHeld(nowNanos);
+        long coolDownNanos = policy.getHistory(pair.pairId()).getCoolDownNanos();
+        boolean returns = pair.ownerPartitionId() != pair.homePartitionId()
+                && pair.stateNanos() >= coolDownNanos
+                && policy.getHistory(pair.pairId()).hasStayed(coolDownNanos, nowNanos);
         return returns ? Trigger.RETURN : null;
     }
 
-    /** A short saturation without a hot pair is usually a pause, or a checkpoint, and ends before any move would. */
-    private boolean isOverloadLasting(PlannedPartition partition) {
-        return partition.getThroughput().contended()
-                || (partition.getThroughput().saturated() && partition.ownsHotPair);
+    /** Returns whether a demand of the pair has used more of its owner's time within durationNanos than a move costs. */
+    private boolean isRepaid(PairLoad pair, double demand, long durationNanos) {
+        return demand / plan.costs.estimateCapacity(getSource(pair)) * durationNanos >= MOVE_COST_NANOS;
     }
 
-    /** Each further migration would slow those that end the saturation. A contention that remains is handled afterwards. */
-    private boolean isSaturationEnding(PlannedPartition source) {
-        return source.getThroughput().saturated()
-                && plan.costs.estimateUtilization(source) < settings.overloadUtilization();
+    private boolean isDominant(PairLoad pair) {
+        return pair.demand()
+                >= DOMINANT_SHARE * getSource(pair).reported.occupancy().demand();
     }
 
-    private Predicate<PlannedPartition> createTargetFilter(PairLoad pair, Role role, Trigger trigger) {
+    /** Each further migration would slow those that end a saturation. A contention that remains is handled afterwards. */
+    private boolean hasExcess(PlannedPartition source) {
+        return source.getThroughput().overloaded()
+                && source.demand / plan.costs.estimateCapacity(source)
+                        > (source.getThroughput().saturated()
+                                ? settings.overloadUtilization()
+                                : settings.contentionUtilization());
+    }
+
+    private boolean isValidTarget(PairLoad pair, Trigger trigger, PlannedPartition target) {
         PlannedPartition source = getSource(pair);
-        PairHistory history = getHistory(pair);
-        Predicate<PlannedPartition> filter = target -> !history.isExcluded(target.getId(), nowNanos);
-        if (trigger == Trigger.DRAIN) {
-            return filter;
+        if (policy.isExcluded(pair.pairId(), target.getId(), nowNanos)) {
+            return false;
         }
+        if (trigger == Trigger.DRAIN) {
+            return true;
+        }
+        long growthBytes = target.computeGrowthBytes(pair.sizeBytes());
         if (source.lacksMemoryFor(pair)) {
             // A book returns no memory, so one that was once full exceeds its share on every partition.
-            long requiredGrowthBytes = Math.min(
-                    0,
-                    source.computeGrowthBytes(0) + (long) ((PlacementCost.HYSTERESIS_FACTOR - 1) * pair.sizeBytes()));
-            return filter.and(target -> target.computeGrowthBytes(pair.sizeBytes()) > requiredGrowthBytes);
+            long marginBytes = (long) ((PlacementCost.HYSTERESIS_FACTOR - 1) * pair.sizeBytes());
+            return growthBytes > Math.min(0, source.computeGrowthBytes(0) + marginBytes);
         }
-        long minGrowthBytes = Math.min(0, source.computeGrowthBytes(0));
-        double sourceCost = plan.computeCost(pair, role, source);
-        return filter.and(target -> target.computeGrowthBytes(pair.sizeBytes()) >= minGrowthBytes
-                && (trigger != Trigger.RETURN || hasRecovered(target.reported, source.reported))
-                && (source.getThroughput().saturated() || !history.isReversal(target.getId(), nowNanos))
+        if (growthBytes < Math.min(0, source.computeGrowthBytes(0))
+                || plan.computeCost(pair, target) * PlacementCost.HYSTERESIS_FACTOR >= plan.computeCost(pair, source)) {
+            return false;
+        }
+        if (trigger == Trigger.RETURN) {
+            return hasRecovered(target.reported, source.reported) && isReturnWorthwhile(pair, source, target);
+        }
+        return (source.getThroughput().saturated() || !isReversal(pair, target))
                 && !isAwaitedByLargerPair(target, pair)
-                && !(trigger == Trigger.OVERLOAD && isReservedForStandby(target))
-                && plan.computeCost(pair, role, target) * PlacementCost.HYSTERESIS_FACTOR < sourceCost);
+                && !(trigger == Trigger.OVERLOAD && isReservedForStandby(target));
+    }
+
+    /** Moves that can wait run one at a time, except that a drain sends several small pairs to a target that works. */
+    private boolean canStartNow(PairLoad pair, Trigger trigger, PlannedPartition target) {
+        boolean alone = getSource(pair).leavingCount == 0 && target.arrivingCount == 0;
+        return switch (trigger) {
+            case DRAIN ->
+                alone || (!pair.isLarge() && (target.arrivingCount == 0 || policy.isConfirmedTarget(target.getId())));
+            case RETURN -> alone;
+            default -> alone || !getSource(pair).lacksMemoryFor(pair);
+        };
+    }
+
+    /** A return must help to free a spare, or even out the load by enough to repay it. */
+    private boolean isReturnWorthwhile(PairLoad pair, PlannedPartition source, PlannedPartition target) {
+        if (source.reported.spare() && source.pairCount <= settings.maxConcurrentMigrationCount()) {
+            return true;
+        }
+        return (source.reported.spare() || target.demand + pair.usualDemand() < source.demand)
+                && isRepaid(pair, pair.usualDemand(), Math.min(pair.stateNanos(), target.reported.readyNanos()));
     }
 
     /** A partition that lost its pairs for being slow looks idle afterwards. */
     private boolean hasRecovered(PartitionLoad partition, PartitionLoad source) {
         return partition.readyNanos() >= MILLISECONDS.toNanos(settings.coolDownMillis())
-                && partition.throughput().delayedFraction() <= MAX_RETURN_DELAYED_FRACTION
+                && !partition.throughput().hasLastingDelay()
                 && partition.responseTimeNanos()
                         < Math.max(
                                 PartitionLoad.MIN_SLOW_RESPONSE_NANOS,
                                 PeerLiveness.SLOW_FACTOR * source.responseTimeNanos());
+    }
+
+    private boolean isReversal(PairLoad pair, PlannedPartition target) {
+        return policy.getHistory(pair.pairId()).isReversal(target.getId(), nowNanos);
     }
 
     /** Cool pairs there would send the standby's pair elsewhere in its surge, by snapshot. They use another spare. */
@@ -161,76 +196,100 @@ final class MigrationRound {
     /** A second pair on an occupied spare would keep a much busier pair from displacing the first. */
     private boolean isAwaitedByLargerPair(PlannedPartition target, PairLoad pair) {
         return target.reported.spare()
-                && !target.pairs.isEmpty()
+                && target.pairCount > 0
                 && plan.partitions.values().stream()
-                        .filter(partition -> !partition.reported.spare() && partition.pairs.size() > 1)
-                        .flatMap(partition -> partition.pairs.stream())
-                        .anyMatch(other -> other.state() == State.SURGING
-                                && !other.pinned()
-                                && other.demand() >= DISPLACEMENT_FACTOR * Math.max(pair.demand(), target.demand));
+                        .anyMatch(other -> !other.reported.spare()
+                                && other.pairCount > 1
+                                && other.hotPairCount > 0
+                                && other.reported.occupancy().largestSurgeDemand()
+                                        >= DISPLACEMENT_FACTOR * Math.max(pair.demand(), target.demand));
     }
 
     /** No single move lowers a cost while a small surge occupies the spare of a large one, so both pairs move. */
     private void displaceSmallerPair(PairLoad pair) {
         PlannedPartition source = getSource(pair);
-        if (source.reported.spare() || source.demand == pair.demand() || remainingCount < 2) {
+        if (source.reported.spare()
+                || source.demand == pair.demand()
+                || !isDominant(pair)
+                || countAvailableMoves(pair, Trigger.SURGE) < 2) {
             return;
         }
-        plan.partitions.values().stream()
-                .filter(spare -> spare.reported.spare()
-                        && !spare.reported.draining()
-                        && !spare.getThroughput().overloaded()
-                        && spare.pairs.size() == 1
-                        && spare.expectedDemand * DISPLACEMENT_FACTOR <= pair.demand()
-                        && spare.canHost(pair)
-                        && !getHistory(pair).isExcluded(spare.getId(), nowNanos)
-                        && isDisplaceable(spare.pairs.get(0)))
-                .min(Comparator.comparingLong(spare -> spare.expectedDemand))
-                .ifPresent(spare -> {
-                    PairLoad occupant = spare.pairs.get(0);
-                    PlannedPartition target = plan.findTarget(
-                            occupant,
-                            Role.getOwnerRole(occupant),
-                            candidate -> !getHistory(occupant).isExcluded(candidate.getId(), nowNanos)
-                                    && (candidate == source || candidate.demand + occupant.demand() < pair.demand()));
-                    if (target != null) {
-                        addDecision(occupant, target, Trigger.OVERLOAD);
-                        addDecision(pair, spare, Trigger.SURGE);
-                    }
-                });
+        List<PairLoad> occupants = pairs.stream()
+                .filter(occupant -> canDisplace(pair, occupant))
+                .sorted(Comparator.comparingLong(PairLoad::expectedDemand))
+                .toList();
+        for (PairLoad occupant : occupants) {
+            PlannedPartition target = plan.findTarget(
+                    occupant,
+                    candidate -> !policy.isExcluded(occupant.pairId(), candidate.getId(), nowNanos)
+                            && !isReversal(occupant, candidate)
+                            && !(candidate.reported.spare() && candidate.pairCount > 0)
+                            && (candidate == source || candidate.demand + occupant.demand() < pair.demand()));
+            if (target != null) {
+                addDecision(occupant, target, Trigger.OVERLOAD, Priority.SURGE);
+                addDecision(pair, getSource(occupant), Trigger.SURGE, Priority.SURGE);
+                return;
+            }
+        }
     }
 
-    private boolean isDisplaceable(PairLoad pair) {
-        return pair.targetPartitionId() < 0
-                && !pair.pinned()
-                && isMovable(pair)
-                && getHistory(pair).hasStayed(MILLISECONDS.toNanos(settings.coolDownMillis()) / 2, nowNanos);
+    private boolean canDisplace(PairLoad pair, PairLoad occupant) {
+        PlannedPartition spare = plan.findOwner(occupant);
+        return spare != null
+                && spare.reported.spare()
+                && spare.pairCount == 1
+                && spare.acceptsMoves()
+                && !spare.getThroughput().overloaded()
+                && spare.expectedDemand * DISPLACEMENT_FACTOR <= pair.demand()
+                && spare.canHost(pair)
+                && (getSource(pair).getThroughput().saturated() || !isReversal(pair, spare))
+                && !policy.isExcluded(pair.pairId(), spare.getId(), nowNanos)
+                && occupant.targetPartitionId() < 0
+                && !occupant.pinned()
+                && isMovable(occupant)
+                && policy.getHistory(occupant.pairId()).hasStayed(MIN_STAY_NANOS, nowNanos);
     }
 
     private boolean isMovable(PairLoad pair) {
-        return remainingCount > 0
-                && !getHistory(pair).isHeld(nowNanos)
-                && decisions.stream().noneMatch(decision -> decision.pairId() == pair.pairId());
+        return !policy.getHistory(pair.pairId()).isHeld(nowNanos) && !movedPairIds.contains(pair.pairId());
+    }
+
+    private long countAvailableMoves(PairLoad pair, Trigger trigger) {
+        Priority priority = getPriority(pair, trigger);
+        return Math.max(
+                0,
+                priority == null
+                        ? remainingCount
+                        : Math.min(remainingCount, policy.budget.countAvailableMoves(priority)));
+    }
+
+    /** Returns null for a drain, which an operator or a quarantine requires. */
+    private @Nullable Priority getPriority(PairLoad pair, Trigger trigger) {
+        return switch (trigger) {
+            case DRAIN -> null;
+            case RETURN -> Priority.REBALANCE;
+            default -> trigger == Trigger.SURGE && isDominant(pair) ? Priority.SURGE : Priority.RELIEF;
+        };
     }
 
     /** The pair that interferes most with its neighbors goes first. One that has just moved defers to them. */
-    private double computePriority(PairLoad pair) {
+    private double computeInterference(PairLoad pair) {
         double interference = (double) pair.demand() * (getSource(pair).demand - pair.demand() + 1);
-        return getHistory(pair).isSettled(nowNanos) ? interference : interference / 2;
+        PairHistory history = policy.getHistory(pair.pairId());
+        return history.hasStayed(history.getCoolDownNanos(), nowNanos) ? interference : interference / 2;
     }
 
-    private void addDecision(PairLoad pair, PlannedPartition target, Trigger trigger) {
-        String explanation = explanations.explainMigration(pair, trigger, getSource(pair), target);
-        decisions.add(new Decision(pair.pairId(), target.getId(), trigger, explanation));
-        plan.movePair(pair, target);
-        remainingCount--;
+    private void addDecision(PairLoad pair, PlannedPartition target, Trigger trigger, @Nullable Priority priority) {
+        if (priority == null || policy.budget.tryAcquireMove(priority)) {
+            String explanation = policy.explanations.explainMigration(pair, trigger, getSource(pair), target);
+            decisions.add(new Decision(pair.pairId(), target.getId(), trigger, explanation));
+            movedPairIds.add(pair.pairId());
+            plan.movePair(pair, target);
+            remainingCount--;
+        }
     }
 
     private PlannedPartition getSource(PairLoad pair) {
         return Objects.requireNonNull(plan.findOwner(pair));
-    }
-
-    private PairHistory getHistory(PairLoad pair) {
-        return histories.apply(pair.pairId());
     }
 }

@@ -32,7 +32,9 @@ public final class OverloadDetector {
         /** The thread was busy for more than the contention utilization. */
         BUSY,
         /** Commands or a report had the delay of an overload within two heartbeats. */
-        DELAYED
+        DELAYED,
+        /** That delay was longer than the pause of a cutover, so waiting for more evidence costs more than a needless move. */
+        STALLING
     }
 
     /** The speed of a matcher whose time is not measurable, and the capacity of one that was never saturated. */
@@ -51,6 +53,7 @@ public final class OverloadDetector {
     /** A delay that the other partitions have too comes from a shared machine, and no move would end it. */
     private static final int BACKGROUND_DELAY_FACTOR = 4;
 
+    private static final long CUTOVER_PAUSE_NANOS = MILLISECONDS.toNanos(10);
     private static final long DELAY_DECAY_MILLIS = 2_000;
     private static final long SPEED_DECAY_MILLIS = 30_000;
     /** A measured capacity expires with a time constant of this multiple of its saturation's duration. */
@@ -70,7 +73,7 @@ public final class OverloadDetector {
     private boolean delayed;
     private Pressure pressure = Pressure.NONE;
     private long undelayedNanos = Long.MAX_VALUE / 2;
-    private long saturatedNanos;
+    private long unstalledNanos = Long.MAX_VALUE / 2;
     private long contendedNanos;
     private long standingQueueNanos;
 
@@ -101,6 +104,7 @@ public final class OverloadDetector {
         delayed = delayNanos >= getOverloadDelayNanos(sample);
         boolean commandsWaited = delayNanos >= MICROSECONDS.toNanos(settings.overloadQueueDelayMicros());
         undelayedNanos = commandsWaited ? 0 : undelayedNanos + intervalNanos;
+        unstalledNanos = commandsWaited && delayNanos >= CUTOVER_PAUSE_NANOS ? 0 : unstalledNanos + intervalNanos;
         pressure = classifyPressure(busy);
         delayedFraction.addSample(delayed ? 1 : 0, Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS));
         busyFraction.addSample(busy, intervalNanos);
@@ -128,9 +132,6 @@ public final class OverloadDetector {
         } else {
             expireMeasurements(sample);
         }
-        saturatedNanos = saturated && wasSaturated
-                ? saturatedNanos + Math.min(intervalNanos, PARTITION_HEARTBEAT_INTERVAL_NANOS)
-                : 0;
         contendedNanos = getUtilization() > settings.contentionUtilization()
                 ? contendedNanos + Math.min(intervalNanos, SurgeDetector.MAX_SAMPLE_NANOS)
                 : 0;
@@ -169,15 +170,15 @@ public final class OverloadDetector {
 
     public PartitionLoad.Throughput getThroughput() {
         long confirmationNanos = MILLISECONDS.toNanos(settings.confirmationMillis());
-        boolean contended = contendedNanos >= CONTENTION_CONFIRMATION_FACTOR * confirmationNanos
-                || saturatedNanos >= confirmationNanos / 2;
+        boolean contended = contendedNanos >= CONTENTION_CONFIRMATION_FACTOR * confirmationNanos;
         return new PartitionLoad.Throughput(
                 peakSpeed.getValue(),
                 saturatedSpeed,
                 saturatedCapacity,
                 delayedFraction.getValue(),
                 saturated,
-                contended);
+                saturated || contended,
+                contendedNanos);
     }
 
     /** Returns the longest recent queue delay or lateness of a report. An idle partition has the latter too. */
@@ -186,6 +187,9 @@ public final class OverloadDetector {
     }
 
     private Pressure classifyPressure(double busy) {
+        if (unstalledNanos < 2 * PARTITION_HEARTBEAT_INTERVAL_NANOS) {
+            return Pressure.STALLING;
+        }
         if (undelayedNanos < 2 * PARTITION_HEARTBEAT_INTERVAL_NANOS) {
             return Pressure.DELAYED;
         }

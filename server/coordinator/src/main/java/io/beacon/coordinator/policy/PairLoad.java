@@ -12,9 +12,11 @@ import java.util.function.IntPredicate;
  * @param allowedPartitionIds rejects the partitions that the pair's failures rule out
  * @param pinned whether an operator put the pair on its owner, where it must stay
  * @param expectedDemand see {@link SurgeDetector#getExpectedDemand}
+ * @param usualDemand the lower of the demand and the pair's own baseline, or 0 without one
  * @param requiredBytes the available memory that a partition needs for a copy
  * @param outOfMemory whether the owner refuses new orders for lack of memory
  * @param loadMillis the estimated time to load a copy of the book
+ * @param stateNanos for how long the pair has been hot, or cool
  */
 public record PairLoad(
         int pairId,
@@ -27,12 +29,15 @@ public record PairLoad(
         SurgeDetector.State state,
         long demand,
         long expectedDemand,
+        double usualDemand,
         double thresholdPerSecond,
         long requiredBytes,
         long sizeBytes,
         boolean outOfMemory,
         long loadMillis,
-        long coolNanos) {
+        long stateNanos) {
+    /** A pair whose copy takes longer does not relieve a saturated partition in time. */
+    private static final long MAX_SMALL_LOAD_MILLIS = 30;
 
     /** In ascending order of the time until the copy can serve. */
     public enum CopyState {
@@ -52,9 +57,8 @@ public record PairLoad(
         }
     }
 
-    /** Returns whether a copy of the pair takes too long to relieve a saturated partition. */
     boolean isLarge() {
-        return loadMillis > PlacementPlan.RELIEF_MILLIS;
+        return loadMillis > MAX_SMALL_LOAD_MILLIS;
     }
 
     CopyState getCopyState(PlannedPartition partition) {

@@ -19,9 +19,26 @@ public record PartitionLoad(
         long responseTimeNanos,
         long availableBytes,
         long ownerAvailableBytes,
+        Occupancy occupancy,
         Throughput throughput) {
     /** The gateways report a partition as unresponsive after this time. */
     public static final long MIN_SLOW_RESPONSE_NANOS = 20_000_000;
+
+    /**
+     * The totals of the pairs that the partition owns, and the number of its standbys.
+     *
+     * @param largestSurgeDemand the highest demand of a surging pair that is not pinned, or 0
+     * @param headroomBytes the largest pair's reserve for a snapshot, which ownerAvailableBytes excludes
+     */
+    public record Occupancy(
+            int pairCount,
+            int hotPairCount,
+            int standbyCount,
+            long demand,
+            long expectedDemand,
+            long largestSurgeDemand,
+            long largestPairBytes,
+            long headroomBytes) {}
 
     /**
      * What {@link OverloadDetector} has measured. A speed is work per second of matching time.
@@ -30,7 +47,8 @@ public record PartitionLoad(
      * @param saturatedSpeed the speed in the latest saturation
      * @param saturatedCapacity the work served per second in the latest saturation
      * @param delayedFraction the part of the last seconds in which it had the delay of an overload
-     * @param contended whether the partition has been saturated, or above the contention utilization, for some time
+     * @param overloaded whether the partition is saturated, or has been above the contention utilization for some time
+     * @param overloadedNanos for how long it has been above the contention utilization
      */
     public record Throughput(
             double peakSpeed,
@@ -38,9 +56,12 @@ public record PartitionLoad(
             double saturatedCapacity,
             double delayedFraction,
             boolean saturated,
-            boolean contended) {
-        public boolean overloaded() {
-            return saturated || contended;
+            boolean overloaded,
+            long overloadedNanos) {
+        private static final double MAX_DELAYED_FRACTION = 0.3;
+
+        boolean hasLastingDelay() {
+            return delayedFraction > MAX_DELAYED_FRACTION;
         }
     }
 }

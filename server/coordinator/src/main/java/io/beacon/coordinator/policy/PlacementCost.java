@@ -5,25 +5,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cost of a pair's copy on a partition: the queue length that the partition would then have, multiplied by the
- * copy's preference for that kind of partition. See docs/migration-policy.md.
+ * The cost of a pair on a partition: the queue length that the partition would then have, multiplied by the
+ * pair's preference for that kind of partition. See docs/migration-policy.md.
  */
 final class PlacementCost {
-    /** What a copy needs from its partition. */
+    /** What a pair needs from its partition. */
     enum Role {
         /** An owner that should compete with as little demand as possible, preferably on a spare. */
         DEDICATED_OWNER,
         /** An owner that any uncontended partition serves equally well, preferably its home. */
-        SHARED_OWNER,
-        /** A standby: that of a large pair where the pair would move next, and the others on shared partitions. */
-        STANDBY;
+        SHARED_OWNER;
 
         static Role getOwnerRole(PairLoad pair) {
             return pair.state().isHot() ? DEDICATED_OWNER : SHARED_OWNER;
         }
     }
 
-    /** A copy moves only if that lowers its cost by more than this factor. */
+    /** A pair moves only if that lowers its cost by more than this factor. */
     static final double HYSTERESIS_FACTOR = 1.2;
 
     private static final double SECOND_CHOICE_FACTOR = 1.3;
@@ -32,8 +30,6 @@ final class PlacementCost {
     private static final double TARGET_DEMAND_FACTOR = 1.25;
     /** Speeds within this factor count as equal, because they also depend on the books and the commands. */
     private static final double SPEED_TOLERANCE_FACTOR = 2;
-    /** A partition that is delayed more often should not replay a standby. */
-    private static final double MAX_DELAYED_FRACTION = 0.3;
     /** Above this utilization the queue length continues along its tangent, so that overloads are comparable. */
     private static final double MAX_QUEUE_UTILIZATION = 0.9;
 
@@ -52,31 +48,20 @@ final class PlacementCost {
                 computeQueueLength(settings.contentionUtilization()) / (HYSTERESIS_FACTOR * SECOND_CHOICE_FACTOR);
     }
 
-    double getMinStandbyCost() {
-        return acceptedQueueLength;
-    }
-
     /** owner is null if the pair has no working owner. */
     double computeCost(PairLoad pair, Role role, PlannedPartition partition, @Nullable PlannedPartition owner) {
-        double competingDemand;
-        if (role == Role.STANDBY) {
-            competingDemand = (double) partition.demand
-                    + partition.standbyDemand
-                    - (pair.getCopyState(partition).isStandby() ? pair.demand() : 0);
-        } else if (partition == owner) {
-            competingDemand = (double) partition.demand - pair.demand();
-        } else {
-            // Standbys do not count against an owner, because they yield to it.
-            competingDemand = TARGET_DEMAND_FACTOR * partition.expectedDemand;
-        }
+        // Standbys do not count against an owner, because they yield to it.
+        double competingDemand = partition == owner
+                ? (double) partition.demand - pair.demand()
+                : TARGET_DEMAND_FACTOR * partition.expectedDemand;
         double queueLength =
                 computeQueueLength((competingDemand + pair.demand()) / estimateCapacity(role, partition, owner));
         return (role == Role.DEDICATED_OWNER ? queueLength : Math.max(queueLength, acceptedQueueLength))
-                * getPreferenceFactor(pair, role, partition, owner);
+                * getPreferenceFactor(pair, role, partition);
     }
 
-    double estimateUtilization(PlannedPartition partition) {
-        return partition.demand / estimateCapacity(Role.SHARED_OWNER, partition, null);
+    double estimateCapacity(PlannedPartition partition) {
+        return estimateCapacity(Role.SHARED_OWNER, partition, null);
     }
 
     /**
@@ -85,10 +70,9 @@ final class PlacementCost {
      */
     private double estimateCapacity(Role role, PlannedPartition partition, @Nullable PlannedPartition owner) {
         Throughput throughput = partition.getThroughput();
-        double fullSpeedCapacity =
-                role != Role.STANDBY && owner != null && owner.getThroughput().overloaded()
-                        ? Math.min(referenceSpeed, owner.getThroughput().saturatedCapacity() / getRelativeSpeed(owner))
-                        : referenceSpeed;
+        double fullSpeedCapacity = owner != null && owner.getThroughput().overloaded()
+                ? Math.min(referenceSpeed, owner.getThroughput().saturatedCapacity() / getRelativeSpeed(owner))
+                : referenceSpeed;
         double capacity = fullSpeedCapacity * getRelativeSpeed(partition);
         return role == Role.DEDICATED_OWNER && !throughput.overloaded()
                 ? capacity
@@ -105,26 +89,14 @@ final class PlacementCost {
         return bounded / (1 - bounded) + (utilization - bounded) / ((1 - bounded) * (1 - bounded));
     }
 
-    private static double getPreferenceFactor(
-            PairLoad pair, Role role, PlannedPartition partition, @Nullable PlannedPartition owner) {
+    private static double getPreferenceFactor(PairLoad pair, Role role, PlannedPartition partition) {
         boolean spare = partition.reported.spare();
-        return switch (role) {
-            case DEDICATED_OWNER -> spare ? 1 : HYSTERESIS_FACTOR;
-            case SHARED_OWNER -> {
-                if (partition.getId() == pair.homePartitionId()) {
-                    yield 1;
-                }
-                yield spare ? THIRD_CHOICE_FACTOR : SECOND_CHOICE_FACTOR;
-            }
-            case STANDBY -> {
-                boolean nextOwner = (owner != null && owner.reported.spare()) != spare
-                        && partition.pairs.stream()
-                                .noneMatch(other -> other.state().isHot());
-                boolean sameHost = owner != null && owner.reported.host().equals(partition.reported.host());
-                boolean delayed = partition.getThroughput().delayedFraction() > MAX_DELAYED_FRACTION;
-                boolean preferred = pair.isLarge() ? nextOwner && !delayed : !spare;
-                yield (preferred ? 1 : SECOND_CHOICE_FACTOR) * (sameHost ? THIRD_CHOICE_FACTOR : 1);
-            }
-        };
+        if (role == Role.DEDICATED_OWNER) {
+            return spare ? 1 : HYSTERESIS_FACTOR;
+        }
+        if (partition.getId() == pair.homePartitionId()) {
+            return 1;
+        }
+        return spare ? THIRD_CHOICE_FACTOR : SECOND_CHOICE_FACTOR;
     }
 }

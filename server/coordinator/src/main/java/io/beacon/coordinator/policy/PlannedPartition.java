@@ -1,35 +1,32 @@
 package io.beacon.coordinator.policy;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.agrona.collections.Int2IntCounterMap;
-
 /** A partition as it will be after the active migrations and takeovers, and those decided so far. */
 final class PlannedPartition {
     final PartitionLoad reported;
-    final List<PairLoad> pairs = new ArrayList<>();
-    final Int2IntCounterMap standbyCountsByOwnerId = new Int2IntCounterMap(0);
+    int pairCount;
+    int hotPairCount;
+    int standbyCount;
+    int arrivingCount;
+    int leavingCount;
     long demand;
     long expectedDemand;
     long availableBytes;
     private long ownerAvailableBytes;
     private long largestPairBytes;
-    long standbyDemand;
-    int standbyCount;
-    int largeStandbyCount;
-    int arrivingCount;
-    int leavingCount;
-
-    /** The largest pair's reserve for a snapshot. ownerAvailableBytes excludes it, but it does not lower a book's limit. */
     private long headroomBytes;
-
-    /** Also true while that pair is leaving. */
-    boolean ownsHotPair;
 
     PlannedPartition(PartitionLoad reported) {
         this.reported = reported;
         availableBytes = reported.availableBytes();
         ownerAvailableBytes = reported.ownerAvailableBytes();
+        PartitionLoad.Occupancy occupancy = reported.occupancy();
+        pairCount = occupancy.pairCount();
+        hotPairCount = occupancy.hotPairCount();
+        standbyCount = occupancy.standbyCount();
+        demand = occupancy.demand();
+        expectedDemand = occupancy.expectedDemand();
+        largestPairBytes = occupancy.largestPairBytes();
+        headroomBytes = occupancy.headroomBytes();
     }
 
     int getId() {
@@ -40,39 +37,37 @@ final class PlannedPartition {
         return reported.throughput();
     }
 
-    void addPair(PairLoad pair) {
-        pairs.add(pair);
-        largestPairBytes = Math.max(largestPairBytes, pair.sizeBytes());
-        headroomBytes = Math.max(headroomBytes, pair.requiredBytes() - pair.sizeBytes());
-        demand += pair.demand();
-        expectedDemand += pair.expectedDemand();
+    /** Partitions with similar delays have the same level. */
+    long getDelayLevel() {
+        return Math.round(getThroughput().delayedFraction() * 10);
+    }
+
+    /** Returns false if the partition receives only takeovers that no other can. */
+    boolean acceptsMoves() {
+        return !reported.draining() && reported.suspicionNanos() == 0;
     }
 
     void addArrivingPair(PairLoad pair) {
-        addPair(pair);
+        countPair(pair, 1);
         arrivingCount++;
+        largestPairBytes = Math.max(largestPairBytes, pair.sizeBytes());
+        headroomBytes = Math.max(headroomBytes, pair.requiredBytes() - pair.sizeBytes());
         if (pair.getCopyState(this) != PairLoad.CopyState.HANDOFF) {
             ownerAvailableBytes -= pair.requiredBytes();
         }
         reserveMemory(pair);
     }
 
-    /** With keepsDemand, the partition still counts as serving the pair. */
-    void removePair(PairLoad pair, boolean keepsDemand) {
-        pairs.removeIf(other -> other.pairId() == pair.pairId());
+    void removePair(PairLoad pair) {
+        countPair(pair, -1);
         leavingCount++;
-        if (!keepsDemand) {
-            demand -= pair.demand();
-            expectedDemand -= pair.expectedDemand();
-        }
     }
 
-    void addStandby(PairLoad pair) {
-        standbyDemand += pair.demand();
-        standbyCount++;
-        standbyCountsByOwnerId.incrementAndGet(pair.ownerPartitionId());
-        largeStandbyCount += pair.isLarge() ? 1 : 0;
-        reserveMemory(pair);
+    private void countPair(PairLoad pair, int sign) {
+        pairCount += sign;
+        hotPairCount += pair.state().isHot() ? sign : 0;
+        demand += sign * pair.demand();
+        expectedDemand += sign * pair.expectedDemand();
     }
 
     /** Returns whether the partition is ready, and has a copy of the pair or the memory for one. */
@@ -103,7 +98,7 @@ final class PlannedPartition {
     }
 
     /** The report may not include all of a copy that is still loading. */
-    private void reserveMemory(PairLoad pair) {
+    void reserveMemory(PairLoad pair) {
         if (!pair.getCopyState(this).isLoaded()) {
             availableBytes -= pair.requiredBytes();
         }

@@ -50,6 +50,9 @@ public final class SurgeDetector {
     private static final int MAX_EVIDENCE_FACTOR = 3;
     private static final long SURGE_END_NANOS = MILLISECONDS.toNanos(1_000);
 
+    /** A lower demand is the remainder of an average. */
+    private static final double IDLE_DEMAND = 0.1;
+
     private final PolicySettings settings;
     private final boolean canSurge;
     private final long confirmationNanos;
@@ -65,7 +68,9 @@ public final class SurgeDetector {
     private boolean hot;
     private double surgeEndRate;
     private long subsidedNanos;
-    private long coolNanos;
+    private long stateNanos;
+    private boolean suspended;
+    private long suspensionStartNanos;
 
     /** Without canSurge it only measures. A login storm is over before the session registry could use a spare. */
     public SurgeDetector(PolicySettings settings, boolean canSurge) {
@@ -95,11 +100,11 @@ public final class SurgeDetector {
                     above ? computeEvidenceNanos(sample.pressure(), sampleRate, stepNanos) : -2 * stepNanos;
             aboveThresholdNanos = Math.max(0, Math.min(aboveThresholdNanos, confirmationNanos));
         }
+        stateNanos += intervalNanos;
         if (hot) {
             advanceSurge(demand.getValue() >= surgeEndRate ? -stepNanos : stepNanos);
             return false;
         }
-        coolNanos += intervalNanos;
         // A saturation that the pair causes is its own confirmation: other pairs are already waiting.
         if (canSurge && (aboveThresholdNanos == confirmationNanos || (above && dominant && sample.saturated()))) {
             startSurge(Math.min(getThresholdRate(), demand.getValue()) / 2);
@@ -107,6 +112,32 @@ public final class SurgeDetector {
         }
         baseline.addSample(sample.offeredWorkCount(), intervalNanos, sample.marketBaselineRate());
         return false;
+    }
+
+    /** Returns true if further samples without commands may be omitted. {@link #resumeSampling} must precede the next one. */
+    public boolean trySuspendSampling(long nowNanos) {
+        suspended = !hot && aboveThresholdNanos == 0 && Math.max(demand.getValue(), getRate()) < IDLE_DEMAND;
+        if (suspended) {
+            suspensionStartNanos = nowNanos;
+            commandRate.setValue(0);
+        }
+        return suspended;
+    }
+
+    /** Accounts for the samples that were omitted until nowNanos, if any. */
+    public void resumeSampling(long nowNanos, double marketBaselineRate) {
+        if (suspended && nowNanos > suspensionStartNanos) {
+            addSample(new Sample(
+                    0,
+                    nowNanos - suspensionStartNanos,
+                    0,
+                    0,
+                    false,
+                    OverloadDetector.Pressure.NONE,
+                    false,
+                    marketBaselineRate));
+        }
+        suspended = false;
     }
 
     /** Adopts a previous leader's finding, which matters if this detector has not seen the start of the surge. */
@@ -167,19 +198,19 @@ public final class SurgeDetector {
         return thresholdEpochNanos;
     }
 
-    /** Returns for how long the pair has been observed since it was last hot. */
-    public long getCoolNanos() {
-        return coolNanos;
+    /** Returns for how long the pair has been observed since it became hot, or cool. */
+    public long getStateNanos(long nowNanos) {
+        return stateNanos + (suspended ? nowNanos - suspensionStartNanos : 0);
     }
 
-    /** Waiting costs more on a busy partition, so a steep surge counts faster there. While commands wait, two reports suffice. */
+    /** Waiting costs more on a busy partition, so a steep surge counts faster there. While commands stall, two reports suffice. */
     private long computeEvidenceNanos(OverloadDetector.Pressure pressure, double rate, long stepNanos) {
         double factor = rate / Math.min(getThresholdRate(), (double) settings.hotCommandsPerSecond());
         if (pressure == OverloadDetector.Pressure.NONE || factor <= 1) {
             return stepNanos;
         }
         long maxNanos = Math.max(stepNanos, confirmationNanos / 2);
-        boolean urgent = pressure == OverloadDetector.Pressure.DELAYED && factor >= 2;
+        boolean urgent = pressure == OverloadDetector.Pressure.STALLING && factor >= 2;
         // The limit keeps a burst that delays no command from moving a quiet pair.
         return urgent ? maxNanos : Math.min((long) (stepNanos * Math.min(factor, MAX_EVIDENCE_FACTOR)), maxNanos);
     }
@@ -225,7 +256,7 @@ public final class SurgeDetector {
         aboveThresholdNanos = confirmationNanos;
         surgeEndRate = endRate;
         subsidedNanos = 0;
-        coolNanos = 0;
+        stateNanos = 0;
     }
 
     private void advanceSurge(long subsidedStepNanos) {
@@ -237,6 +268,7 @@ public final class SurgeDetector {
         subsidedNanos = Math.max(0, subsidedNanos + subsidedStepNanos);
         if (subsidedNanos >= SURGE_END_NANOS) {
             hot = false;
+            stateNanos = 0;
             deferredWorkCount = 0;
             aboveThresholdNanos = 0;
         }

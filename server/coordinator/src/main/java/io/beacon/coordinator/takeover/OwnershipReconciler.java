@@ -19,7 +19,6 @@ import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.RunClock;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -102,11 +101,7 @@ public final class OwnershipReconciler {
         optionalTakeovers = new OptionalTakeovers(context);
         clusterStart = new ClusterStart(context, placements);
         faults = new OwnerFaults(context, control, stalls);
-        placementInputs = new PlacementInputs(context, control, placements, this::isRecovering, this::findSuccessor);
-    }
-
-    public Collection<PairView> getRecoveringPairs() {
-        return recoveries.keySet();
+        placementInputs = new PlacementInputs(context, control, placements, recoveries.keySet(), this::findSuccessor);
     }
 
     public boolean isRecovering(PairView pair) {

@@ -19,6 +19,9 @@ public final class LoadReports {
     /** A report that a role change triggers may follow the previous one too closely to give a rate. */
     private static final long MIN_SAMPLE_NANOS = MILLISECONDS.toNanos(3);
 
+    /** A copy stays active for this long in a new role, so that the leader's periodic tasks see it. */
+    private static final long MIN_ACTIVE_NANOS = MILLISECONDS.toNanos(2_000);
+
     private static final long MARKET_BASELINE_INTERVAL_MILLIS = 250;
     /** Bounds the work for each report, whose total would otherwise grow with the square of the partitions. */
     private static final int MAX_BACKGROUND_PARTITION_COUNT = 15;
@@ -76,6 +79,8 @@ public final class LoadReports {
             PairCopy copy = partition.copies.get(index);
             if (copy.reportCount != partition.reportCount) {
                 partition.copies.remove(index);
+                partition.index.removeCopy(copy);
+                partition.index.active.remove(copy);
                 copy.pair.copies.remove(copy);
                 view.pendingPairs.addPair(copy.pair);
                 changed = true;
@@ -109,17 +114,10 @@ public final class LoadReports {
      * of an incoming copy omits what it is loading, so a report with one is skipped.
      */
     private static void updateBudget(PartitionView partition, long ownerAvailableBytes) {
-        long ownedBytes = 0;
-        long headroomBytes = 0;
-        for (PairCopy copy : partition.copies) {
-            if (copy.role == PairRole.OWNER) {
-                ownedBytes += copy.sizeBytes;
-                headroomBytes = Math.max(headroomBytes, copy.requiredBytes - copy.sizeBytes);
-            } else if (!copy.isStandby()) {
-                return;
-            }
+        if (partition.index.transitional.isEmpty()) {
+            partition.budgetBytes =
+                    ownerAvailableBytes + partition.index.getOwnedBytes() + partition.index.getHeadroomBytes();
         }
-        partition.budgetBytes = ownerAvailableBytes + ownedBytes + headroomBytes;
     }
 
     private static PairCopy getCopy(PairView pair, PartitionView partition) {
@@ -134,6 +132,13 @@ public final class LoadReports {
 
     private static boolean applyRow(PairCopy copy, PartitionLoadDecoder.PairsDecoder row, long nowNanos) {
         boolean changed = copy.role != row.role() || copy.epoch != row.epoch();
+        boolean reindexed = changed || copy.sizeBytes != row.sizeBytes();
+        if (reindexed) {
+            copy.partition.index.removeCopy(copy);
+        }
+        if ((reindexed || hasActivity(copy, row)) && copy.partition.index.active.add(copy)) {
+            copy.startSample();
+        }
         if (copy.role != row.role()) {
             copy.roleNanos = nowNanos;
         }
@@ -168,6 +173,9 @@ public final class LoadReports {
         copy.commitStallNanos = row.commitStallNanos();
         copy.restingOrderCount = row.restingOrderCount();
         copy.sizeBytes = row.sizeBytes();
+        if (reindexed) {
+            copy.partition.index.addCopy(copy);
+        }
 
         PairView pair = copy.pair;
         pair.highestEpoch = Math.max(pair.highestEpoch, copy.epoch);
@@ -178,6 +186,15 @@ public final class LoadReports {
         return changed;
     }
 
+    private static boolean hasActivity(PairCopy copy, PartitionLoadDecoder.PairsDecoder row) {
+        return copy.appliedSequence != row.appliedSequence()
+                || copy.offeredCommandCount != row.offeredCommandCount()
+                || copy.commandCount != row.commandCount()
+                || copy.workUnitCount != row.workUnitCount()
+                || row.queueDelayNanos() > 0
+                || row.outOfMemory() == 1;
+    }
+
     /** Returns whether a pair has become hot or a saturation has begun. */
     private boolean addSamples(PartitionView partition, long intervalNanos, long busyNanos) {
         long matchingNanos = 0;
@@ -185,7 +202,7 @@ public final class LoadReports {
         long servedWorkCount = 0;
         double excessWorkCount = 0;
         partition.queueDelayNanos = 0;
-        for (PairCopy copy : partition.copies) {
+        for (PairCopy copy : partition.index.active) {
             copy.queueDelayNanos = copy.pendingQueueDelayNanos;
             partition.queueDelayNanos = Math.max(partition.queueDelayNanos, copy.queueDelayNanos);
             if (copy.sampled) {
@@ -205,10 +222,12 @@ public final class LoadReports {
                 computeBackgroundDelayNanos(partition)));
         updateMarketBaseline();
         long epochNanos = clock.getEpochNanos();
-        for (PairCopy copy : partition.copies) {
-            if (!copy.sampled || copy.role != PairRole.OWNER || copy != copy.pair.lastOwner) {
+        long sampleStartNanos = clock.getNanos() - intervalNanos;
+        for (PairCopy copy : partition.index.active) {
+            if (!copy.sampled || !copy.isLatestOwner()) {
                 continue;
             }
+            copy.pair.surge.resumeSampling(sampleStartNanos, marketBaselineRate);
             changed |= copy.pair.surge.addSample(new SurgeDetector.Sample(
                     epochNanos,
                     intervalNanos,
@@ -247,17 +266,20 @@ public final class LoadReports {
     private void updateMarketBaseline() {
         if (clock.hasElapsed(marketBaselineNanos, MARKET_BASELINE_INTERVAL_MILLIS)) {
             marketBaselineNanos = clock.getNanos();
-            double[] rates = view.pairs.stream()
+            double[] rates = view.partitions.stream()
+                    .flatMap(partition -> partition.index.active.stream())
+                    .filter(PairCopy::isLatestOwner)
+                    .map(copy -> copy.pair)
                     .filter(pair -> pair.definition.isTradingPair() && pair.surge.hasMeasuredBaseline())
                     .mapToDouble(pair -> pair.surge.getBaselineRate())
                     .sorted()
                     .toArray();
-            marketBaselineRate = rates.length == 0 ? -1 : rates[rates.length / 2];
+            marketBaselineRate = rates.length == 0 ? marketBaselineRate : rates[rates.length / 2];
         }
     }
 
     private static boolean isOnlyHotPair(PairCopy owner) {
-        for (PairCopy copy : owner.partition.copies) {
+        for (PairCopy copy : owner.partition.index.active) {
             if (copy.role == PairRole.OWNER && copy.pair.surge.getState().isHot() != (copy == owner)) {
                 return false;
             }
@@ -265,9 +287,24 @@ public final class LoadReports {
         return true;
     }
 
-    private static void startSample(PartitionView partition, long monotonicNanos, long busyNanos) {
+    private void startSample(PartitionView partition, long monotonicNanos, long busyNanos) {
         partition.sampledMonotonicNanos = monotonicNanos;
         partition.sampledBusyNanos = busyNanos;
-        partition.copies.forEach(PairCopy::startSample);
+        long nowNanos = clock.getNanos();
+        partition.index.active.removeIf(copy -> {
+            boolean idle = trySuspendSampling(copy, nowNanos);
+            copy.startSample();
+            return idle;
+        });
+    }
+
+    /** Returns whether the copy is idle, and needs no sample until its row changes. */
+    private static boolean trySuspendSampling(PairCopy copy, long nowNanos) {
+        return nowNanos - copy.roleNanos >= MIN_ACTIVE_NANOS
+                && (copy.role == PairRole.OWNER || copy.role == PairRole.STANDBY)
+                && !copy.outOfMemory
+                && copy.queueDelayNanos == 0
+                && copy.getServedWorkCount() == 0
+                && (!copy.isLatestOwner() || copy.pair.surge.trySuspendSampling(nowNanos));
     }
 }

@@ -81,6 +81,11 @@ public final class PairCopy {
         return offeredCommandCount - sampledOfferedCommandCount + additionalWorkCount;
     }
 
+    /** Returns whether the copy is an owner, and no later one has reported. */
+    public boolean isLatestOwner() {
+        return role == PairRole.OWNER && this == pair.lastOwner;
+    }
+
     public boolean isStandby() {
         return role == PairRole.STANDBY || role == PairRole.LOADING;
     }

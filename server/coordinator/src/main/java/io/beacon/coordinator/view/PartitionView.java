@@ -23,6 +23,7 @@ public final class PartitionView extends NodeView {
     private static final long MAX_SUSPICION_NANOS = SECONDS.toNanos(640);
 
     public final List<PairCopy> copies = new ArrayList<>();
+    public final CopyIndex index = new CopyIndex();
     public final OverloadDetector overload;
     public final PeerLiveness pingResponses;
     public final ProcessProbe process;

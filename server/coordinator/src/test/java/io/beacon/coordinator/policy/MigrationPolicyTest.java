@@ -50,6 +50,7 @@ class MigrationPolicyTest {
                     state,
                     Math.round(load * CAPACITY),
                     Math.round(expectedLoad * CAPACITY),
+                    load * CAPACITY,
                     1e4,
                     0,
                     0,
@@ -59,19 +60,22 @@ class MigrationPolicyTest {
         }
     }
 
+    private long nowNanos;
+    private final MoveBudget budget = new MoveBudget(() -> nowNanos, () -> 3);
     private final MigrationPolicy policy =
-            new MigrationPolicy(PolicySettings.createDefault(), (partitionId, pairId) -> true);
+            new MigrationPolicy(PolicySettings.createDefault(), budget, (partitionId, pairId) -> true);
     private final List<TestPair> pairs = new ArrayList<>();
     private final Map<Integer, Double> relativeSpeeds = new HashMap<>();
+    private long overloadedNanos = SECONDS.toNanos(2);
     private int partitionCount = 3;
     private Set<Integer> spareIds = Set.of(2);
     private Set<Integer> delayedIds = Set.of();
-    private long nowNanos;
     private long epoch = Epochs.getNextTermEpoch(0);
 
     @Test
     void shouldDoubleTheDelayAfterEachUnconfirmedReturn() {
         addPairOnSpare(1_000);
+        delayedIds = Set.of(1);
         Progress progress = Progress.NOT_STARTED.withEnd(MigrationPhase.ABORTED, "HANDOFF_UNCONFIRMED", 1);
         for (int delaySeconds = 10; delaySeconds <= 640; delaySeconds *= 2) {
             policy.recordResult(
@@ -120,11 +124,11 @@ class MigrationPolicyTest {
     }
 
     @Test
-    void shouldMoveSmallPairsOffASaturatedPartitionWhileItsHotPairIsCopied() {
+    void shouldMoveOnlyTheHotPairIfThatEndsTheSaturation() {
         addLargeHotPair(0.9);
         addPair(2, 0, State.COOL, 0.2);
         addPair(3, 0, State.COOL, 0.1);
-        assertThat(decideMigrations()).containsExactly("SURGE 1 to 2", "OVERLOAD 2 to 1", "OVERLOAD 3 to 1");
+        assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
     }
 
     @Test
@@ -205,7 +209,7 @@ class MigrationPolicyTest {
         addPair(3, 0, State.COOL, 0.03);
         addPair(4, 1, State.COOL, 0.03);
         recordResult(Trigger.SURGE, MigrationPhase.COMPLETED);
-        nowNanos += SECONDS.toNanos(4);
+        nowNanos += MILLISECONDS.toNanos(999);
         assertThat(decideMigrations()).isEmpty();
 
         nowNanos += SECONDS.toNanos(1);
@@ -315,6 +319,7 @@ class MigrationPolicyTest {
     @Test
     void shouldNotReturnAPairToAnIdlePartitionWhoseReportsAreLate() {
         addPair(1, 1, State.COOL, 0.003).homeId = 0;
+        addPair(2, 1, State.COOL, 0.003);
         delayedIds = Set.of(0);
         assertThat(decideMigrations()).isEmpty();
 
@@ -360,6 +365,31 @@ class MigrationPolicyTest {
         assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
     }
 
+    @Test
+    void shouldMoveACoolPairOnlyOnceTheOverloadHasRepaidItsMove() {
+        addPair(1, 0, State.SURGING, 0.9).pinned = true;
+        addPair(2, 0, State.COOL, 0.1);
+        addPair(3, 0, State.COOL, 0.0001);
+
+        overloadedNanos = MILLISECONDS.toNanos(490);
+        assertThat(decideMigrations()).isEmpty();
+        overloadedNanos = MILLISECONDS.toNanos(510);
+        assertThat(decideMigrations()).containsExactly("OVERLOAD 2 to 1");
+        overloadedNanos = SECONDS.toNanos(300);
+        assertThat(decideMigrations()).containsExactly("OVERLOAD 2 to 1");
+    }
+
+    @Test
+    void shouldMoveOnlyADominantHotPairOnceTakeoversHaveSpentTheirShareOfTheBudget() {
+        addPair(1, 0, State.SURGING, 0.2);
+        addPair(2, 0, State.COOL, 0.01);
+        IntStream.rangeClosed(3, 7).forEach(pairId -> addPair(pairId, 1, State.COOL, 0.19));
+        IntStream.range(0, budget.countAvailableMoves(MoveBudget.Priority.RELIEF))
+                .forEach(index -> budget.tryAcquireMove(MoveBudget.Priority.RELIEF));
+
+        assertThat(decideMigrations()).containsExactly("SURGE 1 to 2");
+    }
+
     private TestPair addPair(int pairId, int partitionId, State state, double load) {
         TestPair pair = new TestPair();
         pair.pairId = pairId;
@@ -393,13 +423,17 @@ class MigrationPolicyTest {
     }
 
     private List<String> decideMigrations() {
+        List<PairLoad> loads = pairs.stream().map(TestPair::createLoad).toList();
         PlacementPlan plan = new PlacementPlan(
                 PolicySettings.createDefault(),
                 IntStream.range(0, partitionCount)
                         .mapToObj(this::createPartitionLoad)
                         .toList(),
-                pairs.stream().map(TestPair::createLoad).toList());
-        return policy.decideMigrations(nowNanos, plan, true).stream()
+                pairId -> loads.stream()
+                        .filter(pair -> pair.pairId() == pairId)
+                        .findFirst()
+                        .orElseThrow());
+        return policy.decideMigrations(nowNanos, plan, loads, true).stream()
                 .map(decision -> decision.trigger() + " " + decision.pairId() + " to " + decision.targetPartitionId())
                 .toList();
     }
@@ -422,12 +456,36 @@ class MigrationPolicyTest {
                 0,
                 Long.MAX_VALUE,
                 Long.MAX_VALUE,
+                computeOccupancy(partitionId),
                 new PartitionLoad.Throughput(
                         CAPACITY,
                         measured,
                         measured,
                         delayedIds.contains(partitionId) ? 0.5 : 0,
                         saturated,
-                        utilization > 0.6));
+                        utilization > 0.6,
+                        utilization > 0.6 ? overloadedNanos : 0));
+    }
+
+    private PartitionLoad.Occupancy computeOccupancy(int partitionId) {
+        List<PairLoad> owned = pairs.stream()
+                .filter(pair -> pair.ownerId == partitionId)
+                .map(TestPair::createLoad)
+                .toList();
+        return new PartitionLoad.Occupancy(
+                owned.size(),
+                (int) owned.stream().filter(pair -> pair.state().isHot()).count(),
+                (int) pairs.stream()
+                        .filter(pair -> pair.copies.containsKey(partitionId))
+                        .count(),
+                owned.stream().mapToLong(PairLoad::demand).sum(),
+                owned.stream().mapToLong(PairLoad::expectedDemand).sum(),
+                owned.stream()
+                        .filter(pair -> pair.state() == State.SURGING && !pair.pinned())
+                        .mapToLong(PairLoad::demand)
+                        .max()
+                        .orElse(0),
+                0,
+                0);
     }
 }

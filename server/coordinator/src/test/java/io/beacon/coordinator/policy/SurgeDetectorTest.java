@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.coordinator.policy.OverloadDetector.Pressure;
 import io.beacon.coordinator.policy.SurgeDetector.State;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SurgeDetectorTest {
     private static final long INTERVAL_MILLIS = 25;
@@ -87,9 +85,9 @@ class SurgeDetectorTest {
     }
 
     @Test
-    void shouldConfirmASurgeAfterTwoReportsWithADelay() {
+    void shouldConfirmASurgeAfterTwoReportsWithALongDelay() {
         addSamples(3_000, 2_000);
-        pressure = Pressure.DELAYED;
+        pressure = Pressure.STALLING;
         for (int burst = 0; burst < 100; burst++) {
             addSamples(400_000, 25);
             addSamples(3_000, 75);
@@ -117,7 +115,6 @@ class SurgeDetectorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "two reports with a delay confirm a surge", withExceptions = BrokenPromiseException.class)
     void shouldIgnoreABurstOf50MillisecondsThatDelaysCommands() {
         verifyBurstIsIgnored(Pressure.DELAYED);
     }
@@ -193,6 +190,19 @@ class SurgeDetectorTest {
         assertThat(detector.getState()).isEqualTo(State.SUBSIDING);
         addSamples(3_000, 1_000);
         assertThat(detector.getState()).isEqualTo(State.COOL);
+    }
+
+    @Test
+    void shouldDetectASurgeOfAnIdlePairWhoseSamplesWereOmitted() {
+        addSamples(0, INTERVAL_MILLIS);
+        assertThat(detector.trySuspendSampling(0)).isTrue();
+        assertThat(detector.getStateNanos(5_000_000_000L)).isEqualTo(5_025_000_000L);
+
+        detector.resumeSampling(5_000_000_000L, 1_000);
+        addSamples(6_000, 200);
+
+        assertThat(detector.getState()).isEqualTo(State.SURGING);
+        assertThat(detector.trySuspendSampling(5_200_000_000L)).isFalse();
     }
 
     private void addSamples(long commandsPerSecond, long durationMillis) {

@@ -1,0 +1,32 @@
+# A move must repay its cost
+
+**Problem.** Release 0.3.0 made 556 to 2,071 moves in `long-tail`, where two are needed. It moved every pair with any demand off an
+overloaded partition, and later returned every pair that was away from home.
+
+**Options.** A minimum share of the partition's demand, such as 1%, never relieves a partition with hundreds of similar pairs. A budget
+alone is spent on useless moves. Neither was built alone. Chosen: a move costs 50 ms of a matching thread, which the pair must have used
+while its trigger lasted, and it takes a token of `MoveBudget`.
+
+| `LongTailTest`: 3,000 scripted pairs | Before | After | The change that acts |
+|---|---|---|---|
+| A large hot pair saturates its partition | 8 moves | 1 | Small pairs no longer leave during its copy |
+| A partition is slow for 300 ms | 8 or more | 0 | The cost of a move |
+| A partition stays slow for 5 s | over 10 | the 10 busiest | The budget |
+| A partition restarts | idle pairs return too | the 2 busiest in 28 s | The cost of a move |
+| Copies left 8 s into a drain of 1,000 pairs | 441 | 0 | 8 moves at a time |
+
+**What failed.**
+
+- Displacing a spare's pair after 1 s instead of 5 first sent it to another occupied spare, and once undid a move. Both are excluded now.
+- A drain with parallel moves stalled two pairs on a slow target. A target now gets one move until it has completed one.
+- A spare looked free between the source's report of a handoff and its own, and received a second hot pair.
+
+**Real processes,** one run each, on a 32-core machine that other work had overloaded (load average about 80 to 120):
+
+| Scenario | Completed migrations | Refused commands | Unresolved |
+|---|---|---|---|
+| `long-tail` on 12 cores | 11, of which 5 were returns | 1.1M of 12.9M | 0 |
+| `choke` | 13 | 15.7M of 33.5M | 0 |
+
+**Open.** In both runs, pairs without a surge counted as hot, probably because stalls had lowered their baselines. In `choke` they
+occupied both spares, and the hot pair moved 5.5 s late. There was no control run of the old policy under that load.

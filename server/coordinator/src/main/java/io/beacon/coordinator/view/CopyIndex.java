@@ -1,0 +1,65 @@
+package io.beacon.coordinator.view;
+
+import io.beacon.protocol.codec.PairRole;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** The subsets and totals of one partition's copies that spare each round a visit of its idle pairs. */
+public final class CopyIndex {
+    /** The copies that have a demand, a recent or transitional role, or no memory for new orders. */
+    public final Set<PairCopy> active = new LinkedHashSet<>();
+
+    public final NavigableSet<PairCopy> ownersBySize = new TreeSet<>(
+            Comparator.comparingLong((PairCopy copy) -> copy.sizeBytes).thenComparingInt(copy -> copy.pair.getId()));
+
+    public final Set<PairCopy> standbys = new LinkedHashSet<>();
+
+    /** The parties of migrations and takeovers. */
+    public final Set<PairCopy> transitional = new LinkedHashSet<>();
+
+    private long ownedBytes;
+
+    /** Call after a change of the copy's role or sizeBytes. */
+    void addCopy(PairCopy copy) {
+        if (selectSet(copy).add(copy) && copy.role == PairRole.OWNER) {
+            ownedBytes += copy.sizeBytes;
+        }
+    }
+
+    /** Call before a change of the copy's role or sizeBytes. */
+    void removeCopy(PairCopy copy) {
+        if (selectSet(copy).remove(copy) && copy.role == PairRole.OWNER) {
+            ownedBytes -= copy.sizeBytes;
+        }
+    }
+
+    long getOwnedBytes() {
+        return ownedBytes;
+    }
+
+    public long getLargestOwnedBytes() {
+        return ownersBySize.isEmpty() ? 0 : ownersBySize.last().sizeBytes;
+    }
+
+    public long getLargestCopyBytes() {
+        return Stream.concat(standbys.stream(), transitional.stream())
+                .mapToLong(copy -> copy.sizeBytes)
+                .reduce(getLargestOwnedBytes(), Math::max);
+    }
+
+    /** Returns the largest owned pair's reserve for a snapshot. */
+    public long getHeadroomBytes() {
+        return ownersBySize.isEmpty() ? 0 : Math.max(0, ownersBySize.last().requiredBytes - getLargestOwnedBytes());
+    }
+
+    private Set<PairCopy> selectSet(PairCopy copy) {
+        if (copy.role == PairRole.OWNER) {
+            return ownersBySize;
+        }
+        return copy.isStandby() ? standbys : transitional;
+    }
+}
