@@ -10,6 +10,7 @@
 | `CatalogSizeIT` | It slept for 5 s after a revocation. | The response now confirms the revocation. |
 | `LostEntriesIT` | It slept for two flush intervals. | It waits until the feed's files have the last ack. |
 | `CrashIT` | Its nine faults had to fit into 50 s of load, and did not at a load average of about 200 on 32 cores. Their order depended on threads that started 1 s apart. | The load lasts at least 50 s, and until the cluster is ready after the last fault (`max_extension_seconds`). Each step waits for its predecessor. Every fault must have recovered within 50 s, divided by the fraction of a core that a runnable thread gets during the test. |
+| `CoordinatorServerTest` | A ZooKeeper member that had joined late [replayed a log with a gap](bugs/zookeeper-replays-log-with-gap.md). | Such a member does not start. The test is unchanged. |
 | `.ci/run` | A low limit of open files failed `ConnectionFloodIT` late, and npm could revalidate cached packages. | It checks the limit first, and prefers npm's cache. |
 
 `SecretWatcher` now logs a `RuntimeException` and continues. `FixIT` fails if a gateway has logged an exception of a FIX session.

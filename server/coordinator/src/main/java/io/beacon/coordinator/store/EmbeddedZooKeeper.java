@@ -6,19 +6,13 @@ import io.beacon.cluster.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ServerConfig;
 import org.apache.zookeeper.server.ZooKeeperServerMain;
-import org.apache.zookeeper.server.persistence.FileSnap;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
-import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +76,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         } catch (QuorumPeerConfig.ConfigException e) {
             throw new IOException("invalid ZooKeeper configuration: member=" + self.getName(), e);
         }
-        restoreInitialSnapshot(config);
+        InitialSnapshot.restoreSnapshot(config);
         if (config.isDistributed()) {
             QuorumPeerMain peer = new QuorumPeerMain();
             return new EmbeddedZooKeeper(config, () -> peer.runFromConfig(config), peer::close);
@@ -109,31 +103,6 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
     public void close() {
         cleanup.shutdown();
         stopServer.run();
-    }
-
-    /**
-     * ZooKeeper syncs its log but not its snapshots, and does not start without a valid one. Until a second snapshot
-     * exists, power loss can therefore disable a member permanently. The first snapshot is the empty tree by definition,
-     * and all logs are kept for as long as it is, so it can be written again.
-     */
-    private static void restoreInitialSnapshot(QuorumPeerConfig config) throws IOException {
-        Path directory = config.getDataDir().toPath().resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
-        Path snapshot = directory.resolve(Util.makeSnapshotName(0));
-        FileSnap snapshots = new FileSnap(directory.toFile());
-        if (Files.exists(snapshot) && !hasValidSnapshot(snapshots)) {
-            // ZooKeeper's own write deletes the previous file if the disk is full.
-            Path temporary = directory.resolve("initial-snapshot.tmp");
-            snapshots.serialize(new DataTree(), new HashMap<>(), temporary.toFile(), false);
-            Files.move(temporary, snapshot, StandardCopyOption.ATOMIC_MOVE);
-        }
-    }
-
-    private static boolean hasValidSnapshot(FileSnap snapshots) {
-        try {
-            return snapshots.deserialize(new DataTree(), new HashMap<>()) >= 0;
-        } catch (IOException e) {
-            return false;
-        }
     }
 
     private static Properties createProperties(
