@@ -78,13 +78,13 @@ function createWorstWindowCard() {
 function createSummary() {
   const { topology, machine } = report;
   const passed = report.violation_count === 0 && report.unresolved_command_count === 0 && !report.skipped_fault_count;
-  const incomplete = report.verification.complete === false;
+  const incomplete = report.verification?.complete === false;
   const completedCount = report.migrations.filter((migration) => migration.completed).length;
   return createElement("div", { class: "cards" },
     createCard("Verification", passed ? "good" : "bad", passed ? "Passed" : incomplete ? "Incomplete" : "Failed",
       (incomplete ? "The recording is incomplete, so the promises are not verified. " : "")
         + `${formatQuantity(report.violation_count, "violation")}, ${formatQuantity(report.unresolved_command_count, "unresolved command")}.`
-        + (report.verification.counts.journal_only_outcome_count ? " The feeds were behind, so the journal was read." : "")
+        + (report.verification?.counts.journal_only_outcome_count ? " The feeds were behind, so the journal was read." : "")
         + (report.skipped_fault_count ? ` ${formatQuantity(report.skipped_fault_count, "fault")} not injected.` : "")),
     createCutoverCard(report.cutover_bound),
     createCard("Throughput", "", `${formatCount(report.accepted_per_second)} commands/s`,
