@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +49,7 @@ public final class StandbyPlanner {
     private final Map<Integer, Backoff> movesByPairId = new HashMap<>();
     private final Map<Integer, Long> yieldedNanosByPartitionId = new HashMap<>();
 
-    /** The standbys that are loading or were ordered in this round. */
+    /** The unfinished takeovers, and the standbys that are loading or were ordered in this round. */
     private final Map<Integer, Long> loadingCountsByPartitionId = new HashMap<>();
 
     public StandbyPlanner(CoordinatorContext context, OwnershipReconciler ownership) {
@@ -76,8 +77,8 @@ public final class StandbyPlanner {
         for (PartitionView partition : context.view.partitions) {
             loadingCountsByPartitionId.put(
                     partition.getId(),
-                    partition.index.standbys.stream()
-                            .filter(copy -> copy.role == PairRole.LOADING)
+                    Stream.concat(partition.index.standbys.stream(), partition.index.transitional.stream())
+                            .filter(copy -> copy.role == PairRole.LOADING || copy.role == PairRole.TAKING_OVER)
                             .count());
         }
         pairs.stream()

@@ -91,11 +91,11 @@ final class MigrationRound {
         }
         long overloadedNanos = source.getThroughput().overloadedNanos();
         if (pair.state().isHot()) {
-            boolean due =
-                    isDominant(pair) || isRepaid(pair, pair.demand(), Math.max(pair.stateNanos(), overloadedNanos));
+            boolean due = isDominant(pair)
+                    || isRepaid(pair, (double) pair.demand(), Math.max(pair.stateNanos(), overloadedNanos));
             return pair.state() == State.SURGING && due ? Trigger.SURGE : null;
         }
-        if (hasExcess(source) && isRepaid(pair, pair.demand(), overloadedNanos)) {
+        if (hasExcess(source) && isRepaid(pair, (double) pair.demand(), overloadedNanos)) {
             return Trigger.OVERLOAD;
         }
         long coolDownNanos = policy.getHistory(pair.pairId()).getCoolDownNanos();
