@@ -27,8 +27,9 @@ class MemoryLimitTest {
     private static final int OTHER_PAIR_ID = 2;
     private static final int ORDER_COUNT = 25_000;
     private static final long LIMIT_BYTES = 4 << 20;
+    private static final int LIST_OVERLOAD_SEED_COUNT = 12;
 
-    private final ScriptedRun run = new ScriptedRun(1, createPlan());
+    private ScriptedRun run = new ScriptedRun(1, createPlan());
 
     @Test
     void shouldRefuseOnlyTheFullPairsOrdersUntilItsCancelsMakeRoom() {
@@ -119,20 +120,22 @@ class MemoryLimitTest {
 
     @Test
     void shouldRefuseTheListsThatOverloadAFullBook() {
-        restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), LIMIT_BYTES);
-        run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
-        fillBook();
-        run.cluster
-                .getProcess(run.cluster.findOwner(PAIR_ID))
-                .setRoundDelayNanos(run.cluster.plan.partition().roundWorkUnits() * 20_000L);
-        CommandFlow flow = new CommandFlow(run, 0);
+        CommandFlow flow = overloadFullBookWithLists();
+        run.world.runFor(500 * MILLISECOND);
 
-        flow.sendPeriodically(
-                Trader.Command.createWithoutOrder(PAIR_ID, EntryType.LIST_ORDERS, Side.NONE, 0), 60, MILLISECOND);
-        run.world.runFor(SECOND);
-
-        assertThat(flow.measureMaxLatencyMillis(500 * MILLISECOND)).isLessThan(50);
         assertThat(flow.trader.getRefusalCount()).isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the maximum latency is 51 ms with seed 1", withExceptions = BrokenPromiseException.class)
+    void shouldAnswerTheListsThatOverloadAFullBookInUnder50Millis() {
+        verifyListLatencyAtMost(49);
+    }
+
+    /** A regression guard at the maximum in journal/bugs/list-overload-exceeds-latency-bound.md. */
+    @Test
+    void shouldAnswerTheListsThatOverloadAFullBookWithinTheMeasuredMaximum() {
+        verifyListLatencyAtMost(58);
     }
 
     @Test
@@ -203,6 +206,29 @@ class MemoryLimitTest {
     void shouldDeliverAMissedAckWithoutAFeedOnAFullPartition() {
         long latencyMillis = measureLaggingGatewayLatencyMillis(LIMIT_BYTES, true);
         checkPromise(latencyMillis < 5_000, "latencyMillis=" + latencyMillis);
+    }
+
+    private void verifyListLatencyAtMost(long maxLatencyMillis) {
+        for (int seed = 1; seed <= LIST_OVERLOAD_SEED_COUNT; seed++) {
+            run = new ScriptedRun(seed, createPlan());
+            long latencyMillis = overloadFullBookWithLists().measureMaxLatencyMillis(500 * MILLISECOND);
+            checkPromise(latencyMillis <= maxLatencyMillis, "seed=" + seed + ", latencyMillis=" + latencyMillis);
+        }
+    }
+
+    private CommandFlow overloadFullBookWithLists() {
+        restartWithLimit(run.cluster.catalog.getMembers(Role.PARTITION), LIMIT_BYTES);
+        run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
+        fillBook();
+        run.cluster
+                .getProcess(run.cluster.findOwner(PAIR_ID))
+                .setRoundDelayNanos(run.cluster.plan.partition().roundWorkUnits() * 20_000L);
+        CommandFlow flow = new CommandFlow(run, 0);
+
+        flow.sendPeriodically(
+                Trader.Command.createWithoutOrder(PAIR_ID, EntryType.LIST_ORDERS, Side.NONE, 0), 60, MILLISECOND);
+        run.world.runFor(SECOND);
+        return flow;
     }
 
     /** Fills both books, stops the feed, and cuts a gateway off for longer than the owner retains outcomes. */

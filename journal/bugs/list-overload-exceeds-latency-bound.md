@@ -1,0 +1,17 @@
+# Lists that overload a full book exceed the latency bound of 50 ms
+
+- **Status:** Open. The cause of the latency tail is not diagnosed.
+- **Found by:** `MemoryLimitTest.shouldRefuseTheListsThatOverloadAFullBook`, which measured 51 ms with seed 1.
+- **Measurement:** The maximum latency of each run in simulated time, with the test's workload unchanged.
+  0.3.0 misses the bound too, so these runs show no regression. Every run refused lists.
+
+  | Commit | Seeds | Mean | Range | Seeds with at least 50 ms (latency in ms) |
+  |---|---|---|---|---|
+  | 981e19fe (0.3.0) | 1 to 174 | 36.3 ms | 29 to 59 ms | 34 (52), 44 (51), 66 (59), 71 (54), 110 (57), 117 (54), 131 (52), 135 (51), 153 (55), 169 (54) |
+  | 179126ae | 1 to 124 | 36.0 ms | 30 to 58 ms | 1 (51), 84 (58), 109 (54), 114 (53) |
+
+- **Tests:** The original test keeps its refusal assertion. Two tests run seeds 1 to 12:
+  `shouldAnswerTheListsThatOverloadAFullBookInUnder50Millis` is `@ExpectedToFail`, and
+  `shouldAnswerTheListsThatOverloadAFullBookWithinTheMeasuredMaximum` allows 58 ms.
+- **Limit:** Of those 12 seeds only seed 1 misses the bound. An added message changes each seed's schedule, so the
+  expected failure can pass without a fix. Measure at least 100 seeds before closing this bug.
