@@ -50,3 +50,8 @@ Real processes, one run each, on a 32-core machine that other work loaded too. O
 
 An event loop that hangs in a running process is replaced after 3 s instead of 400 ms. Each partition has one more thread, and one more
 connection to each coordinator.
+
+## What still fails
+
+- At a load average of about 130 on 32 cores, `long-tail` (ff6d8074) ordered 6,337 takeovers and did not finish its preload. 966 followed a heartbeat timeout at the start, 3,946 a stall of commits, and 1,425 the loss of an owner afterwards. A cut from the journal takes no move from the budget, and starved links look like one. Not tried: charging those takeovers to the budget until the cut has lasted.
+- With two pauses and a kill, on a still overloaded machine, every takeover was from the killed partition (1,923 orders), but 462,253 commands were unresolved 30 s after the load. The cause was not found.

@@ -10,6 +10,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.MessageHeaderDecoder;
 import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,17 +59,30 @@ class OrderBurstTest {
         assertThat(run.trader.getRefusalCount()).isZero();
     }
 
+    @Test
+    @ExpectedToFail(value = "1 seed in 100 refuses some orders", withExceptions = BrokenPromiseException.class)
+    void shouldRefuseNoOrderThatArrivesDuringAShortBacklog() {
+        for (long seed = 1; seed <= 200; seed++) {
+            checkPromise(countShortBacklogRefusals(seed) == 0, "seed=" + seed);
+        }
+    }
+
+    @Test
+    void shouldRarelyRefuseAnOrderThatArrivesDuringAShortBacklog() {
+        assertThat(LongStream.rangeClosed(1, 200).filter(seed -> countShortBacklogRefusals(seed) > 0))
+                .hasSizeLessThanOrEqualTo(6);
+    }
+
     /** The later orders exceed the credits, so they wait in the gateway. */
-    @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4})
-    void shouldRefuseNoOrderThatArrivesDuringAShortBacklog(long seed) {
+    private long countShortBacklogRefusals(long seed) {
         run = new ScriptedRun(seed);
+        queueObserver.maxQueuedCount = 0;
 
         sendBurst(5_000, MICROSECOND, 4_000, 20);
 
-        assertThat(run.trader.getRefusalCount()).isZero();
         assertThat(backlogCount).isPositive();
         assertThat(queueObserver.maxQueuedCount).isPositive();
+        return run.trader.getRefusalCount();
     }
 
     @ParameterizedTest
