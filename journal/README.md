@@ -12,20 +12,18 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Relieving a saturated partition](relief.md)
 - [Recovery after an owner is killed: standbys and takeover targets](standby-placement.md)
 - [Failure detection in the coordinator](failure-detection.md)
-- [Telling a busy partition from a stopped one](process-probes.md)
 - [Partial network cuts](partial-cuts.md)
 - [A pair that crashes its partitions](quarantine.md)
 - [Snapshot capture and encoding](snapshot-encoding.md)
 - [Snapshot transfer](snapshot-transfer.md)
+- [A move must repay its cost](move-gain.md)
+- [Telling a busy partition from a stopped one](process-probes.md)
 
 ## Matching
 
 - [Book layout](book-layout.md)
 - [Commands whose time grew with the book](bounded-commands.md)
 - [Matcher and replay speed](matcher-speed.md)
-- [Small books](small-books.md)
-- [A one-way import instead of merging catalogs](catalog-import.md)
-- [One feature level, and snapshots that outlive a release](feature-level.md)
 - [Changing a pair's rules](pair-rules.md)
 - [The partition as stages](partition-stages.md)
 - [A partition's memory budget](partition-memory.md)
@@ -45,6 +43,8 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [The catalog in the journal](catalog-log.md)
 - [Cluster identity](cluster-identity.md)
 - [Changing members and the secret of a running cluster](operator-changes.md)
+- [A one-way import instead of merging catalogs](catalog-import.md)
+- [One feature level, and snapshots that outlive a release](feature-level.md)
 
 ## Sessions and admission
 
@@ -71,6 +71,8 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Subscribers of a feed that regenerates](feed-regeneration.md)
 - [Market data: follow the journal, publish absolute totals](market-data.md)
 - [Exports](export.md)
+- [When an export is complete](export-completeness.md)
+- [How a cursor identifies its history](cursor-history.md)
 
 ## Runtime and operations
 
@@ -90,6 +92,8 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Capacity of one pair with a deep book](capacity.md)
 - [The whole venue](venue.md)
 - [Load generator](load-generator.md)
+- [Fencing only the pairs that a session uses](session-pairs.md)
+- [Small books](small-books.md)
 
 ## Verification
 
@@ -109,3 +113,4 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Settled suspicions: timestamps](suspicions-matching.md)
 - [Suspicions about resumes and subscribers that are no bugs](suspicions-resume-and-subscribers.md)
 - [Suspicions about the runtime, memory and storage that are no bugs](suspicions-runtime-and-storage.md)
+- [Bug scripts that need the confirmation of a restore](adapted-scripts.md)
