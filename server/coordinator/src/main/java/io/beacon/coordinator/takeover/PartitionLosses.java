@@ -6,6 +6,8 @@ import io.beacon.coordinator.view.ClusterView;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.PairRole;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -15,12 +17,20 @@ public final class PartitionLosses {
 
     /** Call before each round of decisions. */
     public static void updateLosses(ClusterView view, FailureDetector failures) {
+        List<PartitionView> lostPartitions = new ArrayList<>();
         for (PartitionView partition : view.partitions) {
             if (failures.isRunning(partition)) {
                 partition.lossRecorded = false;
-            } else if (partition.hasProcessFailed()) {
-                recordLoss(view, partition, partition.verdict == Verdict.CRASHED ? Verdict.CRASHED : Verdict.SILENT);
+            } else if (partition.hasProcessFailed() && !partition.lossRecorded) {
+                lostPartitions.add(partition);
             }
+        }
+
+        // A follower may detect in one round the losses that the leader detected in several. Both must attribute them
+        // equally, so the loss of a successor is recorded after the losses that caused its takeover.
+        lostPartitions.sort(Comparator.comparingLong(PartitionLosses::findLatestTakeoverNanos));
+        for (PartitionView partition : lostPartitions) {
+            recordLoss(view, partition, partition.verdict == Verdict.CRASHED ? Verdict.CRASHED : Verdict.SILENT);
         }
         view.failedPairs.forEach(pair -> pair.quarantine.updateFailures(pair, view.partitions, failures));
         view.failedPairs.removeIf(pair -> !pair.quarantine.hasFailures());
@@ -31,6 +41,15 @@ public final class PartitionLosses {
         if (partition.verdict != Verdict.CUT_OFF) {
             recordLoss(view, partition, Verdict.CRASHED);
         }
+    }
+
+    /** Returns Long.MIN_VALUE if the partition has no takeover in progress. */
+    private static long findLatestTakeoverNanos(PartitionView partition) {
+        return partition.copies.stream()
+                .filter(copy -> copy.role == PairRole.TAKING_OVER)
+                .mapToLong(copy -> copy.roleNanos)
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /** The loss is attributed to the only suspect in a takeover, or else the only one that was not serving, or the only one. */
