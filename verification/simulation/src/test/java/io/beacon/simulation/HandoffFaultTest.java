@@ -164,14 +164,7 @@ class HandoffFaultTest {
 
         run.waitUntilAckCount(initialAckCount + 10);
 
-        // The migrations of verifyRecovery can cause further resends.
-        Workload workload = run.simulation.workload;
-        workload.startSubscriber(ScriptedRun.PAIR_ID);
-        run.simulation.waitUntil(
-                "the whole stream",
-                () -> workload.findLaggingSubscriber(run.simulation.monitor::getLastOutcomeSequence));
-        assertThat(HistoryVerifier.verifyHistory(workload.history).counts().duplicateEntryCount())
-                .isEqualTo(5);
+        assertThat(countDuplicateEntries()).isEqualTo(5);
         run.verifyRecovery();
     }
 
@@ -208,7 +201,15 @@ class HandoffFaultTest {
         run.waitUntilAckCount(initialAckCount + 10);
 
         assertThat(run.cluster.findOwner(ScriptedRun.PAIR_ID)).isEqualTo(run.target);
-        assertThat(run.verifyRecovery().duplicateEntryCount()).isZero();
+
+        // The count includes the time after the replica with the uncommitted tail has reconnected.
+        run.simulation.injector.stopFaults();
+        run.simulation.waitUntilReady();
+        // A duplicate entry has no outcome, so the stream shows it only as a sequence gap before a later entry.
+        run.sendOrders(1);
+        run.waitUntilAckCount(initialAckCount + 11);
+        assertThat(countDuplicateEntries()).isZero();
+        run.verifyRecovery();
     }
 
     /** etcd 3.5. The next owner's outcomes are compared with a replay from the first entry. */
@@ -293,5 +294,15 @@ class HandoffFaultTest {
 
         run.waitUntilAckCount(initialAckCount + 10);
         run.verifyRecovery();
+    }
+
+    /** Call before verifyRecovery, whose migrations can cause resends of its own orders. */
+    private long countDuplicateEntries() {
+        Workload workload = run.simulation.workload;
+        workload.startSubscriber(ScriptedRun.PAIR_ID);
+        run.simulation.waitUntil(
+                "the whole stream",
+                () -> workload.findLaggingSubscriber(run.simulation.monitor::getLastOutcomeSequence));
+        return HistoryVerifier.verifyHistory(workload.history).counts().duplicateEntryCount();
     }
 }
