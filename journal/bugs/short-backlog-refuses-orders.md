@@ -5,3 +5,5 @@ what each seed does. Over seeds 1 to 200, release 0.3.0 refuses orders in two (8
 older than the failure. Its cause has not been traced.
 
 The test now runs all 200 seeds and is expected to fail. A second test fails if more than 6 of them refuse an order.
+
+The tests do not reset `QueueObserver.offeredCount` between seeds, so their assertion that orders were queued checks only the first seed.
