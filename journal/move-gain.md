@@ -47,3 +47,4 @@ Steal time was under 0.2%, except 3.5% in the first run of 981e19fe.
 | `slice`: worst window, ms | 15, 12, 12 | 21, 34, 23 |
 
 The worst window of `slice` was higher in every run, while its p50, cutover and cores were not. The cause is unknown.
+Four further alternating runs had 22, 18, 13 and 9 ms on 981e19fe, and 20, 13, 40 and 13 ms on d2a4575d. The medians of all seven are 13 and 21 ms, and the ranges overlap.
