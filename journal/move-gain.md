@@ -30,3 +30,21 @@ while its trigger lasted, and it takes a token of `MoveBudget`.
 
 **Open.** The `long-tail` run failed its verification with an incomplete recording of the history. In both runs, pairs without a surge counted as hot, probably because stalls had lowered their baselines. In `choke` they
 occupied both spares, and the hot pair moved 5.5 s late. There was no control run of the old policy under that load.
+
+## On an idle machine
+
+981e19fe and 445c3cc8 alternated on 32 cores. The second has this policy and the [process probes](process-probes.md), so these runs do not separate their gains.
+Steal time was under 0.2%, except 3.5% in the first run of 981e19fe.
+
+| Measure | 981e19fe | 445c3cc8 |
+|---|---|---|
+| `long-tail`: seeds | 644870239, 475650346, 778949305 | 287424255, 468521757, 598696301 |
+| Completed migrations | 49, 119, 199 | 2, 2, 2 |
+| Takeovers | 352, 2,083, 1,696 | 0, 0, 0 |
+| Unresolved commands | 1.57M, 1.66M, 1.08M | 0, 0, 0 |
+| Baseline p50, ms | 37, 19, 11 | 5.3, 7.0, 4.5 |
+| Worst window, ms | infinite | 30, 44, 39 |
+| `slice`: worst window, ms | 15, 12, 12 | 21, 34, 23 |
+
+The worst window of `slice` was higher in every run, while its p50, cutover and cores were not. The cause is unknown.
+Four further alternating runs had 22, 18, 13 and 9 ms on 981e19fe, and 20, 13, 40 and 13 ms on d2a4575d. The medians of all seven are 13 and 21 ms, and the ranges overlap.
