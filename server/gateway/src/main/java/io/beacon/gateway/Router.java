@@ -99,6 +99,14 @@ final class Router {
         return registryChannel;
     }
 
+    List<PairDefinition> getTradingPairs() {
+        return appliedCatalog.getTradingPairs();
+    }
+
+    boolean hasTradingPair(int pairId) {
+        return pairId != Records.SESSION_REGISTRY_PAIR_ID && appliedCatalog.findPair(pairId) != null;
+    }
+
     List<PairChannel> getTradingChannels() {
         return tradingChannels;
     }
