@@ -40,6 +40,16 @@ An independent, model-run check copied another cluster's files with `cp wal/* wa
 orders. A segment's salt was already an opaque random number, so half of it now names the cluster, and 0.3.0 still reads the file. A replica
 always has an unarchived segment, so this covers a copied journal, but not single archive files.
 
+An archive file now has a label between its directory and its footer. `ForeignArchiveTest` replaces one file by another cluster's with the
+same sequences, which passes every checksum and the continuity check.
+
+| Option | Result |
+|---|---|
+| Format version 4, with the identifier in the footer | It could be written only at level 2, so the files between an upgrade and its finalization would stay unnamed. The same holds for the salts. |
+| A label that 0.3.0 never reads, in version 3 | Chosen. A version tells a reader that it would misread a file, and no reader misreads these. |
+| Rewriting the files of earlier releases with a label | It copies the whole history. |
+| A list of those files' footer checksums, written once at level 2 | Chosen. It costs one read and 4 bytes per file. |
+
 ## Restored copies
 
 A copy kept the original's identifier and secret, so only its addresses kept its gateway out of the original. A restore at entirely new

@@ -3,6 +3,7 @@ package io.beacon.journal.archive;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.JournalFiles.DamageException;
 import io.beacon.runtime.disk.DiskFile;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -25,12 +26,15 @@ public final class ArchiveIndex {
     private static final int FORMAT_VERSION = 3;
     private static final int FOOTER_LENGTH = 40;
     private static final int FOOTER_MEMBER_INDEX_OFFSET = 8;
+    private static final int FOOTER_DIRECTORY_OFFSET = 20;
     private static final int FOOTER_CHECKSUM_OFFSET = 36;
+    private static final int MAX_LABEL_LENGTH = ClusterIdentity.ID_LENGTH + Integer.BYTES;
     private static final int HEAP_BYTES_PER_PAGE = 128;
     private static final int HEAP_BYTES_PER_ROW = 320;
 
     private final long segmentId;
     private final int version;
+    private final String clusterId;
     private final int blockEntryCount;
     private final Extent state;
     private final List<Extent> pageExtents = new ArrayList<>();
@@ -42,7 +46,8 @@ public final class ArchiveIndex {
     private int decodedPageIndex = -1;
     private List<IndexRow> decodedRows = List.of();
 
-    private ArchiveIndex(long segmentId, int version, ByteBuffer directory) {
+    private ArchiveIndex(long segmentId, int version, String clusterId, ByteBuffer directory) {
+        this.clusterId = clusterId;
         this.segmentId = segmentId;
         this.version = version;
         blockEntryCount = directory.getInt();
@@ -62,44 +67,78 @@ public final class ArchiveIndex {
     }
 
     static ArchiveIndex readIndex(JournalFiles files, DiskFile file, long segmentId) throws IOException {
-        ByteBuffer footer = JournalFiles.readBytes(file, Math.max(0, file.getSize() - FOOTER_LENGTH), FOOTER_LENGTH);
-        verifyFooter(footer, segmentId);
+        ByteBuffer footer = readFooter(file, segmentId);
         int version = footer.getInt();
         files.requireCompatibleFile(JournalFiles.getArchivePath(segmentId), version, FORMAT_VERSION, footer.getInt());
         if (footer.getLong() != segmentId) {
             throw new DamageException(segmentId, "the footer names another segment");
         }
-        return new ArchiveIndex(segmentId, version, Extent.decodeExtent(footer).readContent(file, segmentId));
+        Extent directory = Extent.decodeExtent(footer);
+        long labelLength = file.getSize() - FOOTER_LENGTH - directory.getEndPosition();
+        if (labelLength < 0 || labelLength > MAX_LABEL_LENGTH) {
+            throw new DamageException(segmentId, "invalid labelLength=" + labelLength);
+        }
+        String clusterId = ArchiveOrigin.decodeLabel(
+                JournalFiles.readBytes(file, directory.getEndPosition(), (int) labelLength), segmentId);
+        ArchiveOrigin.requireClusterId(files.locateArchive(segmentId), clusterId, files.clusterId());
+        if (labelLength == 0) {
+            ArchiveOrigin.verifyUnnamedFile(files, segmentId, footer.getInt(FOOTER_CHECKSUM_OFFSET));
+        }
+        return new ArchiveIndex(segmentId, version, clusterId, directory.readContent(file, segmentId));
     }
 
-    /** Returns the directory and the footer, to be written at position. */
+    /** The footer's checksum depends on those of all other parts, so it identifies the file's content. */
+    static int readFooterChecksum(DiskFile file, long segmentId) throws IOException {
+        return readFooter(file, segmentId).getInt(FOOTER_CHECKSUM_OFFSET);
+    }
+
+    /** Returns the directory, the label and the footer, to be written at position. */
     static ByteBuffer encodeDirectory(
-            int memberIndex,
+            JournalFiles files,
             long segmentId,
             int blockEntryCount,
             Extent state,
             List<PageLocation> pages,
             long position) {
         int length = (pages.size() + 1) * (Integer.BYTES + Extent.ENCODED_LENGTH);
-        ByteBuffer target = JournalFiles.allocateBuffer(length + FOOTER_LENGTH).putInt(blockEntryCount);
+        ByteBuffer target = JournalFiles.allocateBuffer(length + MAX_LABEL_LENGTH + FOOTER_LENGTH)
+                .putInt(blockEntryCount);
         state.encodeExtent(target);
         pages.forEach(page -> page.extent().encodeExtent(target.putInt(page.firstPairId())));
-        int footerOffset = target.position();
-        target.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(memberIndex).putLong(segmentId);
+        int footerOffset =
+                target.put(ArchiveOrigin.encodeLabel(files.clusterId())).position();
+        target.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(files.memberIndex()).putLong(segmentId);
         Extent.describeContent(position, target.slice(0, length)).encodeExtent(target);
         return target.putInt(JournalFiles.computeChecksum(target, footerOffset, FOOTER_CHECKSUM_OFFSET))
                 .flip();
     }
 
-    /** Changes the footer of a whole file, so that it belongs to another member. */
-    public static ByteBuffer replaceMemberIndex(byte[] file, long segmentId, int memberIndex) throws DamageException {
-        int length = Math.min(file.length, FOOTER_LENGTH);
-        ByteBuffer footer =
-                ByteBuffer.wrap(file).slice(file.length - length, length).order(ByteOrder.LITTLE_ENDIAN);
+    /** Returns a copy of a whole file of sourceClusterId that belongs to the member and the cluster of target. */
+    public static ByteBuffer convertFile(byte[] file, long segmentId, String sourceClusterId, JournalFiles target)
+            throws DamageException {
+        int footerOffset = Math.max(0, file.length - FOOTER_LENGTH);
+        ByteBuffer footer = ByteBuffer.wrap(Arrays.copyOfRange(file, footerOffset, file.length))
+                .order(ByteOrder.LITTLE_ENDIAN);
         verifyFooter(footer, segmentId);
-        footer.putInt(FOOTER_MEMBER_INDEX_OFFSET, memberIndex);
+        int labelOffset = (int) Math.min(
+                footerOffset,
+                Extent.decodeExtent(footer.position(FOOTER_DIRECTORY_OFFSET)).getEndPosition());
+        String clusterId = ArchiveOrigin.decodeLabel(
+                ByteBuffer.wrap(file).slice(labelOffset, footerOffset - labelOffset), segmentId);
+        ArchiveOrigin.requireClusterId(JournalFiles.getArchivePath(segmentId), clusterId, sourceClusterId);
+        footer.putInt(FOOTER_MEMBER_INDEX_OFFSET, target.memberIndex());
         footer.putInt(FOOTER_CHECKSUM_OFFSET, JournalFiles.computeChecksum(footer, 0, FOOTER_CHECKSUM_OFFSET));
-        return ByteBuffer.wrap(file);
+        return ByteBuffer.allocate(file.length + MAX_LABEL_LENGTH)
+                .put(file, 0, labelOffset)
+                .put(ArchiveOrigin.encodeLabel(target.clusterId()))
+                .put(footer.clear())
+                .flip();
+    }
+
+    private static ByteBuffer readFooter(DiskFile file, long segmentId) throws IOException {
+        ByteBuffer footer = JournalFiles.readBytes(file, Math.max(0, file.getSize() - FOOTER_LENGTH), FOOTER_LENGTH);
+        verifyFooter(footer, segmentId);
+        return footer;
     }
 
     /** Advances the position of footer past the magic number. */
@@ -125,6 +164,10 @@ public final class ArchiveIndex {
     /** Version 1 has entries of fixed length in its blocks, and the promises and epochs in its state records. */
     boolean isVersion1() {
         return version == 1;
+    }
+
+    String getClusterId() {
+        return clusterId;
     }
 
     int getPageCount() {

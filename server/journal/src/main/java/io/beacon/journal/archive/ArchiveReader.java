@@ -106,6 +106,11 @@ public final class ArchiveReader {
         return pages;
     }
 
+    /** Returns the cluster that a file names, or NONE. */
+    public String readClusterId(long segmentId) throws DamageException {
+        return readIndex(segmentId).getClusterId();
+    }
+
     /** Returns false for a file that was copied from the peers. */
     public boolean hasState(long segmentId) throws DamageException {
         return readIndex(segmentId).getState().length() > 0;

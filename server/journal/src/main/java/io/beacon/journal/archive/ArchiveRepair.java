@@ -68,6 +68,7 @@ public final class ArchiveRepair {
     private @Nullable Download download;
 
     private boolean busy;
+    private boolean namedFilesRequired;
 
     /** onReplaced receives the segmentId of each rewritten file. */
     public ArchiveRepair(
@@ -115,6 +116,18 @@ public final class ArchiveRepair {
 
     public @Nullable String getOffloadFailure() {
         return offloader.getFailureMessage();
+    }
+
+    /** Makes later reads refuse a file that names no cluster, unless the replica has that file now. */
+    public void requireNamedFiles() {
+        if (!namedFilesRequired) {
+            namedFilesRequired = true;
+            jobs.startJob(
+                    ArchiveOrigin.createListingJob(
+                            files, storage.getArchiveRange().newestId()),
+                    () -> false,
+                    () -> {});
+        }
     }
 
     public void reportDamage(long segmentId) {

@@ -126,7 +126,7 @@ public final class ArchiveWriter implements BackgroundJobs.Job {
         writeExtent(
                 file,
                 ArchiveIndex.encodeDirectory(
-                        files.memberIndex(), content.segmentId(), settings.blockEntryCount(), state, pages, position));
+                        files, content.segmentId(), settings.blockEntryCount(), state, pages, position));
         flushBytes(file);
         file.truncate(position);
     }

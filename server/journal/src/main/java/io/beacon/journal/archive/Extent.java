@@ -29,6 +29,10 @@ public record Extent(long position, int length, int checksum) {
         return List.of(extents);
     }
 
+    long getEndPosition() {
+        return position + length;
+    }
+
     void encodeExtent(ByteBuffer target) {
         target.putLong(position).putInt(length).putInt(checksum);
     }

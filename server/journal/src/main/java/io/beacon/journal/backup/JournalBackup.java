@@ -15,6 +15,7 @@ import io.beacon.protocol.Records;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.disk.FileDisk;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -194,6 +195,10 @@ public final class JournalBackup {
                     + FORMAT_VERSION + ", member=" + origin.getName() + " and at least one file");
         }
         return manifest;
+    }
+
+    String readClusterId(Manifest manifest) throws IOException {
+        return ClusterMarkers.verifyMarker(directory.resolve(manifest.member()), ClusterIdentity.NONE);
     }
 
     byte[] readArchiveFile(Manifest manifest, long fileId) throws IOException {

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the journals of stopped replicas from a {@link JournalBackup}. Blocking. */
@@ -39,7 +40,7 @@ public final class JournalRestore {
         String clusterId =
                 ClusterMarkers.verifyMarker(dataDirectory.resolve(JournalFiles.WAL_DIRECTORY), catalog.clusterId());
         try (FileDisk disk = FileDisk.open(dataDirectory)) {
-            JournalFiles files = new JournalFiles(disk, replica.index());
+            JournalFiles files = new JournalFiles(disk, replica.index(), new AtomicLong(), clusterId);
             files.offloadedId().set(Marker.OFFLOADED_ID.readValue(files));
             if (isRestoredFrom(manifest, files)) {
                 return manifest;
@@ -106,7 +107,8 @@ public final class JournalRestore {
     }
 
     private ByteBuffer readConvertedFile(Manifest manifest, long fileId, JournalFiles files) throws IOException {
-        return ArchiveIndex.replaceMemberIndex(backup.readArchiveFile(manifest, fileId), fileId, files.memberIndex());
+        return ArchiveIndex.convertFile(
+                backup.readArchiveFile(manifest, fileId), fileId, backup.readClusterId(manifest), files);
     }
 
     private static void beginRestore(JournalFiles files, Path dataDirectory) throws IOException {

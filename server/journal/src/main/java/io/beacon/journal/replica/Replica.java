@@ -187,6 +187,7 @@ public final class Replica {
         backups.onTimer();
         if (group.catalogSource().get().isEnabled(Feature.NAMED_SEGMENTS)) {
             storage.requireNamedSegments();
+            repair.requireNamedFiles();
         }
     }
 

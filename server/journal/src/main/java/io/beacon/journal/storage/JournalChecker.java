@@ -5,9 +5,12 @@ import io.beacon.journal.archive.ArchiveRange;
 import io.beacon.journal.archive.ArchiveReader;
 import io.beacon.journal.storage.JournalFiles.DamageException;
 import io.beacon.runtime.disk.Disk;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Verifies every checksum and the continuity of a stopped replica's files, without changing them. */
 public final class JournalChecker {
@@ -63,15 +66,21 @@ public final class JournalChecker {
     }
 
     private void checkArchives(ArchiveRange range) throws IOException {
+        Map<String, String> firstPathsByClusterId = new TreeMap<>();
         for (long segmentId = range.skipGap(1);
                 segmentId <= range.newestId();
                 segmentId = range.skipGap(segmentId + 1)) {
             try {
                 reader.verifyFile(segmentId);
+                firstPathsByClusterId.putIfAbsent(reader.readClusterId(segmentId), files.locateArchive(segmentId));
                 stateArchiveId = reader.hasState(segmentId) ? segmentId : stateArchiveId;
             } catch (DamageException e) {
                 problems.add(String.valueOf(e.getMessage()));
             }
+        }
+        firstPathsByClusterId.remove(ClusterIdentity.NONE);
+        if (firstPathsByClusterId.size() > 1) {
+            problems.add("the archive has files of several clusters: firstPathsByClusterId=" + firstPathsByClusterId);
         }
         if (!range.gaps().isEmpty()) {
             problems.add(

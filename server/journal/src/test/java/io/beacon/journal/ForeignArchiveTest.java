@@ -1,0 +1,96 @@
+package io.beacon.journal;
+
+import static io.beacon.journal.SimulatedGroup.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
+import io.beacon.journal.archive.ArchiveIndex;
+import io.beacon.journal.storage.JournalFiles;
+import io.beacon.runtime.security.ClusterIdentity;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** Replaces one archive file by that of another cluster, whose logs have the same lengths. */
+class ForeignArchiveTest {
+    private static final int PAIR_ID = 1;
+    private static final String OWN_ID = "0123456789abcdef";
+    private static final String FOREIGN_ID = "fedcba9876543210";
+
+    @Test
+    void shouldStopInsteadOfServingAFileThatNamesAnotherCluster() throws IOException {
+        SimulatedGroup group = createGroupWithArchives(OWN_ID, 0);
+
+        openFiles(group).writeVerifiedArchive(1, readForeignFile(FOREIGN_ID));
+
+        assertThat(group.checkFiles(0).problems()).singleElement().asString().contains(FOREIGN_ID);
+        assertThatThrownBy(() -> {
+                    restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
+                    verifyLogOfReplica(group);
+                })
+                .hasStackTraceContaining("clusterId=" + FOREIGN_ID + ", expectedClusterId=" + OWN_ID);
+    }
+
+    @Test
+    void shouldKeepItsOwnUnnamedFilesAndRewriteAnotherUnnamedFile() throws IOException {
+        SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);
+        ByteBuffer ownFile = openFiles(group).readWholeArchive(2);
+        restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
+
+        openFiles(group).writeVerifiedArchive(1, readForeignFile(ClusterIdentity.NONE));
+        restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
+
+        verifyLogOfReplica(group);
+        assertThat(openFiles(group).readWholeArchive(2)).isEqualTo(ownFile);
+    }
+
+    @Test
+    void shouldRestoreOnlyAFileOfTheBackupsClusterAndRenameIt() throws IOException {
+        SimulatedGroup group = createGroupWithArchives(OWN_ID, 0);
+        JournalFiles target = new JournalFiles(group.getDisk(0).openDisk(), 0, new AtomicLong(), OWN_ID);
+        byte[] file = readForeignFile(FOREIGN_ID).array();
+
+        assertThatThrownBy(() -> ArchiveIndex.convertFile(file, 1, OWN_ID, target))
+                .hasMessageContaining("clusterId=" + FOREIGN_ID);
+        target.writeVerifiedArchive(1, ArchiveIndex.convertFile(file, 1, FOREIGN_ID, target));
+        assertThat(group.checkFiles(0).problems()).isEmpty();
+    }
+
+    private static ByteBuffer readForeignFile(String clusterId) throws IOException {
+        return openFiles(createGroupWithArchives(clusterId, 1)).readWholeArchive(1);
+    }
+
+    private static SimulatedGroup createGroupWithArchives(String clusterId, int skippedEntryIdCount) {
+        SimulatedGroup group = SimulatedGroup.startGroup(1);
+        group.killReplica(0);
+        group.getDisk(0).wipe();
+        restartReplica(group, clusterId, Feature.OLDEST_LEVEL);
+        for (int index = 0; index < skippedEntryIdCount; index++) {
+            group.createEntryId();
+        }
+        new SimulatedClient(group, 0).takeOver(PAIR_ID).commitEntries(5000);
+        group.world.runFor(SECOND);
+        return group;
+    }
+
+    private static void restartReplica(SimulatedGroup group, String clusterId, int featureLevel) {
+        Catalog catalog = group.catalog.withClusterId(clusterId).withMinFeatureLevel(featureLevel);
+        group.killReplica(0);
+        group.startReplica(catalog.members().get(0), catalog);
+        group.waitUntilReady();
+        group.world.runFor(SECOND);
+    }
+
+    private static void verifyLogOfReplica(SimulatedGroup group) {
+        group.hideFromVerifier(1);
+        group.hideFromVerifier(2);
+        group.verifyLog(PAIR_ID);
+    }
+
+    private static JournalFiles openFiles(SimulatedGroup group) {
+        return new JournalFiles(group.getDisk(0).openDisk(), 0);
+    }
+}
