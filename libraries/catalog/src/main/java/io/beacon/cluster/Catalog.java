@@ -45,7 +45,8 @@ public record Catalog(
         List<Long> disableVersions,
         int minNewPairId,
         int featureLevel,
-        long creationMillis) {
+        long creationMillis,
+        Zones zones) {
     public static final int JOURNAL_GROUP_SIZE = 3;
     public static final int MAX_PAIR_COUNT = 10_000;
     public static final int MAX_MEMBER_COUNT = 1_000;
@@ -69,6 +70,7 @@ public record Catalog(
         disableVersions =
                 Objects.requireNonNullElse(disableVersions, Collections.nCopies(disabledAccountIds.size(), version));
         featureLevel = Math.max(featureLevel, Feature.OLDEST_LEVEL);
+        zones = Objects.requireNonNullElse(zones, Zones.NONE);
     }
 
     /** Creates the catalog of a cluster that has created no key. */
@@ -96,7 +98,8 @@ public record Catalog(
                 Collections.nCopies(disabledAccountIds.size(), version),
                 0,
                 Feature.OLDEST_LEVEL,
-                0);
+                0,
+                Zones.NONE);
     }
 
     public static int getMaxMemberCount(Role role) {
@@ -173,11 +176,16 @@ public record Catalog(
     public Catalog changeMembers(List<Member> removed, List<Member> added) {
         Stream<Member> remaining = members.stream().filter(member -> !removed.contains(member));
         return withMemberChanges(memberChanges.recordChange(removed, added))
+                .withZones(zones.withoutAddedMembers(removed))
                 .withMembers(Stream.concat(remaining, added.stream()).toList());
     }
 
     Catalog withMemberChanges(MemberChanges changes) {
         return copyWith(draft -> draft.memberChanges = changes);
+    }
+
+    public Catalog withZones(Zones newZones) {
+        return copyWith(draft -> draft.zones = newZones);
     }
 
     public Catalog withPairs(List<PairDefinition> newPairs) {
@@ -297,7 +305,7 @@ public record Catalog(
         return getMembers(Role.JOURNAL).subList(group * JOURNAL_GROUP_SIZE, (group + 1) * JOURNAL_GROUP_SIZE);
     }
 
-    /** Returns the feed nodes that store a pair, the preferred one first. Pairs without an assignment take them in turn. */
+    /** Returns the feed nodes that store a pair, the preferred one first. Pairs without an assignment take them in turn, from distinct zones. */
     public List<Member> getFeeds(int pairId) {
         // A relocated cluster may lack an assigned feed until the leader has assigned others.
         List<Member> assigned = feedIndexesByPairId.getOrDefault(pairId, List.of()).stream()
@@ -306,80 +314,14 @@ public record Catalog(
         if (!assigned.isEmpty()) {
             return assigned;
         }
-        List<Member> feeds = getMembers(Role.FEED);
-        List<Member> selected = new ArrayList<>();
-        for (int copy = 0; copy < Math.min(feedCopyCount, feeds.size()); copy++) {
-            selected.add(feeds.get((pairId + copy) % feeds.size()));
-        }
-        return selected;
+        List<Member> feeds = new ArrayList<>(getMembers(Role.FEED));
+        Collections.rotate(feeds, -pairId);
+        return zones.sortDistinctZonesFirst(feeds).subList(0, Math.min(feedCopyCount, feeds.size()));
     }
 
-    private Catalog copyWith(Consumer<Draft> change) {
-        Draft draft = new Draft(this);
+    private Catalog copyWith(Consumer<CatalogDraft> change) {
+        CatalogDraft draft = new CatalogDraft(this);
         change.accept(draft);
         return draft.buildCatalog();
-    }
-
-    /** A mutable copy of the components, so that a method names only those that it changes. */
-    private static final class Draft {
-        long version;
-        List<Member> members;
-        List<PairDefinition> pairs;
-        int feedCopyCount;
-        Map<Integer, List<Integer>> feedIndexesByPairId;
-        List<Integer> revokedSessionIds;
-        List<Integer> disabledAccountIds;
-        KeyState keys;
-        MemberChanges memberChanges;
-        Map<Integer, TradingStatus> tradingStatusesByPairId;
-        String clusterId;
-        SkippedVersions skippedVersions;
-        Map<Integer, Long> statusRevisionsByPairId;
-        List<Long> disableVersions;
-        int minNewPairId;
-
-        int featureLevel;
-        long creationMillis;
-
-        Draft(Catalog source) {
-            version = source.version;
-            members = source.members;
-            pairs = source.pairs;
-            feedCopyCount = source.feedCopyCount;
-            feedIndexesByPairId = source.feedIndexesByPairId;
-            revokedSessionIds = source.revokedSessionIds;
-            disabledAccountIds = source.disabledAccountIds;
-            keys = source.keys;
-            memberChanges = source.memberChanges;
-            tradingStatusesByPairId = source.tradingStatusesByPairId;
-            clusterId = source.clusterId;
-            skippedVersions = source.skippedVersions;
-            statusRevisionsByPairId = source.statusRevisionsByPairId;
-            disableVersions = source.disableVersions;
-            minNewPairId = source.minNewPairId;
-            featureLevel = source.featureLevel;
-            creationMillis = source.creationMillis;
-        }
-
-        Catalog buildCatalog() {
-            return new Catalog(
-                    version,
-                    members,
-                    pairs,
-                    feedCopyCount,
-                    feedIndexesByPairId,
-                    revokedSessionIds,
-                    disabledAccountIds,
-                    keys,
-                    memberChanges,
-                    tradingStatusesByPairId,
-                    clusterId,
-                    skippedVersions,
-                    statusRevisionsByPairId,
-                    disableVersions,
-                    minNewPairId,
-                    featureLevel,
-                    creationMillis);
-        }
     }
 }

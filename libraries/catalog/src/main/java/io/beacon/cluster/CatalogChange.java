@@ -48,7 +48,8 @@ public record CatalogChange(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean loginsSuspended,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer featureLevel,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long creationMillis) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long creationMillis,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Zones zones) {
 
     public CatalogChange {
         disableVersions = requireNonNullElse(disableVersions, Collections.nCopies(disabledAccountIds.size(), version));
@@ -94,7 +95,8 @@ public record CatalogChange(
                 target.minNewPairId(),
                 loginsSuspended,
                 base.featureLevel() == target.featureLevel() ? null : target.featureLevel(),
-                base.creationMillis() == target.creationMillis() ? null : target.creationMillis());
+                base.creationMillis() == target.creationMillis() ? null : target.creationMillis(),
+                base.zones().equals(target.zones()) ? null : target.zones());
     }
 
     public Catalog applyTo(Catalog base) {
@@ -126,7 +128,8 @@ public record CatalogChange(
                 base.disableVersions(),
                 minNewPairId,
                 requireNonNullElse(featureLevel, base.featureLevel()),
-                requireNonNullElse(creationMillis, base.creationMillis()));
+                requireNonNullElse(creationMillis, base.creationMillis()),
+                requireNonNullElse(zones, base.zones()));
         return enabledAccountIds.isEmpty() && disabledAccountIds.isEmpty() ? result : applyAccountChanges(result);
     }
 

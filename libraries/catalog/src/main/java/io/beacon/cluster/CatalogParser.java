@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 /** Validates the members and pairs of a cluster file, and builds version 0 of the catalog from them. */
 final class CatalogParser {
 
-    private static final Pattern ADDRESS = Pattern.compile("(" + Member.HOST_REGEX + ")(?::(\\d{1,5}))?");
+    static final Pattern ADDRESS = Pattern.compile("(" + Member.HOST_REGEX + ")(?::(\\d{1,5}))?");
 
     private final ClusterDocument document;
     private final String sourceName;
@@ -52,6 +52,7 @@ final class CatalogParser {
         }
         requireRange("pairs", pairs.size() - 1, 1, MAX_PAIR_COUNT);
         return new Catalog(0, List.copyOf(members), List.copyOf(pairs), document.feedCopyCount, List.of(), List.of())
+                .withZones(new ZonesParser(sourceName).parseZones(document.zones, members))
                 .withMemberChanges(new MemberChanges(listRestoredReplicas(), List.of()));
     }
 

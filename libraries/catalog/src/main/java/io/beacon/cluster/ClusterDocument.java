@@ -71,6 +71,7 @@ final class ClusterDocument {
     public JsonNode spares = IntNode.valueOf(1);
     public JsonNode gateways = IntNode.valueOf(1);
 
+    public @Nullable JsonNode zones;
     public int feedCopyCount = 2;
     public JsonNode pairs = IntNode.valueOf(4);
     public Map<String, JsonNode> settings = Map.of();

@@ -33,7 +33,7 @@ public record Member(Role role, int index, String host, int port, boolean spare)
                 && Math.abs(port - otherPort) < PORT_COUNT;
     }
 
-    private static String normalizeHost(String name) {
+    static String normalizeHost(String name) {
         return name.equalsIgnoreCase("localhost") ? FreePorts.LOOPBACK_HOST : name;
     }
 

@@ -44,6 +44,7 @@ public final class MemberNumbering {
                 .filter(member -> isIdentifiedByAddress(member) && !presentRoles.contains(member.role()))
                 .toList();
         return file.withMemberChanges(stored.memberChanges())
+                .withZones(file.zones().isConfigured() ? stored.zones().withRulesOf(file.zones()) : stored.zones())
                 .withMembers(combineMembers(List.of(
                         lastOfRole,
                         streamAddedMembers(stored).toList(),
@@ -80,6 +81,7 @@ public final class MemberNumbering {
                 .filter(replica -> replica.index() / Catalog.JOURNAL_GROUP_SIZE <= lastGroup)
                 .toList();
         return stored.withMemberChanges(file.memberChanges())
+                .withZones(file.zones())
                 .withMembers(combineMembers(List.of(replicas, file.members())));
     }
 

@@ -47,11 +47,11 @@ class MembershipTest {
 
     @Test
     void shouldNotCountAReplacedProcessAsItsSuccessor() {
-        cluster.completeRequest(admin -> admin.replaceMember("journal-2", new Address("new-journal-2", 9_000)));
+        cluster.completeRequest(admin -> admin.replaceMember("journal-2", new Address("new-journal-2", 9_000), null));
         cluster.runMillis(1_000);
 
         assertThatThrownBy(() -> cluster.completeRequest(
-                        admin -> admin.replaceMember("journal-1", new Address("new-journal-1", 9_000))))
+                        admin -> admin.replaceMember("journal-1", new Address("new-journal-1", 9_000), null)))
                 .hasMessageContaining("journal-2 is not running");
     }
 
@@ -59,7 +59,7 @@ class MembershipTest {
     void shouldElectALeaderAfterAReplicaHasMissedAReplacement() {
         Catalog previous = cluster.gatewayShards.get(0).getCatalog();
         Member replacement = cluster.completeRequest(
-                        admin -> admin.replaceMember("journal-0", new Address("new-journal-0", 9_000)))
+                        admin -> admin.replaceMember("journal-0", new Address("new-journal-0", 9_000), null))
                 .members()
                 .get(0);
         cluster.getProcess("journal-0").kill();

@@ -17,7 +17,7 @@ class ReplacedProcessTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void shouldNeverCountAsItsSuccessor(boolean reconnected) {
-        cluster.completeRequest(admin -> admin.replaceMember("journal-2", new Address("new-journal-2", 9_000)));
+        cluster.completeRequest(admin -> admin.replaceMember("journal-2", new Address("new-journal-2", 9_000), null));
         cluster.runMillis(1_000);
         if (reconnected) {
             cluster.restartMembers(Role.COORDINATOR);
@@ -26,18 +26,18 @@ class ReplacedProcessTest {
 
         assertThat(cluster.getStatus().problems()).contains("journal-2: has not connected");
         assertThatThrownBy(() -> cluster.completeRequest(
-                        admin -> admin.replaceMember("journal-1", new Address("new-journal-1", 9_000))))
+                        admin -> admin.replaceMember("journal-1", new Address("new-journal-1", 9_000), null)))
                 .hasMessageContaining("journal-2 is not running");
     }
 
     @Test
     void shouldNotCountWhileItsReplacementIsBeingCommitted() {
         CompletableFuture<?> first =
-                cluster.callAdmin(admin -> admin.replaceMember("journal-2", new Address("new-journal-2", 9_000)));
+                cluster.callAdmin(admin -> admin.replaceMember("journal-2", new Address("new-journal-2", 9_000), null));
 
         assertThat(first).isNotDone();
         assertThatThrownBy(() -> cluster.completeRequest(
-                        admin -> admin.replaceMember("journal-1", new Address("new-journal-1", 9_000))))
+                        admin -> admin.replaceMember("journal-1", new Address("new-journal-1", 9_000), null)))
                 .hasMessageContaining("journal-2 is not running");
     }
 }

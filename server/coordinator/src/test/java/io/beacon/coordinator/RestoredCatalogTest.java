@@ -174,7 +174,7 @@ class RestoredCatalogTest {
         startOtherMembers();
         cluster.runMillis(3_000);
         Member replacement = cluster.completeRequest(
-                        admin -> admin.replaceMember("journal-1", new Address("replacement", 9_000)))
+                        admin -> admin.replaceMember("journal-1", new Address("replacement", 9_000), null))
                 .members()
                 .get(0);
 

@@ -7,6 +7,7 @@ import io.beacon.coordinator.admin.AdminMessages.MemberList;
 import io.beacon.runtime.Address;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,9 +41,17 @@ final class MemberCommand {
                             converter = AddressConverter.class,
                             description = "The first of each member's 8 ports.")
                     List<Address> addresses,
-            @Option(names = "--spare", description = "Reserve the partitions for hot pairs.") boolean spare) {
+            @Option(names = "--spare", description = "Reserve the partitions for hot pairs.") boolean spare,
+            @Option(
+                            names = "--zone",
+                            split = ",",
+                            paramLabel = "ZONE",
+                            description =
+                                    "The zone of all new members, or one for each address. Default: as the cluster file's zones say.")
+                    @Nullable
+                    List<String> zones) {
         return options.runRequest(
-                client -> client.addMembers(new AddMembersRequest(role, addresses, spare)),
+                client -> client.addMembers(new AddMembersRequest(role, addresses, spare, zones)),
                 added -> added.members().stream()
                         .map(MemberCommand::formatAddedMember)
                         .collect(Collectors.joining("\n")));
@@ -58,9 +67,15 @@ final class MemberCommand {
                             paramLabel = "HOST:PORT",
                             converter = AddressConverter.class,
                             description = "The first of its 8 ports.")
-                    Address address) {
+                    Address address,
+            @Option(
+                            names = "--zone",
+                            paramLabel = "ZONE",
+                            description = "The zone of the new address. Default: as the cluster file's zones say.")
+                    @Nullable
+                    String zone) {
         return options.runRequest(
-                client -> client.replaceMember(name, address),
+                client -> client.replaceMember(name, address, zone),
                 added -> formatAddedMember(added.members().get(0)));
     }
 

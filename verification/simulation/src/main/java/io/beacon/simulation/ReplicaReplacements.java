@@ -46,12 +46,13 @@ final class ReplicaReplacements {
             if (catalog != null && catalog.members().contains(successor)) {
                 return null;
             }
-            cluster.callAdmin(admin -> admin.replaceMember(successor.getName(), successor.getInternalAddress()));
+            cluster.callAdmin(admin -> admin.replaceMember(successor.getName(), successor.getInternalAddress(), null));
             return "it is not committed";
         });
         cluster.world.runFor(choices.drawNanos(MILLISECOND, SECOND));
         Member peer = choices.pickElement(listPeers(successor));
-        if (cluster.callAdmin(admin -> admin.replaceMember(peer.getName(), replaced.getInternalAddress())) != null) {
+        if (cluster.callAdmin(admin -> admin.replaceMember(peer.getName(), replaced.getInternalAddress(), null))
+                != null) {
             throw new Violation(
                     peer.getName() + " was replaced before the successor of " + replaced.getName() + " ran");
         }

@@ -233,8 +233,13 @@ public final class AdminClient {
     }
 
     public MemberList replaceMember(String name, Address address) {
+        return replaceMember(name, address, null);
+    }
+
+    /** Without zone, the cluster file's zones decide. */
+    public MemberList replaceMember(String name, Address address, @Nullable String zone) {
         return transport.callLeader(
-                "POST", "/v1/members/replace", new ReplaceMemberRequest(name, address), MemberList.class);
+                "POST", "/v1/members/replace", new ReplaceMemberRequest(name, address, zone), MemberList.class);
     }
 
     /** Returns once the setting is stored; the pairs move afterwards. */

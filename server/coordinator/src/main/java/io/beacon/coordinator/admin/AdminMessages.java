@@ -1,5 +1,6 @@
 package io.beacon.coordinator.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -29,14 +30,27 @@ public final class AdminMessages {
 
     public record AddPartitionRequest(@Nullable String host, int port, boolean spare) {}
 
-    /** Each address is the first of a member's ports. */
+    /** Each address is the first of a member's ports. zones has one name for all addresses, or one for each. */
     public record AddMembersRequest(
-            @Nullable Role role, @Nullable List<Address> addresses, boolean spare) {}
+            @Nullable Role role,
+            @Nullable List<Address> addresses,
+            boolean spare,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+            List<String> zones) {
+        public AddMembersRequest(Role role, List<Address> addresses, boolean spare) {
+            this(role, addresses, spare, null);
+        }
+    }
 
     public record RemoveMemberRequest(@Nullable String name) {}
 
     public record ReplaceMemberRequest(
-            @Nullable String name, @Nullable Address address) {}
+            @Nullable String name,
+            @Nullable Address address,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String zone) {}
 
     public record MemberList(List<Member> members) {}
 

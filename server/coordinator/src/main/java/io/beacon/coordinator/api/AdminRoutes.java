@@ -75,7 +75,9 @@ final class AdminRoutes {
                     case "POST /v1/members/replace" -> {
                         ReplaceMemberRequest request = parseBody(body, ReplaceMemberRequest.class);
                         yield admin.replaceMember(
-                                requireKey(request.name(), "name"), requireKey(request.address(), "address"));
+                                requireKey(request.name(), "name"),
+                                requireKey(request.address(), "address"),
+                                request.zone());
                     }
                     case "POST /v1/partitions" -> admin.addPartition(parseBody(body, AddPartitionRequest.class));
                     case "POST /v1/partitions/{id}/drain" -> admin.setDraining(shortId, true);

@@ -296,8 +296,8 @@ public final class AdminService {
         return changeMembers(catalog -> Membership.addMembers(catalog, request));
     }
 
-    public CompletableFuture<MemberList> replaceMember(String name, Address address) {
-        return changeMembers(catalog -> Membership.replaceMember(catalog, name, address, this::isFullyReady));
+    public CompletableFuture<MemberList> replaceMember(String name, Address address, @Nullable String zone) {
+        return changeMembers(catalog -> Membership.replaceMember(catalog, name, address, zone, this::isFullyReady));
     }
 
     public CompletableFuture<Acknowledgement> removeMember(String name) {

@@ -49,6 +49,12 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
                         : isInUse.test(member))
                 .toList();
         Catalog merged = stored.withMembers(retained).withMembersOf(file).withPairs(pairs);
+        String zoneViolation = file.zones().findViolation(merged.members());
+        if (zoneViolation == null) {
+            merged = merged.withZones(file.zones());
+        } else {
+            conflicts.add(CONFLICT_PREFIX + "zones: " + zoneViolation);
+        }
         return new ClusterFileChanges(
                 FeedAssignment.assignFeeds(merged.withFeeds(file.feedCopyCount(), Map.of()), stored), conflicts);
     }

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Decides which feeds store each pair. A pair leaves a feed only if that is removed, or if feed_copy_count changes. */
+/** Decides which feeds store each pair. A pair leaves a feed only if that is removed, if another of its feeds is in the same zone, or if feed_copy_count changes. */
 public final class FeedAssignment {
     private FeedAssignment() {}
 
@@ -24,14 +24,16 @@ public final class FeedAssignment {
         for (PairDefinition pair : target.pairs()) {
             List<Member> previousFeeds =
                     previousPairIds.contains(pair.pairId()) ? previous.getFeeds(pair.pairId()) : List.of();
-            List<Integer> kept = previousFeeds.stream()
-                    .map(Member::index)
-                    .filter(index -> target.findMember(Role.FEED, index) != null)
+            List<Member> kept = previousFeeds.stream()
+                    .flatMap(feed -> Stream.ofNullable(target.findMember(Role.FEED, feed.index())))
+                    .toList();
+            List<Member> candidates = Stream.concat(kept.stream(), listDefaultFeeds(target, pair.pairId()).stream())
+                    .distinct()
                     .toList();
             assignments.put(
                     pair.pairId(),
-                    Stream.concat(kept.stream(), streamDefaultFeeds(target, pair.pairId()))
-                            .distinct()
+                    target.zones().sortDistinctZonesFirst(candidates).stream()
+                            .map(Member::index)
                             .limit(copyCount == previous.feedCopyCount() ? Math.max(copyCount, kept.size()) : copyCount)
                             .toList());
         }
@@ -43,15 +45,15 @@ public final class FeedAssignment {
         Map<Integer, List<Integer>> assignments =
                 new TreeMap<>(assignFeeds(target, previous).feedIndexesByPairId());
         assignments.replaceAll((pairId, indexes) -> {
-            Stream<Integer> added =
-                    streamDefaultFeeds(target, pairId).filter(index -> previous.findMember(Role.FEED, index) == null);
+            Stream<Integer> added = listDefaultFeeds(target, pairId).stream()
+                    .map(Member::index)
+                    .filter(index -> previous.findMember(Role.FEED, index) == null);
             return Stream.concat(indexes.stream(), added).distinct().toList();
         });
         return target.withFeeds(target.feedCopyCount(), assignments);
     }
 
-    private static Stream<Integer> streamDefaultFeeds(Catalog catalog, int pairId) {
-        return catalog.withFeeds(catalog.feedCopyCount(), Map.of()).getFeeds(pairId).stream()
-                .map(Member::index);
+    private static List<Member> listDefaultFeeds(Catalog catalog, int pairId) {
+        return catalog.withFeeds(catalog.feedCopyCount(), Map.of()).getFeeds(pairId);
     }
 }

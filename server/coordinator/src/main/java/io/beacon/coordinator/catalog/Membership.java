@@ -5,13 +5,16 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberChanges;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.Zones;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.runtime.Address;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the requests that add, remove or replace members. Each method returns the changed catalog, or throws AdminException. */
@@ -28,13 +31,22 @@ public final class Membership {
         if (request.spare() && role != Role.PARTITION) {
             throw createInvalidRequest("only a partition can be a spare: role=" + role.getLabel());
         }
-        return switch (role) {
-            case GATEWAY, PARTITION -> appendMembers(catalog, role, addresses, request.spare());
-            case FEED -> FeedAssignment.addCopiesOnNewFeeds(appendMembers(catalog, role, addresses, false), catalog);
-            case JOURNAL -> addJournalGroup(catalog, addresses);
-            default ->
-                throw createInvalidRequest("only the cluster file can add a member with role=" + role.getLabel());
-        };
+        List<String> zones = Objects.requireNonNullElse(request.zones(), List.of());
+        if (zones.size() > 1 && zones.size() != addresses.size()) {
+            throw createInvalidRequest("expected one zone, or one for each address: zoneCount=" + zones.size()
+                    + ", addressCount=" + addresses.size());
+        }
+        Catalog changed =
+                switch (role) {
+                    case GATEWAY, PARTITION, FEED -> appendMembers(catalog, role, addresses, request.spare());
+
+                    case JOURNAL -> addJournalGroup(catalog, addresses);
+                    default ->
+                        throw createInvalidRequest(
+                                "only the cluster file can add a member with role=" + role.getLabel());
+                };
+        changed = assignZones(changed, addresses, zones);
+        return role == Role.FEED ? FeedAssignment.addCopiesOnNewFeeds(changed, catalog) : changed;
     }
 
     public static Catalog removeMember(Catalog catalog, String name, Predicate<Member> isRunning) {
@@ -69,7 +81,8 @@ public final class Membership {
         return changed;
     }
 
-    public static Catalog replaceMember(Catalog catalog, String name, Address address, Predicate<Member> isReady) {
+    public static Catalog replaceMember(
+            Catalog catalog, String name, Address address, @Nullable String zone, Predicate<Member> isReady) {
         Member member = requireMember(catalog, name);
         if (member.role() != Role.JOURNAL) {
             throw createInvalidRequest("only a journal replica is replaced; add another member, and remove " + name);
@@ -83,7 +96,61 @@ public final class Membership {
                         "a replacement needs both peers, and " + peer.getName() + " is not running or not ready");
             }
         }
-        return catalog.changeMembers(List.of(member), List.of(createReplica(member.index(), address)));
+        return assignZones(
+                catalog.changeMembers(List.of(member), List.of(createReplica(member.index(), address))),
+                List.of(address),
+                Stream.ofNullable(zone).toList());
+    }
+
+    /** Records the zone of the member at each of addresses. Without requestedZones, the cluster file's rules decide. */
+    private static Catalog assignZones(Catalog catalog, List<Address> addresses, List<String> requestedZones) {
+        Zones zones = catalog.zones();
+        if (!zones.isConfigured()) {
+            if (!requestedZones.isEmpty()) {
+                throw createInvalidRequest("the cluster has no zones; first add the key zones to the cluster file");
+            }
+            return catalog;
+        }
+        for (int index = 0; index < addresses.size(); index++) {
+            Address address = addresses.get(index);
+            Member member = catalog.members().stream()
+                    .filter(candidate -> candidate.overlapsPorts(address.host(), address.port()))
+                    .findAny()
+                    .orElseThrow();
+            String zone = requestedZones.isEmpty()
+                    ? zones.getZone(member)
+                    : requireZone(catalog, requestedZones.get(index % requestedZones.size()));
+            if (zone.equals(Zones.NO_ZONE)) {
+                throw createInvalidRequest(
+                        "the member needs a zone, because the cluster file's zones omit its host: host=" + member.host()
+                                + ", zones=" + zones.listConfiguredNames());
+            }
+            String hostZone = zones.count() > 0 ? Zones.NO_ZONE : zones.getZone(member);
+            if (!hostZone.equals(Zones.NO_ZONE) && !hostZone.equals(zone)) {
+                throw createInvalidRequest(
+                        "the cluster file has host " + member.host() + " in zone " + hostZone + ": zone=" + zone);
+            }
+            zones = zones.withAddedMember(member, zone);
+        }
+        String violation = zones.findViolation(catalog.getMembers(Role.JOURNAL));
+        if (violation != null) {
+            throw new AdminException(Kind.CONFLICT, violation);
+        }
+        return catalog.withZones(zones);
+    }
+
+    /** Returns the configured zone that an operator's text names. Case matters only if two names differ in nothing else. */
+    public static String requireZone(Catalog catalog, @Nullable String text) {
+        List<String> names = catalog.zones().listConfiguredNames();
+        String name = Objects.requireNonNullElse(text, "").strip();
+        return names.contains(name)
+                ? name
+                : names.stream()
+                        .filter(name::equalsIgnoreCase)
+                        .findFirst()
+                        .orElseThrow(() -> new AdminException(
+                                Kind.NOT_FOUND,
+                                "unknown zone=" + text + "; the cluster file's key zones defines " + names));
     }
 
     private static Catalog addJournalGroup(Catalog catalog, List<Address> addresses) {
