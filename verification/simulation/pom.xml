@@ -9,6 +9,11 @@
   </parent>
   <artifactId>beacon-simulation</artifactId>
   <description>Deterministic whole-cluster simulation.</description>
+  <properties>
+    <!-- One test JVM for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.beacon</groupId>

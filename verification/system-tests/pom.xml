@@ -33,6 +33,9 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <!-- One test class, and therefore one cluster, for every ten cores. A JVM's exit releases its port ranges. -->
+          <forkCount>0.1C</forkCount>
+          <reuseForks>false</reuseForks>
           <systemPropertyVariables>
             <!-- A timeout then also ends a test that waits in CompletableFuture.join or a stream read. -->
             <junit.jupiter.execution.timeout.thread.mode.default>SEPARATE_THREAD</junit.jupiter.execution.timeout.thread.mode.default>
