@@ -66,3 +66,23 @@ That rule moved a session when one probe of another gateway was four times faste
 gateway is saturated, it caused 10,250 moves in 16 s, which only added traffic. A move now needs a ratio of ten in three
 successive probes of the same gateway. With that, 548 of 750 sessions left the restricted gateway within 7 s, and the p99
 was then 45 to 100 ms.
+
+## A standby connection
+
+A paused gateway, or one whose zone is cut off, closes no socket. The client's timeouts of 200 and 800 ms were therefore the lower bound of a
+zone's failover. A plain timeout of 100 ms was rejected above, because the client cannot tell its own pause or network from the gateway's.
+
+| Option | Result |
+|---|---|
+| A second connection for every session | Not built. It doubles the descriptors of a process with thousands of sessions, to save each one handshake. |
+| The cluster tells clients that a gateway has failed | Not built. It needs the second connection too, and a coordinator on the path of a failover. |
+| **One standby for each gateway that a client thread uses (`GatewayMonitor`)** | Chosen. A client with one session logs in on it. Others use it as a control measurement and as the destination. |
+
+The monitor sends a heartbeat after 20 to 40 ms without a frame on any of the gateway's connections. It moves the sessions once that has waited for 80 ms, and the
+standby has responded twice meanwhile. The timeout is three times the longest recent delay, and each failover raises it. It starts at 300 ms, because a new
+client has seen no delay yet. Sessions with cancel-on-disconnect keep the long timeout, since a needless move would cancel their orders.
+
+`ClientFailoverTest` bounds the longest response across a pause at 200 ms of simulated time.
+
+The three probes that confirm a slow gateway took 3 s only because each result was cached for 1 s. With 200 ms, and 500 ms of slow heartbeats instead of 700, a session
+leaves within 2 s. The ratio of ten is unchanged.

@@ -257,6 +257,7 @@
     <field name="attemptNumber" id="10" type="int32"/>
     <!-- The block may also end before this one. It declares that cursors names the pair of every unresolved command. -->
     <field name="completeCursors" id="11" type="BooleanType"/>
+    <field name="requestsGatewayInfo" id="20" type="BooleanType"/>
     <group name="cursors" id="5">
       <field name="pairId" id="6" type="int32"/>
       <field name="sequence" id="7" type="int64"/>
@@ -297,6 +298,17 @@
 
   <!-- Client to gateway, at any time. A gateway that reaches every pair's owner responds with the same message. -->
   <sbe:message name="ReadinessCheck" id="9">
+  </sbe:message>
+
+  <!-- Client to gateway, before Login: keeps the connection open for a later Login. The response is GatewayInfo. -->
+  <sbe:message name="Standby" id="40">
+    <data name="apiKey" id="1" type="varString"/>
+  </sbe:message>
+
+  <!-- Gateway to client: the response to Standby, and to a Login with requestsGatewayInfo. -->
+  <sbe:message name="GatewayInfo" id="41">
+    <!-- Empty in a cluster without zones. -->
+    <data name="zone" id="1" type="varString"/>
   </sbe:message>
 
   <!-- Client to gateway or feed, after login. -->

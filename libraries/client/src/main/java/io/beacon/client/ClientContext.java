@@ -9,6 +9,7 @@ import io.beacon.protocol.codec.MassCancelEncoder;
 import io.beacon.protocol.codec.NewOrderEncoder;
 import io.beacon.protocol.codec.RefusalDecoder;
 import io.beacon.protocol.codec.ReplaceOrderEncoder;
+import io.beacon.runtime.AdaptiveTimeout;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
@@ -43,6 +44,8 @@ public final class ClientContext {
     final ClientSettings settings;
     final Connector connector;
     final RunClock clock;
+    /** The timeout of every {@link GatewayMonitor}. */
+    final AdaptiveTimeout silenceTimeout;
 
     /** False with a connector to another protocol, which has no ReadinessCheck. */
     final boolean supportsProbes;
@@ -63,6 +66,8 @@ public final class ClientContext {
     private final List<FailoverLink> links = new ArrayList<>();
     private final Map<Address, GatewayProbe> probesByAddress = new LinkedHashMap<>();
     private final Map<Address, Long> minRoundTripNanosByAddress = new HashMap<>();
+    private final Map<Address, GatewayMonitor> monitorsByAddress = new LinkedHashMap<>();
+    private final Map<Address, String> zonesByAddress = new HashMap<>();
     private final Runnable sliceTask = this::runSlice;
     private int nextLinkIndex;
     private boolean hasClosedLink;
@@ -88,6 +93,29 @@ public final class ClientContext {
         this.environment = environment;
         this.settings = settings;
         clock = new RunClock(environment, 2 * TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
+        long heartbeatTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(settings.heartbeatTimeoutMillis());
+        silenceTimeout = new AdaptiveTimeout(clock, 3, heartbeatTimeoutNanos / 10, heartbeatTimeoutNanos);
+        // The gateways' usual delays are not known yet.
+        silenceTimeout.recordDelay(heartbeatTimeoutNanos / 8);
+    }
+
+    /** Returns the monitor of link's gateway, or starts one. */
+    GatewayMonitor getMonitor(FailoverLink link, String apiKey) {
+        return monitorsByAddress.computeIfAbsent(link.getAddress(), key -> new GatewayMonitor(this, link, apiKey));
+    }
+
+    void removeMonitor(Address address) {
+        monitorsByAddress.remove(address);
+    }
+
+    void recordZone(Address address, String zone) {
+        zonesByAddress.put(address, zone);
+    }
+
+    /** Returns false if either gateway has no zone, or has not reported it. */
+    boolean isSameZone(Address first, Address second) {
+        String zone = zonesByAddress.getOrDefault(first, "");
+        return !zone.isEmpty() && zone.equals(zonesByAddress.get(second));
     }
 
     /** Returns the recent probe of a gateway, or starts one. */
@@ -150,6 +178,7 @@ public final class ClientContext {
                 links.removeIf(FailoverLink::isClosed);
             }
             nextLinkIndex = 0;
+            monitorsByAddress.values().forEach(monitor -> monitor.getStandby().onTick());
         }
         timerScheduled = false;
         if (!links.isEmpty() || !probesByAddress.isEmpty()) {

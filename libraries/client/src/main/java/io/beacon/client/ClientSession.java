@@ -6,6 +6,7 @@ import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.GatewayInfoDecoder;
 import io.beacon.protocol.codec.ListPairsEncoder;
 import io.beacon.protocol.codec.LoginAcceptedDecoder;
 import io.beacon.protocol.codec.LoginEncoder;
@@ -49,6 +50,8 @@ public final class ClientSession {
     private int maxUnresolvedCount;
     private long replaySinceNanos;
     private boolean loggedIn;
+    /** Whether the current connection's gateway has sent GatewayInfo, and so accepts standby connections. */
+    private boolean hasGatewayInfo;
 
     private int instanceId;
 
@@ -235,7 +238,8 @@ public final class ClientSession {
                 .unresolvedCount(unresolved.getCount())
                 .instanceId(instanceId)
                 .attemptNumber(++attemptNumber)
-                .completeCursors(BooleanType.TRUE);
+                .completeCursors(BooleanType.TRUE)
+                .requestsGatewayInfo(BooleanType.TRUE);
         LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
         cursors.forEach((pairId, sequence) -> group.next()
                 .pairId(pairId)
@@ -259,6 +263,9 @@ public final class ClientSession {
         loggedIn = true;
         link.recordProgress();
         selector.onLogin();
+        if (hasGatewayInfo) {
+            link.startMonitoring(apiKey, !cancelOnDisconnect);
+        }
         listener.onLogin(login.sbeRewind());
     }
 
@@ -326,6 +333,7 @@ public final class ClientSession {
     private final class LinkEvents implements FailoverLink.Owner {
         @Override
         public void onConnected() {
+            hasGatewayInfo = false;
             sendLogin();
         }
 
@@ -339,6 +347,13 @@ public final class ClientSession {
                     onLoginAccepted(Messages.wrapMessage(new LoginAcceptedDecoder(), buffer, offset));
                 case PairListDecoder.TEMPLATE_ID ->
                     listener.onPairList(Messages.wrapMessage(new PairListDecoder(), buffer, offset));
+                case GatewayInfoDecoder.TEMPLATE_ID -> {
+                    hasGatewayInfo = true;
+                    context.recordZone(
+                            link.getAddress(),
+                            Messages.wrapMessage(new GatewayInfoDecoder(), buffer, offset)
+                                    .zone());
+                }
                 default -> {
                     // A later protocol version may add messages.
                 }

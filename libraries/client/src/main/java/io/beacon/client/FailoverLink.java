@@ -63,6 +63,7 @@ final class FailoverLink {
     private final List<Address> rejectingAddresses = new ArrayList<>();
     private @Nullable Attempt attempt;
     private @Nullable Connection connection;
+    private @Nullable GatewayMonitor monitor;
     private int addressIndex;
 
     private long reconnectDelayNanos = MIN_RECONNECT_DELAY_NANOS;
@@ -138,6 +139,46 @@ final class FailoverLink {
         owner.onConnectionLost(cause);
     }
 
+    /** Adds the open connection to its gateway's {@link GatewayMonitor}, until it ends. */
+    void startMonitoring(String apiKey, boolean movesEnabled) {
+        if (addresses.size() > 1) {
+            monitor = context.getMonitor(this, apiKey);
+            monitor.addLink(this, movesEnabled);
+        }
+    }
+
+    boolean isWaitingForFrame() {
+        return !readPaused && owner.isWaiting();
+    }
+
+    /** Moves a monitored connection to the standby's gateway at once. Returns false, with no effect, if there is no standby. */
+    boolean failOverToStandby(String cause) {
+        GatewayMonitor previousMonitor = monitor;
+        Address address =
+                previousMonitor == null ? null : previousMonitor.getStandby().getAddress();
+        if (previousMonitor == null || address == null || !addresses.contains(address)) {
+            return false;
+        }
+        if (!previousMonitor.canTransferStandby(this)) {
+            moveTo(addresses.indexOf(address), cause);
+            return true;
+        }
+        monitor = null;
+        previousMonitor.removeLink(this);
+        abandonAttempt();
+        addressIndex = addresses.indexOf(address);
+        previousMonitor.getStandby().transferTo(startAttempt());
+        previousMonitor.closeIfUnused();
+        owner.onConnectionLost(cause);
+        return true;
+    }
+
+    private void onServerFailure(String cause) {
+        if (!failOverToStandby(cause)) {
+            failOver(cause);
+        }
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -146,6 +187,9 @@ final class FailoverLink {
     void sendMessage() {
         if (connection != null) {
             millisSinceSend = 0;
+            if (monitor != null) {
+                monitor.recordSend(this);
+            }
             connection.send(context.message.getBuffer(), context.message.getLength());
         }
     }
@@ -215,7 +259,7 @@ final class FailoverLink {
                 if (connection == null) {
                     attemptTimeoutCount = Math.min(attemptTimeoutCount + 1, MAX_TIMEOUT_DOUBLING_COUNT);
                 }
-                failOver("no frame from " + getAddress() + " for " + silentMillis + " ms");
+                onServerFailure("no frame from " + getAddress() + " for " + silentMillis + " ms");
             }
         } else if (silentMillis >= (waiting ? settings.waitingHeartbeatMillis() : idleHeartbeatMillis)) {
             sendHeartbeat();
@@ -250,19 +294,28 @@ final class FailoverLink {
 
     private void connect() {
         if (!closed) {
-            attempt = new Attempt();
-            roundTrips = new PeerLiveness(context.clock);
-            roundTrips.recordRequest();
-            silentMillis = 0;
-            stalledMillis = 0;
-            awaitAnswer();
-            context.connector.connect(getAddress(), attempt);
+            context.connector.connect(getAddress(), startAttempt());
         }
+    }
+
+    private Attempt startAttempt() {
+        attempt = new Attempt();
+        roundTrips = new PeerLiveness(context.clock);
+        roundTrips.recordRequest();
+        silentMillis = 0;
+        stalledMillis = 0;
+        awaitAnswer();
+        return attempt;
     }
 
     private void abandonAttempt() {
         attempt = null;
         readPaused = false;
+        if (monitor != null) {
+            monitor.removeLink(this);
+            monitor.closeIfUnused();
+            monitor = null;
+        }
         if (connection != null) {
             connection.close();
             connection = null;
@@ -293,6 +346,9 @@ final class FailoverLink {
             }
             recordAnswer();
             everAnswered = true;
+            if (monitor != null) {
+                monitor.recordFrame();
+            }
             int templateId = Messages.getTemplateId(buffer, offset);
             if (templateId == DisconnectDecoder.TEMPLATE_ID) {
                 DisconnectDecoder disconnect = Messages.wrapMessage(new DisconnectDecoder(), buffer, offset);
@@ -311,7 +367,7 @@ final class FailoverLink {
         @Override
         public void onClose(Connection source) {
             if (attempt == this) {
-                failOver("the connection to " + getAddress() + " closed");
+                onServerFailure("the connection to " + getAddress() + " closed");
             }
         }
 

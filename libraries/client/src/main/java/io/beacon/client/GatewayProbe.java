@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** One ReadinessCheck on a new connection. The sessions of a context share it until it expires. */
 final class GatewayProbe implements ConnectionHandler {
     private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** How long a response stays valid. */
+    private static final long RESULT_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final ClientContext context;
     private final long startNanos;
@@ -39,7 +41,8 @@ final class GatewayProbe implements ConnectionHandler {
 
     /** Runs at each tick. Returns true once the probe has expired. */
     boolean checkExpiry(long nowNanos) {
-        expired = nowNanos - startNanos >= LIFETIME_NANOS;
+        expired = nowNanos - startNanos >= LIFETIME_NANOS
+                || (isReady() && nowNanos - readyNanos >= RESULT_LIFETIME_NANOS);
         if (expired && connection != null) {
             connection.close();
         }

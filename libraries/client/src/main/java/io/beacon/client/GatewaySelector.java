@@ -20,7 +20,7 @@ final class GatewaySelector {
     private static final int MIN_MEASUREMENT_MILLIS = 300;
 
     /** How long heartbeats must stay slow before the session compares gateways. */
-    private static final int SLOW_CONFIRMATION_MILLIS = 700;
+    private static final int SLOW_CONFIRMATION_MILLIS = 500;
 
     /** Saturated gateways differ by less, and moving sessions among them only adds load. */
     private static final int MIN_SPEED_RATIO = 10;

@@ -1,7 +1,6 @@
 package io.beacon.client;
 
 import static io.beacon.protocol.RequestSequences.createRequestSequence;
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,7 +24,6 @@ import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
@@ -34,7 +32,6 @@ import java.util.Random;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One session sends a command every 70 ms to one of three gateways. Times are simulated. */
 class GatewaySelectorTest {
@@ -67,23 +64,21 @@ class GatewaySelectorTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a move needs three successive probes", withExceptions = BrokenPromiseException.class)
     void shouldLeaveASlowGatewayInAboutTwoSeconds() {
         startSession(false);
         first.responseMillis = 150;
         second.ready = false;
         runForMillis(1800);
 
-        checkPromise(loginGateways.size() == 2, "loginCount=" + loginGateways.size());
+        assertThat(loginGateways).hasSize(2);
     }
 
     @Test
-    @ExpectedToFail(value = "a move needs three successive probes", withExceptions = BrokenPromiseException.class)
     void shouldLeaveAnIntermittentlySlowGatewayInAboutTwoSeconds() {
         startSession(false);
         alternateHeartbeatDelay(7);
 
-        checkPromise(loginGateways.size() == 2, "loginCount=" + loginGateways.size());
+        assertThat(loginGateways).hasSize(2);
     }
 
     private void alternateHeartbeatDelay(int stepCount) {

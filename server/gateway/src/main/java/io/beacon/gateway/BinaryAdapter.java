@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.RefusalReason;
@@ -18,6 +19,7 @@ final class BinaryAdapter {
     private final SessionManager sessionManager;
     private final BinaryDecoder decoder = new BinaryDecoder();
     private final BinaryEncoder encoder = new BinaryEncoder();
+    private String zone = "";
 
     BinaryAdapter(SessionManager sessionManager) {
         this.sessionManager = sessionManager;
@@ -65,6 +67,7 @@ final class BinaryAdapter {
         private final Session session;
         private long replaySinceNanos;
         private boolean sendsCursorTimestamps;
+        private boolean standby;
 
         Client(Connection connection) {
             this.connection = connection;
@@ -105,6 +108,38 @@ final class BinaryAdapter {
             } else {
                 session.disconnect(DisconnectReason.UNAVAILABLE, reason);
             }
+        }
+
+        /** The connection is not admitted, so the gateway closes it first at its connection limit. */
+        @Override
+        public void onStandby(String apiKey) {
+            AccessControl access = sessionManager.getAccessControl();
+            ApiKeys.Identity identity = access.authenticateKey(apiKey);
+            String notReadyReason = standby ? null : sessionManager.getRouter().getNotReadyReason();
+            if (session.isAuthenticated()) {
+                session.disconnect(DisconnectReason.PROTOCOL_ERROR, "Standby after Login");
+            } else if (identity == null || identity.readOnly() || access.isSessionRevoked(identity.sessionId())) {
+                // The client may have sent Login already, and must then retry it for the final reason.
+                session.disconnect(DisconnectReason.UNAVAILABLE, "apiKey cannot log in on this gateway");
+            } else if (notReadyReason != null) {
+                session.disconnect(DisconnectReason.UNAVAILABLE, notReadyReason);
+            } else if (!session.isClosed()) {
+                standby = true;
+                session.recordLoginProgress();
+                sendGatewayInfo();
+            }
+        }
+
+        @Override
+        public void onGatewayInfoRequest() {
+            if (session.isAuthenticated()) {
+                sendGatewayInfo();
+            }
+        }
+
+        private void sendGatewayInfo() {
+            encoder.sendGatewayInfo(connection, zone);
+            session.recordOutput();
         }
 
         @Override

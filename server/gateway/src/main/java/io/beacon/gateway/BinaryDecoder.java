@@ -17,6 +17,7 @@ import io.beacon.protocol.codec.NewOrderDecoder;
 import io.beacon.protocol.codec.ReadinessCheckDecoder;
 import io.beacon.protocol.codec.ReplaceOrderDecoder;
 import io.beacon.protocol.codec.ReplaySinceDecoder;
+import io.beacon.protocol.codec.StandbyDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -37,6 +38,11 @@ final class BinaryDecoder {
         void onHeartbeat();
 
         void onReadinessCheck();
+
+        void onStandby(String apiKey);
+
+        /** Follows onLogin. */
+        void onGatewayInfoRequest();
 
         void onListPairs();
 
@@ -84,6 +90,12 @@ final class BinaryDecoder {
                 ReplaySinceDecoder replay = new ReplaySinceDecoder();
                 wrapBlock(replay, ReplaySinceDecoder.BLOCK_LENGTH);
                 listener.onReplaySince(replay.timestampNanos());
+            }
+            case StandbyDecoder.TEMPLATE_ID -> {
+                StandbyDecoder standby = new StandbyDecoder();
+                wrapBlock(standby, StandbyDecoder.BLOCK_LENGTH);
+                requireApiKey(buffer, standby.limit(), offset + length);
+                listener.onStandby(standby.apiKey());
             }
             case ListPairsDecoder.TEMPLATE_ID -> listener.onListPairs();
             default -> throw new MalformedFrameException("unexpected templateId=" + header.templateId());
@@ -154,10 +166,7 @@ final class BinaryDecoder {
                     cursor.sequence(),
                     hasTimestamps ? cursor.timestampNanos() : Cursors.NO_TIMESTAMP));
         }
-        requireBytes("apiKey length", LoginDecoder.apiKeyHeaderLength(), endOffset - login.limit());
-        int availableBytes = endOffset - login.limit() - LoginDecoder.apiKeyHeaderLength();
-        long keyLength = Integer.toUnsignedLong(buffer.getInt(login.limit(), LITTLE_ENDIAN));
-        requireBytes("apiKey", keyLength, Math.min(availableBytes, MAX_API_KEY_LENGTH));
+        requireApiKey(buffer, login.limit(), endOffset);
         LoginRequest request = new LoginRequest(
                 login.apiKey(),
                 login.cancelOnDisconnectRaw() == 1,
@@ -168,8 +177,19 @@ final class BinaryDecoder {
                 0,
                 hasInstanceId ? login.instanceId() : 0,
                 hasInstanceId ? login.attemptNumber() : 0,
-                header.blockLength() >= LoginDecoder.BLOCK_LENGTH && login.completeCursorsRaw() == 1);
+                header.blockLength() > LoginDecoder.completeCursorsEncodingOffset() && login.completeCursorsRaw() == 1);
         listener.onLogin(request, hasTimestamps);
+        if (header.blockLength() > LoginDecoder.requestsGatewayInfoEncodingOffset()
+                && login.requestsGatewayInfoRaw() == 1) {
+            listener.onGatewayInfoRequest();
+        }
+    }
+
+    private static void requireApiKey(DirectBuffer buffer, int offset, int endOffset) throws MalformedFrameException {
+        requireBytes("apiKey length", LoginDecoder.apiKeyHeaderLength(), endOffset - offset);
+        int availableBytes = endOffset - offset - LoginDecoder.apiKeyHeaderLength();
+        long keyLength = Integer.toUnsignedLong(buffer.getInt(offset, LITTLE_ENDIAN));
+        requireBytes("apiKey", keyLength, Math.min(availableBytes, MAX_API_KEY_LENGTH));
     }
 
     private void wrapBlock(MessageDecoderFlyweight decoder, int blockLength) throws MalformedFrameException {

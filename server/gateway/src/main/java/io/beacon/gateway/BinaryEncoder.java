@@ -10,6 +10,7 @@ import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.DisconnectEncoder;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.ExecutionReportEncoder;
+import io.beacon.protocol.codec.GatewayInfoEncoder;
 import io.beacon.protocol.codec.HeartbeatEncoder;
 import io.beacon.protocol.codec.LoginAcceptedEncoder;
 import io.beacon.protocol.codec.ReadinessCheckEncoder;
@@ -58,6 +59,11 @@ final class BinaryEncoder {
     void sendHeartbeat(Connection connection) {
         message.beginMessage(heartbeat);
         sendMessage(connection);
+    }
+
+    void sendGatewayInfo(Connection connection, String zone) {
+        message.beginMessage(new GatewayInfoEncoder()).zone(zone);
+        connection.send(message.getBuffer(), message.getLength());
     }
 
     void sendReadinessCheck(Connection connection) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Real clients and real gateways, in simulated time. */
 class GatewayReturnTest {
     private static final int SESSION_COUNT = 40;
+    private static final int STANDBY_CONNECTION_COUNT = 1;
 
     private final ScriptedCluster cluster = new ScriptedCluster();
 
@@ -31,7 +32,8 @@ class GatewayReturnTest {
         cluster.activatePair(2);
         cluster.runForMillis(23_000);
 
-        assertThat(cluster.gateways).allMatch(gateway -> gateway.getConnectionCount() == SESSION_COUNT / 2);
+        assertThat(cluster.gateways)
+                .allMatch(gateway -> gateway.getConnectionCount() == SESSION_COUNT / 2 + STANDBY_CONNECTION_COUNT);
     }
 
     private void startSessions() {

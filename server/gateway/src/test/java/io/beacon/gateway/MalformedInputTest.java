@@ -178,6 +178,12 @@ class MalformedInputTest {
         public void onReadinessCheck() {}
 
         @Override
+        public void onStandby(String apiKey) {}
+
+        @Override
+        public void onGatewayInfoRequest() {}
+
+        @Override
         public void onReplaySince(long timestampNanos) {}
 
         @Override

@@ -85,6 +85,7 @@ final class TestClient implements ConnectionHandler {
 
     void encodeLogin() {
         LoginEncoder login = message.beginMessage(new LoginEncoder())
+                .requestsGatewayInfo(BooleanType.FALSE)
                 .cancelOnDisconnect(cancelOnDisconnect ? BooleanType.TRUE : BooleanType.FALSE)
                 .previousGeneration(generation)
                 .firstUnresolvedRequestSequence(firstUnresolvedRequestSequence)

@@ -1,0 +1,138 @@
+package io.beacon.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.beacon.runtime.Address;
+import io.beacon.runtime.PeerLiveness;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects the failure of one gateway for all sessions of a context that are logged in there. The gateway has failed if it sends
+ * nothing on any connection after a heartbeat, while the gateway of the {@link StandbyConnection} responds. That comparison excludes
+ * the client's own process and network as the cause, so the timeout can be a tenth of the link's. See journal/gateway-failover.md.
+ */
+final class GatewayMonitor {
+    private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+    private final ClientContext context;
+    private final Address address;
+    private final StandbyConnection standby;
+    private final Map<FailoverLink, Boolean> movesEnabledByLink = new LinkedHashMap<>();
+    private final Runnable checkTask = this::checkSilence;
+    /** The registry refuses a login on a connection that is older than the session's previous login. */
+    private @Nullable FailoverLink linkOlderThanStandby;
+
+    private @Nullable FailoverLink lastSender;
+    private boolean timerScheduled;
+    private boolean frameReceived;
+    private int standbyProbeCount;
+    /** Counts timer events, so that a pause of the client adds at most one. */
+    private int silentCheckCount;
+
+    GatewayMonitor(ClientContext context, FailoverLink firstLink, String apiKey) {
+        this.context = context;
+        address = firstLink.getAddress();
+        linkOlderThanStandby = firstLink;
+        int addressCount = firstLink.getAddressCount();
+        List<Address> candidates = IntStream.range(1, addressCount)
+                .mapToObj(offset -> firstLink.getAddress((firstLink.getAddressIndex() + offset) % addressCount))
+                .toList();
+        standby = new StandbyConnection(context, address, candidates, apiKey);
+    }
+
+    /** Without movesEnabled, only the link's own timeouts end its connection. */
+    void addLink(FailoverLink link, boolean movesEnabled) {
+        movesEnabledByLink.put(link, movesEnabled);
+    }
+
+    /** Call {@link #closeIfUnused} afterwards. */
+    void removeLink(FailoverLink link) {
+        movesEnabledByLink.remove(link);
+        if (link == lastSender) {
+            lastSender = null;
+            frameReceived = true; // Its heartbeat gets no response.
+        }
+        if (link == linkOlderThanStandby) {
+            linkOlderThanStandby = null;
+        }
+    }
+
+    void closeIfUnused() {
+        if (movesEnabledByLink.isEmpty()) {
+            standby.close();
+            context.removeMonitor(address);
+        }
+    }
+
+    StandbyConnection getStandby() {
+        return standby;
+    }
+
+    /** Returns whether link can log in on the standby connection, which no other link then needs. */
+    boolean canTransferStandby(FailoverLink link) {
+        return link == linkOlderThanStandby && movesEnabledByLink.size() == 1;
+    }
+
+    void recordSend(FailoverLink link) {
+        if (link.isWaitingForFrame()) {
+            lastSender = link;
+            scheduleCheck();
+        }
+    }
+
+    void recordFrame() {
+        frameReceived = true;
+    }
+
+    private void scheduleCheck() {
+        if (!timerScheduled) {
+            timerScheduled = true;
+            context.environment.schedule(CHECK_INTERVAL_NANOS, checkTask);
+        }
+    }
+
+    private void checkSilence() {
+        timerScheduled = false;
+        FailoverLink link = lastSender;
+        long heartbeatAgeNanos = silentCheckCount * CHECK_INTERVAL_NANOS;
+        boolean waiting = link != null && link.isWaitingForFrame();
+        if (waiting) {
+            scheduleCheck();
+        }
+        if (link == null || !waiting || frameReceived) {
+            endSilence(heartbeatAgeNanos);
+            return;
+        }
+        silentCheckCount++;
+        link.measureRoundTrip();
+        long timeoutNanos = Math.max(
+                context.silenceTimeout.getNanos(), PeerLiveness.SLOW_FACTOR * context.getMinRoundTripNanos(address));
+        if (2 * heartbeatAgeNanos < timeoutNanos || !standby.isResponding()) {
+            return;
+        }
+        // After an outage of the client's network, the first probe's late response may precede the heartbeat's.
+        if (standbyProbeCount < 2 || heartbeatAgeNanos < timeoutNanos) {
+            standbyProbeCount++;
+            standby.probeGateway();
+            return;
+        }
+        endSilence(timeoutNanos / 2);
+        new LinkedHashMap<>(movesEnabledByLink).forEach((member, movesEnabled) -> {
+            if (movesEnabled) {
+                member.failOverToStandby("no frame from " + address + ", while another gateway responds");
+            }
+        });
+    }
+
+    /** A delay raises the timeout, as does a failover, so that sessions do not alternate between saturated gateways. */
+    private void endSilence(long delayNanos) {
+        context.silenceTimeout.recordDelay(delayNanos);
+        frameReceived = false;
+        standbyProbeCount = 0;
+        silentCheckCount = 0;
+    }
+}
