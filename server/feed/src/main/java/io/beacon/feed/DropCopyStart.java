@@ -52,6 +52,11 @@ final class DropCopyStart {
         return hasWork;
     }
 
+    /** Returns the next outcome to examine, which changes whenever the search makes progress. */
+    long getSearchSequence() {
+        return sequence;
+    }
+
     /** Returns the first sequence of the drop copy, or 0 if it is not known yet. */
     long continueSearch(PairStream stream) {
         hasWork = false;
@@ -63,7 +68,7 @@ final class DropCopyStart {
         }
         OutcomeDecoder outcome = new OutcomeDecoder();
         for (int count = 0; sequence > minSequence; sequence--) {
-            Block block = stream.requestBlock(sequence, ReadPattern.SUBSCRIPTION);
+            Block block = stream.requestBlock(sequence, ReadPattern.BACKWARD_SEARCH);
             if (block == null || ++count > MAX_STEP_OUTCOME_COUNT) {
                 hasWork = block != null;
                 return 0;

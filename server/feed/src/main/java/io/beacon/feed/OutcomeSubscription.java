@@ -81,7 +81,11 @@ final class OutcomeSubscription {
         PairStream source = Objects.requireNonNull(stream);
         hasMoreWork = false;
         if (start != null) {
+            long searchSequence = start.getSearchSequence();
             nextSequence = start.continueSearch(source);
+            if (start.getSearchSequence() < searchSequence) {
+                waitNanos = 0;
+            }
             hasMoreWork = start.hasWork() || nextSequence > 0;
             if (nextSequence > 0) {
                 start = null;

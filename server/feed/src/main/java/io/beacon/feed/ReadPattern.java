@@ -7,6 +7,8 @@ enum ReadPattern {
     /** A gateway reads forward, and its sessions wait for the result. */
     GATEWAY_SCAN(true, true),
 
+    /** The search for the start of a drop copy reads backward. */
+    BACKWARD_SEARCH(false, false),
     /** The feed fills the newest part of a gap before anyone asks for it. */
     BACKFILL(false, false);
 

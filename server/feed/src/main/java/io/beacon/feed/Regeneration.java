@@ -27,6 +27,9 @@ final class Regeneration {
     /** The worker stays about this far ahead of the readers. */
     private static final int PREFETCH_OUTCOME_COUNT = 4096;
 
+    /** A reader that does not read forward gets this many outcomes before the one that it requested. */
+    private static final int MAX_BACKWARD_OUTCOME_COUNT = 4 << 20;
+
     private final Environment environment;
     private final int pairId;
     private final StreamIndex index;
@@ -141,7 +144,9 @@ final class Regeneration {
         idleNanos += computeIdlePeriodNanos();
         neededSequence = Math.max(neededSequence, sequence);
         horizonSequence = Math.max(horizonSequence, sequence);
-        firstStoredSequence = Math.min(firstStoredSequence, pattern.isForward() ? sequence : 1);
+        firstStoredSequence = Math.min(
+                firstStoredSequence,
+                pattern.isForward() ? sequence : Math.max(1, sequence - MAX_BACKWARD_OUTCOME_COUNT));
         hasForwardReader |= pattern.isForward();
     }
 

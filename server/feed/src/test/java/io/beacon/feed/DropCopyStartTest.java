@@ -229,6 +229,26 @@ class DropCopyStartTest {
         assertThat(subscriber.closed).isFalse();
     }
 
+    @Test
+    void shouldNotRegeneratePerOutcomeToFindAStartThatIsNotStored() {
+        fixture.addEntries(100);
+        fixture.runMillis(2000);
+        long expectedSequence = fixture.partition.outcomes.size() + 1L;
+        fixture.addEntries(3000);
+        fixture.expireOwnerRetention();
+        fixture.settings = FeedFixture.createSettings(4);
+        fixture.startFeed();
+        fixture.runMillis(1000);
+        List<Integer> replayedPairIds = fixture.recordReplays();
+
+        TestConnection subscriber = subscribeFromNow(2500);
+        fixture.runMillis(2000);
+
+        assertThat(readPositions(subscriber)).startsWith(expectedSequence);
+        // The feed retains about 300 of the 3,000 entries' outcomes, and each replay refills its store.
+        assertThat(replayedPairIds).hasSizeBetween(1, 15);
+    }
+
     private long countSkippedOutcomes() {
         fixture.addEntries(100);
         long expectedSequence = fixture.partition.outcomes.size() + 1L;

@@ -23,6 +23,7 @@ import io.beacon.protocol.codec.CatalogUpdateEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalReadDecoder;
+import io.beacon.protocol.codec.ListCheckpointsDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
 import io.beacon.runtime.ConnectionKind;
@@ -266,6 +267,20 @@ final class FeedFixture {
             }
         });
         return requestedEntryCounts;
+    }
+
+    /** Returns a live list with the pairId of each replay that the feed starts later. */
+    List<Integer> recordReplays() {
+        List<Integer> pairIds = new ArrayList<>();
+        world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (sender == feedProcess
+                    && receiver == journals.get(0)
+                    && Messages.getTemplateId(buffer, offset) == ListCheckpointsDecoder.TEMPLATE_ID) {
+                pairIds.add(Messages.wrapMessage(new ListCheckpointsDecoder(), buffer, offset)
+                        .pairId());
+            }
+        });
+        return pairIds;
     }
 
     void runMillis(long millis) {
