@@ -1,7 +1,12 @@
-# The reference replay ends early without a finding
+# The reference replay ended early without a finding
 
-Open, and present in 0.3.0. `ReplayChecker.advanceStream` expects the sequence `matchedSequence + 1`, although it may hold reports that precede their
-entry's first outcome. It then sets `hasFailed` without a violation, and compares no later outcome of that pair.
+Present in 0.3.0. `ReplayChecker.advanceStream` expected the sequence `matchedSequence + 1`, although it may hold reports that precede their
+entry's first outcome. It then stopped without a violation, and compared no later outcome of that pair. One history had 9.76M of its 11.95M
+outcomes replayed.
 
-Expecting `matchedSequence + precedingReports.size() + 1` raised one history from 9.76M to all 11.95M replayed outcomes. That change still needs a test. A replay
-that ends early should also be a finding.
+It now counts those reports. A history whose replay ends early for no reported reason is `INCOMPLETE_HISTORY`, so the next such bug fails
+the run. `ReplayCoverageTest` covers both.
+
+promise-check had the opposite defect. Its final recording ended after 3 s without a write, and every outcome that the feeds had not yet
+regenerated counted as lost. Silence cannot prove the end of a stream, and neither can the status's `applied_sequence`, because a duplicate
+entry has no outcome. The recorder now sequences one command on each pair, and reads up to its ack.

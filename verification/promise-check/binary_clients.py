@@ -5,7 +5,7 @@ import struct
 import time
 
 import protocol as p
-from client import Client, Trader
+from client import Client, Environment, Trader
 from connection import BinaryConnection
 
 
@@ -70,13 +70,50 @@ class BinaryTrader(Trader):
             self.start_trading()
 
 
+class StreamEndMarker(Client):
+    """Sequences a ListOrders on each pair. Its ack, in `end_sequences`, follows every outcome that was delivered before."""
+    connection_class = BinaryConnection
+    BATCH_SIZE = 200
+
+    def __init__(self, environment: Environment, api_key: str) -> None:
+        super().__init__(environment)
+        self.api_key, self.end_sequences = api_key, dict.fromkeys(self.pairs, math.inf)
+        self.next_request_sequence = self.unresolved_count = 0
+
+    def start_connection(self) -> None:
+        self.connection.send_frame(encode_login(False, 0, (), {}), self.api_key)
+
+    def handle_message(self, message: bytes) -> None:
+        template_id, block, _ = p.split_frame(message)
+        if template_id == p.LOGIN_ACCEPTED:
+            self.next_request_sequence = struct.unpack_from("<q", block, 12)[0]
+            self.send_batch()
+        elif template_id in (p.EXECUTION_REPORT, p.REFUSAL):
+            if template_id == p.EXECUTION_REPORT:
+                self.end_sequences[p.EMITTER.unpack_from(block)[0]] = p.decode_outcome(block, p.EMITTER.size).sequence
+            self.unresolved_count -= 1
+            if not self.unresolved_count:
+                self.send_batch()
+
+    def send_batch(self) -> None:
+        pair_ids = [pair_id for pair_id, sequence in self.end_sequences.items() if sequence == math.inf][:self.BATCH_SIZE]
+        if not pair_ids:
+            self.environment.end.set()
+        self.unresolved_count = len(pair_ids)
+        for pair_id in pair_ids:
+            command = p.Command(pair_id, p.LIST_ORDERS, dict(client_order_id=1))
+            self.connection.send_frame(p.encode_command(self.next_request_sequence, command))
+            self.next_request_sequence += 1
+
+
 class StreamSubscriber(Client):
-    """Reads each pair's outcomes from sequence 1, and continues at its cursor after a failure."""
+    """Reads each pair's outcomes from sequence 1 until `end_sequences`, and continues at its cursor after a failure."""
     connection_class = BinaryConnection
 
-    def __init__(self, environment, api_key):
+    def __init__(self, environment: Environment, api_key: str, end_sequences: dict[int, float]) -> None:
         super().__init__(environment)
         self.api_key, self.cursors = api_key, dict.fromkeys(self.pairs, 0)
+        self.remaining_end_sequences = dict(end_sequences)
 
     def draw_connection_seconds(self):
         return math.inf  # Without a fault, each feed keeps its own subscriber.
@@ -89,7 +126,12 @@ class StreamSubscriber(Client):
     def handle_message(self, message):
         template_id, block, rest = p.split_frame(message)
         if template_id == p.STREAM_OUTCOMES and (outcomes := p.decode_group(rest)):
-            self.cursors[p.EMITTER.unpack_from(block)[0]] = p.decode_outcome(outcomes[-1]).sequence
+            pair_id = p.EMITTER.unpack_from(block)[0]
+            self.cursors[pair_id] = p.decode_outcome(outcomes[-1]).sequence
+            if self.cursors[pair_id] >= self.remaining_end_sequences.get(pair_id, math.inf):
+                del self.remaining_end_sequences[pair_id]
+                if not self.remaining_end_sequences:
+                    self.environment.end.set()
 
 
 class DropCopySubscriber(Client):

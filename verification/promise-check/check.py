@@ -15,7 +15,7 @@ from findings import Findings
 from fix_check import FixSessionCheck
 from market_data_check import MarketDataCheck
 from pair_settings import check_setting_changes, read_setting_changes
-from recording import read_manifest, read_records, select_traded_pairs
+from recording import read_end_sequences, read_manifest, read_records, select_traded_pairs
 from revocation import check_revocation
 from silence_check import check_silence, classify_stream_frame, create_market_data_classifier
 from stream_check import Streams, check_matching
@@ -60,16 +60,22 @@ def check_subscriptions(directory, manifest, streams, findings):
             for kind, classifier in classifiers.items()}
 
 
-def check_recording(directory, final_directories):
-    """Returns the report."""
-    findings, manifest = Findings(), read_manifest(directory)
+def read_streams(directory: Path, final_directories: list[Path], findings: Findings) -> Streams:
     streams = Streams(findings)
     for subscriber_directory in (directory, *final_directories):
-        expected_lengths, paths = streams.get_lengths(), sorted(subscriber_directory.glob("subscriber-*.rec"))
+        if subscriber_directory in final_directories:
+            streams.check_end_sequences(read_end_sequences(subscriber_directory))
+        paths = sorted(subscriber_directory.glob("subscriber-*.rec"))
         if not paths:
             findings.report_violation("empty_recording", f"{subscriber_directory} has no subscriber")
         for path in paths:
-            streams.add_subscriber(str(path), read_records(path), expected_lengths)
+            streams.add_subscriber(str(path), read_records(path))
+    return streams
+
+
+def check_promises(directory: Path, streams: Streams, findings: Findings) -> dict:
+    """Returns the figures."""
+    manifest = read_manifest(directory)
     inherited_streams[:] = [streams]
     with multiprocessing.get_context("fork").Pool() as pool:
         tasks = [(pair, path, manifest.end_time) for pair in select_traded_pairs(manifest.pairs)
@@ -87,15 +93,23 @@ def check_recording(directory, final_directories):
                        gateway_losses=timing.group_pair_events(streams.gateway_losses))
         for pair_findings in results.get():
             findings.merge_findings(pair_findings)
+    return figures
+
+
+def check_recording(directory: Path, final_directories: list[Path]) -> dict:
+    """Returns the report. With incomplete streams no client is checked, because its later outcomes would count as lost."""
+    findings = Findings()
+    streams = read_streams(directory, final_directories, findings)
+    figures = check_promises(directory, streams, findings) if streams.are_complete() else {}
     return dict(figures, examples=findings.examples, counts=dict(sorted(findings.counts.items())),
-                violation_counts=findings.violation_counts)
+                complete=streams.are_complete(), violation_counts=findings.violation_counts)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="a recording with sessions")
     parser.add_argument("--final", type=Path, nargs="*", default=[], metavar="DIRECTORY",
-                        help="later recordings, whose subscribers must each receive every earlier outcome again")
+                        help="later recordings with --until-complete, which must repeat every earlier outcome")
     arguments = parser.parse_args()
     gc.disable()  # The checks create millions of objects, and no cycles.
     report = check_recording(arguments.directory, arguments.final)

@@ -45,6 +45,8 @@ STREAM = (
                 previous_session_sequence=4),
     create_fill(2, p.BUY, order_id=5, related_id=3, sequence=7, previous_session_sequence=5),
 )
+END_MARKER = Outcome(entry_type=p.LIST_ORDERS, outcome_type=p.REJECTED, reason=p.REASON_NAMES.index("UNKNOWN_ORDER"),
+                     session_id=3, account_id=13, request_sequence=FIRST_REQUEST, client_order_id=1, sequence=8, entry_sequence=6)
 
 
 def create_record(direction, template_id, block, rest=b""):
@@ -69,7 +71,7 @@ class HistoryTestCase(unittest.TestCase):
 
     def setUp(self):
         self.stream, self.final_stream, self.revocation = list(STREAM), None, None
-        self.pairs, self.disabled_intervals = [PAIR], []
+        self.pairs, self.disabled_intervals, self.end_sequence = [PAIR], [], len(STREAM) + 1
 
     def append_outcome(self, outcome, seconds):
         self.stream.append(outcome._replace(sequence=len(self.stream) + 1, timestamp_nanos=seconds * 10**9))
@@ -88,7 +90,8 @@ class HistoryTestCase(unittest.TestCase):
         streams = Streams(findings)
         streams.add_subscriber("first", create_stream_records(self.stream))
         if self.final_stream is not None:
-            streams.add_subscriber("final", create_stream_records(self.final_stream), streams.get_lengths())
+            streams.check_end_sequences({PAIR.pair_id: self.end_sequence})
+            streams.add_subscriber("final", create_stream_records(self.final_stream))
         streams.check_streams(SESSION_FIELDS)
         check_matching(streams, PAIR.pair_id, findings)
         self.check_clients(streams, findings)

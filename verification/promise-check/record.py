@@ -4,24 +4,24 @@ import argparse
 import multiprocessing
 import random
 import ssl
+import threading
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from binary_clients import BinaryTrader, DropCopySubscriber, StreamSubscriber, fetch_pairs
+from binary_clients import BinaryTrader, DropCopySubscriber, StreamEndMarker, StreamSubscriber, fetch_pairs
 from client import Environment, TraderOptions
 from disabled_accounts import disable_account_temporarily
 from fix_client import FixTrader
 from migrate import create_admin_client
-from recording import Manifest, SessionDescription, select_traded_pairs, write_manifest
+from recording import Manifest, SessionDescription, select_traded_pairs, write_end_sequences, write_manifest
 from revocation import MAX_NORMAL_LAG_SECONDS, Revocation, revoke_key
 from websocket_clients import MarketDataSubscriber, WebSocketTrader
 
 TRADER_CLASSES = dict(binary=BinaryTrader, websocket=WebSocketTrader, fix=FixTrader)
 # The subscribers outlast the traders, to receive the last cancellations on disconnect.
 SUBSCRIBER_DRAIN_SECONDS = 3
-IDLE_SECONDS = 3
 # A revoked key cannot resume, so the checker exempts its session's last stall, up to this length plus one absence.
 MAX_EXEMPT_STALL_SECONDS = 45
 PROCESS_CONTEXT = multiprocessing.get_context("fork")
@@ -58,7 +58,8 @@ def parse_arguments():
                         help="how long a session without cancel-on-disconnect may stay disconnected")
     parser.add_argument("--duration-seconds", type=float, default=30)
     parser.add_argument("--stop-file", type=Path, help="the load ends early once this file exists")
-    parser.add_argument("--until-idle", action="store_true", help=f"end once no file has grown for {IDLE_SECONDS} s")
+    parser.add_argument("--until-complete", "--until-idle", action="store_true",
+                        help="mark the end of each stream with a ListOrders, and end once every subscriber has reached it")
     parser.add_argument("--drain-seconds", type=float, default=5)
     parser.add_argument("--seed", type=int, default=random.getrandbits(31))
     parser.add_argument("--output-directory", type=Path, required=True)
@@ -68,9 +69,9 @@ def parse_arguments():
 class Recorder:
     def __init__(self, arguments):
         self.arguments, self.random, self.processes = arguments, random.Random(arguments.seed), []
-        self.load_end, self.traders_end, self.subscribers_end = (PROCESS_CONTEXT.Event() for _ in range(3))
+        self.load_end, self.traders_end = PROCESS_CONTEXT.Event(), PROCESS_CONTEXT.Event()
         self.tls_context = ssl.create_default_context(cafile=arguments.ca_file) if arguments.ca_file else None
-        self.traders = []
+        self.traders, self.subscriber_ends = [], [PROCESS_CONTEXT.Event() for _ in arguments.feeds]
         self.feed_key = arguments.feed_key_file.read_text().strip()
         self.pairs = fetch_pairs(arguments.gateways[0], self.tls_context, self.feed_key)
         self.traded_pairs = select_traded_pairs(self.pairs)
@@ -97,10 +98,24 @@ class Recorder:
         self.start_client(session.name, trader, index)
         return session
 
+    def mark_stream_ends(self) -> dict[int, float]:
+        """A pair that has not answered within --duration-seconds gets an infinite end sequence."""
+        end = threading.Event()
+        marker = StreamEndMarker(self.create_environment(self.arguments.gateways, self.pairs, end), self.feed_key)
+        timer = threading.Timer(self.arguments.duration_seconds, end.set)
+        timer.start()
+        try:
+            marker.record_history(self.arguments.output_directory / "end-marker.rec", 0)
+        finally:
+            timer.cancel()
+        write_end_sequences(self.arguments.output_directory, marker.end_sequences)
+        return marker.end_sequences
+
     def start_subscribers(self):
-        for index in range(len(self.arguments.feeds)):
-            environment = self.create_environment(self.arguments.feeds, self.pairs, self.subscribers_end)
-            self.start_client(f"subscriber-{index}", StreamSubscriber(environment, self.feed_key), index)
+        end_sequences = self.mark_stream_ends() if self.arguments.until_complete else {}
+        for index, end in enumerate(self.subscriber_ends):
+            environment = self.create_environment(self.arguments.feeds, self.pairs, end)
+            self.start_client(f"subscriber-{index}", StreamSubscriber(environment, self.feed_key, end_sequences), index)
             if self.arguments.key_file:
                 environment = self.create_environment(self.arguments.feeds, self.traded_pairs, self.traders_end)
                 self.start_client(f"market-data-{index}", MarketDataSubscriber(environment), index)
@@ -154,9 +169,7 @@ class Recorder:
     def wait_for_load_end(self):
         arguments, start_time = self.arguments, time.time()
         while time.time() < start_time + arguments.duration_seconds:
-            write_time = max([start_time, *(path.stat().st_mtime for path in arguments.output_directory.iterdir())])
-            if (arguments.stop_file and arguments.stop_file.exists()
-                    or arguments.until_idle and time.time() > write_time + IDLE_SECONDS):
+            if arguments.stop_file and arguments.stop_file.exists() or all(end.is_set() for end in self.subscriber_ends):
                 return
             time.sleep(0.1)
 
@@ -182,7 +195,8 @@ class Recorder:
         write_manifest(arguments.output_directory, Manifest(self.pairs, sessions, time.time()))
         self.traders_end.set()
         time.sleep(SUBSCRIBER_DRAIN_SECONDS)
-        self.subscribers_end.set()
+        for end in self.subscriber_ends:
+            end.set()
         for process in self.processes:
             process.join()
         return not any(process.exitcode for process in self.processes)

@@ -3,6 +3,7 @@ import json
 import struct
 import time
 from collections import namedtuple
+from pathlib import Path
 
 from protocol import Pair
 
@@ -47,3 +48,12 @@ def write_manifest(directory, manifest):
 def read_manifest(directory):
     pairs, sessions, end_time = json.loads((directory / "manifest.json").read_text())
     return Manifest(list(map(Pair._make, pairs)), list(map(SessionDescription._make, sessions)), end_time)
+
+
+def write_end_sequences(directory: Path, end_sequences: dict[int, float]) -> None:
+    (directory / "end-sequences.json").write_text(json.dumps(list(end_sequences.items())))
+
+
+def read_end_sequences(directory: Path) -> dict[int, float]:
+    """Returns the sequence of each pair's end marker. Only a recording with --until-complete has them."""
+    return dict(json.loads((directory / "end-sequences.json").read_text()))

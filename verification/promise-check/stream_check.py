@@ -23,6 +23,7 @@ class Streams:
     def __init__(self, findings):
         self.findings, self.data, self.emitters = findings, defaultdict(bytearray), {}
         self.deliveries = defaultdict(list)  # pairId: the last sequence and Unix time of each frame that extended the stream
+        self.end_sequences = {}  # pairId: the sequence that each further subscriber must reach
         self.chains = {}  # sessionId: {pairId: its acks and order reports}
         self.active_ticks = {}  # pairId: the sorted timestamps of its entries until a delisting, divided by TICK_NANOS
         self.setting_changes = defaultdict(list)  # pairId: its outcomes of SETTING_TYPES
@@ -59,8 +60,17 @@ class Streams:
                                   for unix_time in (start_time, end_time))
         return max(0, end_index - first_index) * TICK_NANOS / 1e9
 
-    def add_subscriber(self, name, records, expected_lengths=None):
-        """`expected_lengths` is the least number of outcomes that the subscriber must have received on each pair."""
+    def check_end_sequences(self, end_sequences: dict[int, float]) -> None:
+        """Each end marker was sequenced after all outcomes that have been added so far."""
+        for pair_id, length in self.get_lengths().items():
+            if (end_sequence := end_sequences.get(pair_id, 0)) <= length:
+                self.findings.report_violation("retracted", f"{pair_id=} had {length} outcomes before {end_sequence=}")
+        self.end_sequences = end_sequences
+
+    def are_complete(self) -> bool:
+        return all(self.get_length(pair_id) >= sequence for pair_id, sequence in self.end_sequences.items())
+
+    def add_subscriber(self, name, records):
         cursors = Counter()
         for direction, unix_time, payload in records:
             if direction != RECEIVED:
@@ -74,9 +84,9 @@ class Streams:
                 cursors[pair_id] = self.add_outcomes(name, pair_id, cursors[pair_id], p.decode_group(rest))
                 if not self.deliveries[pair_id] or cursors[pair_id] > self.deliveries[pair_id][-1][0]:
                     self.deliveries[pair_id].append((cursors[pair_id], unix_time))
-        for pair_id, length in (expected_lengths or {}).items():
-            if cursors[pair_id] < length:
-                self.findings.report_violation("retracted", f"{name} {pair_id=} ends at {cursors[pair_id]}, expected {length}")
+        for pair_id, end_sequence in self.end_sequences.items():
+            if (cursor := cursors[pair_id]) < end_sequence:
+                self.findings.report_violation("incomplete_recording", f"{name} {pair_id=} {cursor=} {end_sequence=}")
 
     def add_outcomes(self, name, pair_id, cursor, elements):
         """Returns the subscriber's new cursor."""

@@ -3,7 +3,7 @@ import struct
 
 import protocol as p
 from binary_check import BinarySessionCheck
-from example_history import FIRST_REQUEST, STREAM, HistoryTestCase, create_epoch_outcome, create_record
+from example_history import END_MARKER, FIRST_REQUEST, STREAM, HistoryTestCase, create_epoch_outcome, create_record
 from recording import CLOSED, RECEIVED, SENT
 
 SUPERSEDED = create_record(RECEIVED, p.DISCONNECT, bytes([p.DISCONNECT_SUPERSEDED, 0]), p.encode_string(""))
@@ -43,7 +43,7 @@ class BinaryCheckTest(HistoryTestCase):
         self.check_session(BinarySessionCheck, 2, self.taker, streams)
 
     def test_correct_history(self):
-        self.final_stream = STREAM
+        self.final_stream = [*STREAM, END_MARKER]
         self.assert_no_violation()
         self.assertEqual({(1, 3): 0, (1, 4): 0}, self.maker_check.order_login_indexes)
 
@@ -76,8 +76,12 @@ class BinaryCheckTest(HistoryTestCase):
         self.assert_violation("different_content")
 
     def test_later_stream_is_shorter(self):
-        self.final_stream = STREAM[:4]
+        self.final_stream, self.end_sequence = STREAM[:-1], len(STREAM)
         self.assert_violation("retracted")
+
+    def test_final_recording_ends_before_the_end_marker(self):
+        self.final_stream = STREAM[:4]
+        self.assertEqual({"incomplete_recording"}, self.find_violations())
 
     def test_trade_ignores_time_priority(self):
         self.stream[5] = STREAM[5]._replace(order_id=4, client_order_id=2)

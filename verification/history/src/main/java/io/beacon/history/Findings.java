@@ -22,6 +22,18 @@ final class Findings {
         }
     }
 
+    /** A replay may end early only at a gap, a damaged block or a difference, each of which is a violation already. */
+    void checkReplayCoverage() {
+        if (getCount(Counter.REPLAYED_OUTCOMES) != getCount(Counter.OUTCOMES)
+                && createResult().violationCount() == 0) {
+            violations.addViolation(
+                    ViolationKind.INCOMPLETE_HISTORY,
+                    "the reference replay ended early without a finding: replayedOutcomeCount=%s, outcomeCount=%s",
+                    getCount(Counter.REPLAYED_OUTCOMES),
+                    getCount(Counter.OUTCOMES));
+        }
+    }
+
     VerificationResult createResult() {
         var promises = violations.getPromiseResults();
         long violationCount = promises.stream()

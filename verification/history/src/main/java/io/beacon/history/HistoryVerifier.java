@@ -101,6 +101,7 @@ public final class HistoryVerifier {
                     findings.getCount(Counter.SENT_COMMANDS),
                     findings.getCount(Counter.OUTCOMES));
         }
+        findings.checkReplayCoverage();
         return findings.createResult();
     }
 

@@ -126,7 +126,8 @@ final class ReplayChecker implements OutcomeListener {
     private void advanceStream() {
         try {
             hasNextOutcome = stream.advanceOutcome();
-            hasFailed = hasNextOutcome && stream.getOutcome().sequence() != matchedSequence + 1;
+            hasFailed =
+                    hasNextOutcome && stream.getOutcome().sequence() != matchedSequence + precedingReports.size() + 1;
         } catch (DamagedHistoryException exception) {
             hasFailed = true;
         }
