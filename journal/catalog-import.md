@@ -21,3 +21,23 @@ for `beacon access confirm`. [The format page](../docs/formats/catalog.md#copies
 1,052 lines of product code and added 1,122, including the confirmation, so the code did not get smaller.
 
 **Tests.** `CatalogImportTest`, `LateCatalogCopyTest` and `RestoredCatalogTest`. A script that restores a backup and then logs in needs `access confirm` in between.
+
+## Two restores of one backup
+
+**Problem.** Both restores continue at pair 10,001, and at similar session identifiers. If only group 0 is restored the second time, while another group is stopped,
+a new pair can open the first history's log in that group, and a new key can own the first history's orders. The import also ordered an enable and a
+disable by the two leaders' clocks, so a slow clock dropped a later disable.
+
+| Option | Result |
+|---|---|
+| A random block of identifiers for each restore | Only lowers the probability: 500 million session identifiers hold 500 blocks. Pair identifiers would have nine digits. |
+| A block that follows the clock | Depends on the clocks again |
+| `access confirm` waits for every group | One stopped group would block all logins |
+| **New pairs and keys wait until two replicas of each group have reported their copies** | Chosen. Only a journal group holds data under an identifier, and its replicas hold a copy of the catalog that assigned it. |
+
+Disks of the other history can still be put back later. The import then revokes both keys of a shared session, halts a pair whose log is shared, and takes every
+restriction of a history whose restore it does not know. Before, the registered key stayed valid.
+
+**What cannot be decided.** Two histories that exchange no message have no order except their clocks. For a revoked range, the safe side would revoke every key that
+the log creates in the next 23 days, so the clock still decides which keys it spares. Old disks that were copied by hand and never met a newer copy record no restore,
+so their history looks like the original, whose commands are the earlier ones.

@@ -34,6 +34,11 @@ Without `cluster_id`, a new machine's only inputs are the cluster file and the s
 one. Release 0.3.0 told such clusters apart once their members had data. To keep that, a new cluster's catalog records its creation time, and the
 handshake refuses two different ones. The value never admits a peer, and an empty member has none.
 
+No further rule helps. Take an empty machine that reaches members of an old and a new cluster. In one run the operator meant it for the new cluster, and in
+another for the old one, which was started again beside an abandoned attempt. Its file, secret and messages are the same in both, so any choice is wrong in one. Only a
+further input decides, which is `cluster_id`. Requiring it would stop every set-up that follows the manual of 0.3.0.
+`MachineIdentityTest.shouldDistinguishTwoClustersWithOneSecretAndOneClusterFile` records the limit.
+
 ## Files without their directory
 
 An independent, model-run check copied another cluster's files with `cp wal/* wal/`, which left the own markers in place, and got 40 foreign

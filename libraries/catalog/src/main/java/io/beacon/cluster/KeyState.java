@@ -80,6 +80,12 @@ public record KeyState(
                 .orElse(0);
     }
 
+    /** Returns whether this state has recorded the restore that skipped range. */
+    public boolean includesRestore(LostRange range) {
+        return range.keyGeneration() == 0
+                || lostRanges.stream().anyMatch(known -> known.keyGeneration() == range.keyGeneration());
+    }
+
     public KeyState withSessionIdLimit(int limit) {
         return copyWith(draft -> draft.sessionIdLimit = limit);
     }

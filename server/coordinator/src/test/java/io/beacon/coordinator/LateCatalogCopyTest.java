@@ -332,6 +332,35 @@ class LateCatalogCopyTest {
         assertThat(cluster.getStatus().problems()).isEmpty();
     }
 
+    /** The stopped group may hold the pairs and orders of an earlier restore of the same backup. */
+    @Test
+    void shouldAssignNoIdentifierAfterARestoreUntilEveryJournalGroupHasReported() throws IOException {
+        List<Member> replicas = cluster.completeRequest(admin -> admin.addMembers(new AddMembersRequest(
+                        Role.JOURNAL,
+                        Stream.of("a", "b", "c")
+                                .map(host -> new Address(host, 9_000))
+                                .toList(),
+                        false)))
+                .members();
+        cluster.fileCatalog = CatalogAdditions.addPair(
+                cluster.fileCatalog, PairDefinition.createDefault(ADDED_PAIR_ID, "FILE", 0, 0));
+        markJournalRestored();
+        cluster.completeRequest(AdminService::confirmAccess);
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.runMillis(10_000);
+
+        assertThatThrownBy(() -> cluster.completeRequest(admin -> admin.createKey(ACCOUNT_ID, false)))
+                .hasMessageContaining("journal groups [1]");
+        assertThatThrownBy(() -> addPair("NEW")).hasMessageContaining("journal groups [1]");
+        assertThat(getCatalog().getTradingPairs()).hasSize(ScriptedCluster.PAIR_COUNT);
+
+        replicas.forEach(cluster::startMember);
+        cluster.runMillis(3_000);
+        cluster.completeRequest(admin -> admin.createKey(ACCOUNT_ID, false));
+        addPair("NEW");
+        assertThat(getCatalog().pairs()).extracting(PairDefinition::symbol).endsWith("FILE", "NEW");
+    }
+
     /** Marks the disks as `journal restore` does, and waits until the leader has recorded that. */
     private void markJournalRestored() throws IOException {
         for (Member replica : cluster.fileCatalog.getMembers(Role.JOURNAL)) {

@@ -1,5 +1,6 @@
 package io.beacon.node;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
@@ -15,6 +16,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.SecretFiles;
 import io.beacon.runtime.disk.FileDisk;
 import io.beacon.runtime.security.ClusterIdentity;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MachineIdentityTest {
     private static final String OWN_ID = "00000000000000aa";
@@ -74,6 +77,18 @@ class MachineIdentityTest {
                         openMember(otherSecret, "journal-0"),
                         openMember(createMachine("other-addresses", "base_port: 20000"), "journal-0")))
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the machines of two such clusters have the same inputs as two machines of one",
+            withExceptions = BrokenPromiseException.class)
+    void shouldDistinguishTwoClustersWithOneSecretAndOneClusterFile() throws IOException {
+        String clusterId = openMember(createMachine("first-cluster", ""), "journal-0");
+
+        checkPromise(
+                !openMember(createMachine("second-cluster", ""), "journal-0").equals(clusterId),
+                "both clusters have clusterId=" + clusterId);
     }
 
     @Test

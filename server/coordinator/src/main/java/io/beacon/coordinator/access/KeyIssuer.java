@@ -59,6 +59,7 @@ public final class KeyIssuer {
         if (catalogs.isRestorePending()) {
             throw new AdminException(Kind.UNAVAILABLE, "the leader is revoking the keys of lost entries");
         }
+        catalogs.requireUniqueIdentifiers();
         int usedLimit = Math.max(
                 log.getKeys().getSessionIdLimit(), log.getCatalog().keys().sessionIdLimit());
         int sessionId = Math.max(usedLimit, KeyRegistry.computeClockSessionId(clock.getEpochNanos()));

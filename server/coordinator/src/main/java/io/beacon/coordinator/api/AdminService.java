@@ -269,6 +269,7 @@ public final class AdminService {
                 || leader.catalogs.getLatest().keys().loginsSuspended()) {
             throw createConflict("a copy of the catalog may still have the pair; first run `beacon access confirm`");
         }
+        leader.catalogs.requireUniqueIdentifiers();
         PairDefinition pair = CatalogAdditions.createPair(
                 leader.catalogs.getLatest(),
                 leader.control.drainingPartitionIds,

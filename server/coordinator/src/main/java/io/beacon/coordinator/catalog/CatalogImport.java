@@ -36,10 +36,20 @@ final class CatalogImport {
                 .withVersion(Math.max(stored.version(), copy.version()));
     }
 
+    /**
+     * Returns whether the change of copy with changeVersion may be earlier or later than any command of the log. That is so after
+     * a restore that the log does not know, because only the two leaders' clocks relate their versions.
+     */
+    static boolean isConcurrentChange(Catalog stored, Catalog copy, long changeVersion) {
+        return !stored.includesVersion(changeVersion)
+                && !copy.keys().lostRanges().stream().allMatch(stored.keys()::includesRestore);
+    }
+
     private static List<DisabledAccount> importDisabledAccounts(Catalog stored, Catalog copy, CommandHistory commands) {
         Stream<DisabledAccount> imported = copy.listDisabledAccounts().stream()
                 .filter(account ->
-                        account.version() > commands.getLastVersion(CommandType.ENABLE_ACCOUNT, account.accountId()));
+                        account.version() > commands.getLastVersion(CommandType.ENABLE_ACCOUNT, account.accountId())
+                                || isConcurrentChange(stored, copy, account.version()));
         Map<Integer, DisabledAccount> accountsById = new LinkedHashMap<>();
         Stream.concat(stored.listDisabledAccounts().stream(), imported)
                 .forEachOrdered(account -> accountsById.merge(

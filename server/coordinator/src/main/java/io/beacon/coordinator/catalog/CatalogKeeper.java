@@ -4,15 +4,19 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.access.AccessChanges;
+import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.coordinator.view.NodeView;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,8 +90,21 @@ public final class CatalogKeeper {
         return uncommittedRestoreCount > 0 || restores.hasUnrecordedRestore();
     }
 
+    /** Throws AdminException if a new pair or key could get an identifier that an earlier restore of the same backup has used. */
+    public void requireUniqueIdentifiers() {
+        if (!restores.getUnreportedGroups().isEmpty()) {
+            throw new AdminException(
+                    AdminException.Kind.UNAVAILABLE,
+                    "after a restore, a new pair or key needs two running replicas of journal groups "
+                            + restores.getUnreportedGroups() + ", whose logs may already use its identifier");
+        }
+    }
+
     /** Call it in each round. */
     public void synchronizeCatalog() {
+        if (restores.pollGroupReports()) {
+            fileApplied = false;
+        }
         List<Catalog> copies = context.copies.listUnimportedCopies(getLatest());
         if (fileApplied && copies.isEmpty() && !restores.hasUnrecordedRestore()) {
             TradingStatusPublisher.publishStatuses(context, this);
@@ -183,7 +200,8 @@ public final class CatalogKeeper {
     }
 
     private Catalog applyClusterFile(Catalog stored) {
-        ClusterFileChanges changes = ClusterFileChanges.applyFile(stored, context.fileCatalog, this::isMemberInUse);
+        ClusterFileChanges changes = ClusterFileChanges.applyFile(
+                stored, omitPostponedPairs(context.fileCatalog, stored), this::isMemberInUse);
         fileApplied = true;
         problems = changes.conflicts();
         problems.forEach(LOG::error);
@@ -192,6 +210,17 @@ public final class CatalogKeeper {
         return next.keys().legacyKeysListed()
                 ? next
                 : next.withKeys(next.keys().withLegacyKeys(log.getKeys().streamDigests()));
+    }
+
+    private Catalog omitPostponedPairs(Catalog file, Catalog stored) {
+        if (restores.getUnreportedGroups().isEmpty()) {
+            return file;
+        }
+        Set<String> storedSymbols =
+                stored.pairs().stream().map(PairDefinition::symbol).collect(Collectors.toSet());
+        return file.withPairs(file.pairs().stream()
+                .filter(pair -> storedSymbols.contains(pair.symbol()))
+                .toList());
     }
 
     private void storeSynchronized(Catalog next, boolean restored) {

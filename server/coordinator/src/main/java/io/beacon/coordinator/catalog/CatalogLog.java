@@ -3,6 +3,7 @@ package io.beacon.coordinator.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogChange;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Json;
 import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
@@ -100,7 +101,7 @@ public final class CatalogLog implements RecordStore {
     private void appendDocument(Document document, Runnable onCommitted) {
         String text = Json.formatJson(document);
         state.applyDocument(document, text.length());
-        log.appendDocument(text, onCommitted);
+        appendText(text, onCommitted);
         if (!writingCheckpoint && state.isCheckpointDue()) {
             writingCheckpoint = true;
             continueCheckpoint(0);
@@ -112,11 +113,19 @@ public final class CatalogLog implements RecordStore {
         int keyCount = getKeys().getKeyCount();
         int nextKeyIndex = firstKeyIndex + CatalogLogState.PAGE_KEY_COUNT;
         if (nextKeyIndex < keyCount) {
-            log.appendDocument(state.formatKeyPage(firstKeyIndex), () -> continueCheckpoint(nextKeyIndex));
+            appendText(state.formatKeyPage(firstKeyIndex), () -> continueCheckpoint(nextKeyIndex));
             return;
         }
-        log.appendDocument(state.formatKeyPage(firstKeyIndex), () -> {});
-        log.appendDocument(state.finishCheckpoint(), () -> {});
+        appendText(state.formatKeyPage(firstKeyIndex), () -> {});
+        appendText(state.finishCheckpoint(), () -> {});
         writingCheckpoint = false;
+    }
+
+    private void appendText(String text, Runnable onCommitted) {
+        boolean hasCheckpoints = getCatalog().isEnabled(Feature.CATALOG_CHECKPOINTS);
+        log.appendDocument(
+                hasCheckpoints ? DocumentLog.NEWEST_VERSION : DocumentLog.VERSION_WITHOUT_CHECKPOINTS,
+                text,
+                onCommitted);
     }
 }

@@ -46,10 +46,11 @@ public final class DocumentLog implements LogWriter.Listener {
 
     private record PendingAppend(long lastSequence, Runnable onCommitted) {}
 
-    /** 0x3F plus the format version, which is no EntryType. */
-    private static final int MARKER = 0x41;
+    static final int VERSION_WITHOUT_CHECKPOINTS = 2;
+    static final int NEWEST_VERSION = 3;
 
-    private static final int VERSION_1_MARKER = 0x40;
+    /** An entry starts with this value plus the format version, which is no EntryType. */
+    private static final int MARKER_BASE = 0x3F;
 
     private static final int TIMESTAMP_OFFSET = EntryDecoder.timestampNanosEncodingOffset();
     private static final int PAYLOAD_OFFSET = 2;
@@ -95,7 +96,7 @@ public final class DocumentLog implements LogWriter.Listener {
     }
 
     /** onCommitted runs once the document is durable, and never if the log is closed first. */
-    void appendDocument(String document, Runnable onCommitted) {
+    void appendDocument(int formatVersion, String document, Runnable onCommitted) {
         byte[] bytes = document.getBytes(UTF_8);
         int entryCount = (bytes.length + MAX_PAYLOAD_LENGTH - 1) / MAX_PAYLOAD_LENGTH;
         UnsafeBuffer entries = new UnsafeBuffer(new byte[entryCount * ENTRY_LENGTH]);
@@ -103,7 +104,7 @@ public final class DocumentLog implements LogWriter.Listener {
         for (int index = 0; index < entryCount; index++) {
             int offset = index * ENTRY_LENGTH;
             int length = Math.min(MAX_PAYLOAD_LENGTH, bytes.length - index * MAX_PAYLOAD_LENGTH);
-            entries.putByte(offset, (byte) MARKER);
+            entries.putByte(offset, (byte) (MARKER_BASE + formatVersion));
             entries.putByte(offset + 1, (byte) (index == entryCount - 1 ? length | LAST_ENTRY_FLAG : length));
             entries.putLong(offset + TIMESTAMP_OFFSET, timestampNanos, LITTLE_ENDIAN);
             entries.putBytes(offset + PAYLOAD_OFFSET, bytes, index * MAX_PAYLOAD_LENGTH, length);
@@ -246,12 +247,12 @@ public final class DocumentLog implements LogWriter.Listener {
     /** Appends the payload of the entry to document, and passes that on after its last entry. */
     static void decodeEntry(
             int logId, DirectBuffer entries, int offset, ByteArrayOutputStream document, Consumer<String> onDocument) {
-        int marker = Byte.toUnsignedInt(entries.getByte(offset));
-        if (marker > MARKER) {
-            throw new IllegalStateException("unsupported format of a log: logId=" + logId
-                    + ", maxVersion=2, actualVersion=" + (marker - VERSION_1_MARKER + 1));
+        int formatVersion = Byte.toUnsignedInt(entries.getByte(offset)) - MARKER_BASE;
+        if (formatVersion > NEWEST_VERSION) {
+            throw new IllegalStateException("unsupported format of a log: logId=" + logId + ", maxVersion="
+                    + NEWEST_VERSION + ", actualVersion=" + formatVersion);
         }
-        if (marker < VERSION_1_MARKER) {
+        if (formatVersion < 1) {
             document.reset(); // EPOCH_START: the previous writer may have stopped inside a document.
             return;
         }

@@ -25,8 +25,7 @@ final class KeyImport {
                 .addRevokedRanges(streamRevokedRanges(copy, registry));
         for (LostRange lost : copy.keys().lostRanges()) {
             SessionIdRange range = lost.sessionIds();
-            boolean unknownRestore = lost.keyGeneration() > 0
-                    && stored.lostRanges().stream().noneMatch(known -> known.keyGeneration() == lost.keyGeneration());
+            boolean unknownRestore = !stored.includesRestore(lost);
             if (unknownRestore || range.limit() > storedLimit) {
                 result = result.withLostRange(new LostRange(
                         new SessionIdRange(Math.max(range.first(), storedLimit), Math.max(range.limit(), storedLimit)),
@@ -36,9 +35,21 @@ final class KeyImport {
             if (unknownRestore && range.limit() < storedLimit) {
                 result = result.withDuplicateRange(
                         new DuplicateRange(new SessionIdRange(range.limit(), storedLimit), lost.keyGeneration()));
+                // A pair's log may hold the orders of the copy's key, so the registered key must not use that session
+                // either.
+                result = result.addRevokedRanges(Stream.of(
+                        new SessionIdRange(range.limit(), findIssuedLimit(copy.keys(), range.limit(), storedLimit))));
             }
         }
         return result;
+    }
+
+    /** Returns the end of the consecutive identifiers from firstSessionId on that keys may have issued, or maxLimit if that is lower. */
+    private static int findIssuedLimit(KeyState keys, int firstSessionId, int maxLimit) {
+        return keys.lostRanges().stream()
+                .mapToInt(lost -> lost.sessionIds().first())
+                .filter(skippedSessionId -> skippedSessionId >= firstSessionId)
+                .reduce(Math.min(maxLimit, keys.sessionIdLimit()), Math::min);
     }
 
     /** Returns the lowest identifier from minSessionId on that keys has not skipped. */

@@ -55,6 +55,7 @@ final class PairImport {
         PairDefinition storedPair = storedPairsBySymbol.get(copyPair.symbol());
         boolean idUsed = pairsById.containsKey(copyPairId);
         String recoveredSymbol = UnlistedPairScan.formatRecoveredSymbol(copyPairId);
+        haltIfLogIsShared(copyPair, recoveredSymbol);
         if (storedPair != null) {
             importStatus(storedPair.pairId(), copyPairId);
             pairsById.put(storedPair.pairId(), importSettings(storedPair, copyPair));
@@ -82,6 +83,25 @@ final class PairImport {
         }
     }
 
+    /** The logs of the catalog's own group belong to its history. In another group, the log may hold the orders of copyPair. */
+    private void haltIfLogIsShared(PairDefinition copyPair, String recoveredSymbol) {
+        PairDefinition pair = pairsById.get(copyPair.pairId());
+        if (pair == null
+                || pair.journalGroup() == CatalogLog.JOURNAL_GROUP
+                || pair.journalGroup() != copyPair.journalGroup()
+                || pair.symbol().equalsIgnoreCase(copyPair.symbol())
+                || List.of(pair.symbol(), copyPair.symbol()).contains(recoveredSymbol)
+                || stored.getTradingStatus(pair.pairId()) == TradingStatus.DELISTED) {
+            return;
+        }
+        LOG.error(
+                "the pair is halted, because its book may have the orders of another pair: symbol={}, pairId={}, otherSymbol={}",
+                pair.symbol(),
+                pair.pairId(),
+                copyPair.symbol());
+        setStatus(pair.pairId(), TradingStatus.HALTED, Math.max(stored.version(), copy.version()) + 1);
+    }
+
     private void addPair(PairDefinition pair, int copyPairId) {
         pairsById.put(pair.pairId(), pair);
         List<Integer> feedIndexes = copy.feedIndexesByPairId().get(copyPairId);
@@ -105,6 +125,8 @@ final class PairImport {
                 revision == LEGACY_REVISION ? copy.includesVersion(openVersion) : revision > openVersion;
         if (laterThanOpening && revision >= stored.getStatusRevision(pairId)) {
             setStatus(pairId, status, revision);
+        } else if (CatalogImport.isConcurrentChange(stored, copy, revision)) {
+            setStatus(pairId, status, stored.version() + 1);
         }
     }
 

@@ -1,14 +1,17 @@
 package io.beacon.coordinator.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.KeyState.LostRange;
 import io.beacon.cluster.KeyState.SessionIdRange;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.store.StoredRecord;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Detects that the catalog's log may have lost committed entries: after a restore, an accepted loss or an exchange of disks in its
@@ -17,8 +20,17 @@ import java.util.concurrent.TimeUnit;
 final class RestoreDetector {
     private static final String KEY = "lost-keys";
 
-    /** The catalog last recorded a restore when the group's disks had this generation. */
-    private record Document(long generation) {}
+    /**
+     * @param generation that of the group's disks when the catalog last recorded a restore
+     * @param unreportedGroups the journal groups whose copies of the catalog the log has not included since then
+     */
+    private record Document(
+            long generation,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> unreportedGroups) {
+        Document {
+            unreportedGroups = Objects.requireNonNullElse(unreportedGroups, List.of());
+        }
+    }
 
     private final CoordinatorContext context;
     private final CatalogLog log;
@@ -29,7 +41,7 @@ final class RestoreDetector {
         this.context = context;
         this.log = log;
         document = Objects.requireNonNullElse(
-                StoredRecord.parseRecord(log.getRecords(), KEY, Document.class), new Document(0));
+                StoredRecord.parseRecord(log.getRecords(), KEY, Document.class), new Document(0, List.of()));
         record = new StoredRecord(log, KEY, () -> document);
     }
 
@@ -68,8 +80,43 @@ final class RestoreDetector {
 
     /** Call it after appending the result of {@link #applyRestore}, so that the record cannot commit without that. */
     void recordRestore() {
-        document = new Document(Math.max(document.generation(), getGeneration()));
+        document = new Document(
+                Math.max(document.generation(), getGeneration()),
+                IntStream.range(CatalogLog.JOURNAL_GROUP + 1, log.getCatalog().getJournalGroupCount())
+                        .boxed()
+                        .toList());
         record.writeDocument();
+    }
+
+    /** Returns the groups that may hold the logs or orders of identifiers that the catalog's log would assign next. */
+    List<Integer> getUnreportedGroups() {
+        return document.unreportedGroups();
+    }
+
+    /** Call it in each round. Returns true once, when the last group has reported. */
+    boolean pollGroupReports() {
+        if (document.unreportedGroups().stream().noneMatch(this::hasGroupReported)) {
+            return false;
+        }
+        document = new Document(
+                document.generation(),
+                document.unreportedGroups().stream()
+                        .filter(group -> !hasGroupReported(group))
+                        .toList());
+        record.writeDocument();
+        return document.unreportedGroups().isEmpty();
+    }
+
+    /** A replica accepts the log's catalog only once that includes its own copy. */
+    private boolean hasGroupReported(int group) {
+        return group >= log.getCatalog().getJournalGroupCount()
+                || context.view.nodes.stream()
+                                .filter(node -> node.member.role() == Role.JOURNAL
+                                        && node.member.index() / Catalog.JOURNAL_GROUP_SIZE == group
+                                        && node.catalogVersion
+                                                == log.getCatalog().version())
+                                .count()
+                        > Catalog.JOURNAL_GROUP_SIZE / 2;
     }
 
     private long getGeneration() {

@@ -83,10 +83,12 @@ class CatalogImportTest {
     }
 
     @Test
-    void shouldKeepARegisteredKeyWhoseSessionASecondRestoreHasIssuedAgain() {
+    void shouldDenyBothKeysOfASessionThatTwoRestoresHaveIssued() {
         Catalog result = importSecondRestore();
 
-        assertThat(IntStream.range(FIRST_ID + 10, FIRST_ID + 20))
+        assertThat(AccessLists.copyFromCatalog(result).isRevoked(FIRST_ID + 12)).isTrue();
+        assertThat(isKeyValid(result, FIRST_ID + 12, 7)).isFalse();
+        assertThat(IntStream.range(FIRST_ID + 10, FIRST_ID + 20).filter(sessionId -> sessionId != FIRST_ID + 12))
                 .noneMatch(AccessLists.copyFromCatalog(result)::isRevoked)
                 .allMatch(sessionId -> isKeyValid(result, sessionId, 7));
         assertThat(isKeyValid(result, FIRST_ID + 12, 8)).isFalse();
@@ -134,6 +136,32 @@ class CatalogImportTest {
 
         assertThat(result.disabledAccountIds().contains(1)).isEqualTo(disabledAgain);
         assertThat(result.disabledAccountIds()).contains(100, 1_123);
+    }
+
+    /** The copy's restore ran on a machine with a slow clock, so its later commands have lower versions than the log's. */
+    @Test
+    void shouldImportTheRestrictionsOfAnotherRestoreWhateverTheirVersions() {
+        Catalog copy = ORIGINAL.withKeys(
+                        KeyState.EMPTY.withLostRange(new LostRange(new SessionIdRange(FIRST_ID, FIRST_ID + 10), 7)))
+                .withTradingStatuses(Map.of(1, TradingStatus.HALTED), Map.of(1, ORIGINAL.version()));
+        Catalog stored =
+                RESTORED.withAccountDisables(List.of()).withTradingStatuses(Map.of(), Map.of(1, RESTORED.version()));
+
+        Catalog result = importIntoLog(ANCESTOR, stored, CatalogAdditions.setAccountDisabled(copy, 1, true));
+
+        assertThat(result.disabledAccountIds()).containsExactly(1);
+        assertThat(result.getTradingStatus(1)).isEqualTo(TradingStatus.HALTED);
+        assertThat(result.getStatusRevision(1)).isGreaterThan(RESTORED.version());
+    }
+
+    @Test
+    void shouldHaltAPairWhoseLogAnotherHistoryHasUsedForAnotherSymbol() {
+        Catalog result = importOtherSide(
+                ORIGINAL.withPairs(List.of(PairDefinition.createDefault(1, "B", 1, 0))),
+                RESTORED.withPairs(List.of(PairDefinition.createDefault(1, "C", 1, 0))),
+                false);
+
+        assertThat(result.tradingStatusesByPairId()).isEqualTo(Map.of(1, TradingStatus.HALTED));
     }
 
     @Test

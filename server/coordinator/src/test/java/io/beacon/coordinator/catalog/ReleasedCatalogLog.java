@@ -30,7 +30,10 @@ public final class ReleasedCatalogLog implements DocumentLog.Listener {
                     + state.getCatalog().version());
         }
         CatalogChange change = CatalogChange.computeChange(Catalog.EMPTY, catalog);
-        log.appendDocument(Json.formatJson(new CatalogLog.Document(change, null, null, null)), () -> committed = true);
+        log.appendDocument(
+                DocumentLog.VERSION_WITHOUT_CHECKPOINTS,
+                Json.formatJson(new CatalogLog.Document(change, null, null, null)),
+                () -> committed = true);
     }
 
     @Override
