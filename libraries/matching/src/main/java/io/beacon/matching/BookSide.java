@@ -1,5 +1,6 @@
 package io.beacon.matching;
 
+import java.util.function.IntSupplier;
 import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.PriceTree.NO_LEVEL;
@@ -9,8 +10,9 @@ import java.nio.ByteBuffer;
 
 /**
  * The price levels of one side. Orders return to the same prices, so this class spares the tree most of its work in two
- * ways. A direct-mapped cache holds the last segments of levels. Up to MAX_EMPTY_LEVEL_COUNT emptied levels stay in the
- * tree; at that limit, a cursor moves around the tree and removes them leaf by leaf.
+ * ways. A direct-mapped cache holds the last segments of levels. Emptied levels stay in the tree: one for each order
+ * that the book has held at once, up to MAX_EMPTY_LEVEL_COUNT. At that limit, a cursor moves around the tree and removes them
+ * leaf by leaf.
  */
 final class BookSide {
     /** Below every key. */
@@ -28,7 +30,12 @@ final class BookSide {
     private final int side;
     private final LevelSegments segments;
     private final PriceTree tree;
-    private long bestKey = NO_KEY;
+    private final IntSupplier peakOrderCount;
+
+/** Derived from peakOrderCount, and updated when it is reached. */
+private int emptyLevelLimit;
+
+private long bestKey = NO_KEY;
     private int emptyLevelCount;
     /** The next cleanup visits the leaf of this key. */
     private long cleanupKey;
@@ -38,7 +45,8 @@ final class BookSide {
     /** Segment indexes by the low bits of the key. It is derived data, and each segment is verified before it is used. */
     private int[] cache = new int[MIN_CACHED_LEVEL_COUNT];
 
-    BookSide(int side, TreeNodes nodes, LevelSegments segments) {
+    BookSide(int side, TreeNodes nodes, LevelSegments segments, IntSupplier peakOrderCount) {
+this.peakOrderCount = peakOrderCount;
         this.side = side;
         this.segments = segments;
         tree = new PriceTree(nodes, segments);
@@ -95,7 +103,7 @@ final class BookSide {
     void onOrderRemoved(int index, long segment, int emptiedCount) {
         // Whether the segment is empty is unpredictable, so the only branch is on the rare cases.
         int rareCases = -(LevelSegments.getNextIndex(segment) ^ index)
-                | (MAX_EMPTY_LEVEL_COUNT - 1 - emptyLevelCount)
+                | (emptyLevelLimit - 1 - emptyLevelCount)
                 | (int) ((bestKey - LevelSegments.getKey(segment) - 1) >> 63);
         if ((rareCases & -emptiedCount) < 0) {
             onSegmentEmptiedOutOfLine(index, segment);
@@ -139,7 +147,8 @@ final class BookSide {
             long level = tree.findOccupiedLevelInLeaf(tree.findLevel(key));
             bestKey = level != NO_LEVEL ? getLong(level) : findBestKeyAfterLeaf(key);
         }
-        if (emptyLevelCount > MAX_EMPTY_LEVEL_COUNT) {
+        emptyLevelLimit = Math.min(MAX_EMPTY_LEVEL_COUNT, peakOrderCount.getAsInt());
+if (emptyLevelCount > emptyLevelLimit) {
             removeExcessLevel(key);
         }
     }

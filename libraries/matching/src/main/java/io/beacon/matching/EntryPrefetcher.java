@@ -17,6 +17,9 @@ import static io.beacon.protocol.Records.ENTRY_LENGTH;
 final class EntryPrefetcher {
     static final int GROUP_SIZE = 128;
 
+/** An instance takes 14 KiB of heap, so a smaller state has none. */
+static final long MIN_STATE_BYTES = 64 << 10;
+
     /** While all pairs of the thread use less memory, their cache misses cost less than the passes. */
     private static final long MIN_UNCACHED_BYTES = 2 << 20;
 
@@ -99,9 +102,14 @@ final class EntryPrefetcher {
         }
     }
 
-    /** Returns the locator of the accountId and clientOrderId of entry, which is at position in the last group. */
-    long getLocator(long entry, int position) {
-        return locatedPageCount == orderIndex.getPageCount() ? locators[position] : locateEntry(entry);
+    /** Returns whether the last group has locators, and they are still valid. */
+    boolean hasLocators() {
+        return locatedPageCount == orderIndex.getPageCount();
+    }
+
+    /** Returns the locator of the accountId and clientOrderId of the entry at position in the last group. */
+    long getLocator(int position) {
+        return locators[position];
     }
 
     private long locateEntry(long entry) {
@@ -187,7 +195,7 @@ final class EntryPrefetcher {
                 overflowCount += (-overflowedKeyCount & (candidate - 1)) >>> 31;
             }
             for (int position = 0; position < overflowCount; position++) {
-                overflowLocators[position] = HashIndex.getNextLocator(overflowLocators[position]);
+                overflowLocators[position] = orderIndex.getNextLocator(overflowLocators[position]);
             }
             prefetchHomeBuckets(overflowLocators, overflowCount);
             for (int position = previousCount; position < removalCount; position++) {

@@ -1,5 +1,6 @@
 package io.beacon.matching;
 
+import org.jspecify.annotations.Nullable;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
 import io.beacon.protocol.Records;
@@ -17,7 +18,7 @@ final class EntryProcessor {
     private final SessionTable sessions;
     private final OrderBook book;
     private final OutcomeWriter outcomes;
-    private final EntryPrefetcher prefetcher;
+    private final PageStore store;
     private final IncomingOrder incomingOrder;
     private final AccountScans scans;
     private final PrecedingReports precedingReports;
@@ -29,9 +30,11 @@ final class EntryProcessor {
     /** By entry type. Type 0 is not a command. */
     private final CommandHandler[] handlers = new CommandHandler[MAX_COMMAND_TYPE + 1];
 
+private @Nullable EntryPrefetcher prefetcher;
+
     EntryProcessor(
             int pairId,
-            PageAllocator allocator,
+            PageStore store,
             PairControls controls,
             SessionTable sessions,
             OrderBook book,
@@ -42,7 +45,7 @@ final class EntryProcessor {
         this.sessions = sessions;
         this.book = book;
         this.outcomes = outcomes;
-        prefetcher = new EntryPrefetcher(allocator, sessions, book);
+        this.store = store;
         this.scans = scans;
         precedingReports = new PrecedingReports(controls, sessions, book, scans);
         quotes = new ReferenceQuotes(controls, book, scans);
@@ -58,7 +61,14 @@ final class EntryProcessor {
         handlers[EntryType.LIST_ORDERS.value()] = new ListOrdersHandler(controls, sessions, book, outcomes, scans);
     }
 
-    /** Returns whether the last started entry is incomplete. */
+    /** Must follow each change of the rules version. */
+void selectPageLayout() {
+if (controls.getRulesVersion() >= 4) {
+store.enableShortPages();
+}
+}
+
+/** Returns whether the last started entry is incomplete. */
     boolean isActive() {
         return precedingReports.isActive()
                 || incomingOrder.isActive()
@@ -66,12 +76,18 @@ final class EntryProcessor {
                 || sessionProcessor.isActive();
     }
 
-    /** Applies up to entryCount entries from the address firstEntry, and returns the unused budget. */
+    /** Applies up to entryCount entries from the address firstEntry, until a short page must grow. Returns the unused budget. */
     int applyEntries(long firstEntry, int entryCount, int workBudget) {
-        prefetcher.prefetchEntries(firstEntry, entryCount);
+        store.growShortPages();
+        if (prefetcher == null && store.getSizeBytes() >= EntryPrefetcher.MIN_STATE_BYTES) {
+            prefetcher = new EntryPrefetcher(store.getAllocator(), sessions, book);
+}
+if (prefetcher != null) {
+prefetcher.prefetchEntries(firstEntry, entryCount);
+        }
         int remainingBudget = workBudget;
         int position = 0;
-        while (position < entryCount && remainingBudget > 0) {
+        while (position < entryCount && remainingBudget > 0 && !store.isGrowthRequested()) {
             int endPosition = position + Math.min(entryCount - position, remainingBudget);
             int nextPosition =
                     book.scanQueue.isEmpty() ? startRoutineCommands(firstEntry, position, endPosition) : position;
@@ -111,7 +127,9 @@ final class EntryProcessor {
                 return position;
             }
             outcomes.beginEntry(entry);
-            if (applyCommand(type, entry, sessionIndex, session, prefetcher.getLocator(entry, position))) {
+            long locator = prefetcher != null && prefetcher.hasLocators()
+ ? prefetcher.getLocator(position) : book.locateKey(EntryRecord.getAccountId(entry), EntryRecord.getClientOrderId(entry));
+ if (applyCommand(type, entry, sessionIndex, session, locator) || store.isGrowthRequested()) {
                 return position + 1;
             }
         }
@@ -187,6 +205,7 @@ final class EntryProcessor {
         switch (type) {
             case PAIR_CONFIGURATION -> {
                 controls.applyConfiguration(entry);
+selectPageLayout();
                 controls.historyBounds.recordTimestamp(entry, controls.getRulesVersion());
             }
             case TRADING_STATUS -> controls.applyTradingStatus(entry);

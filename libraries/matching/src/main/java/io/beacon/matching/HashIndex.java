@@ -1,5 +1,6 @@
 package io.beacon.matching;
 
+import static io.beacon.matching.PageAllocator.LINES_PER_PAGE;
 import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.putByte;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>After its header, a page has one line with its depth and prefix, and 254 buckets. A bucket is one line: 12 one-byte
  * tags (0 is a free slot), two one-byte counts of the keys that overflowed past it, for even and odd tags,
  * and 12 record indexes. The directory and the key
- * counts are derived from the pages.
+ * counts are derived from the pages. A short page has fewer buckets, so a change of its length rehashes its keys.
  */
 final class HashIndex extends PageTable {
     /** The longKeyOffset of records whose key is only an int; their longKey argument is 0. */
@@ -36,6 +37,9 @@ final class HashIndex extends PageTable {
     private static final int BUCKET_PADDING = 15;
     private static final int BUCKET_RECORDS = 16;
     private static final int MAX_PAGE_KEY_COUNT = BUCKET_COUNT * SLOT_COUNT * 3 / 4;
+    
+    
+
     private static final int POSITION_BITS = 31;
     private static final long LOW_BITS = 0x0101010101010101L;
     private static final long HIGH_BITS = 0x8080808080808080L;
@@ -66,6 +70,9 @@ final class HashIndex extends PageTable {
     private long searchedLocator;
 
     private long searchedBucket;
+    /** Below BUCKET_COUNT in a short page. */
+private int bucketCount = BUCKET_COUNT;
+
     private int directoryDepth;
     private int[] directory = new int[1];
     private int[] keyCounts = new int[1];
@@ -90,7 +97,7 @@ final class HashIndex extends PageTable {
         longKeySeed = Hashes.appendValue(intKeySeed, seed);
     }
 
-    /** Returns the line index of the key's home bucket, and its tag. A locator is valid until the next addRecord. */
+    /** Returns the line index of the key's home bucket, and its tag. A locator is valid until the next addRecord or growth. */
     long locateKey(int intKey, long longKey) {
         return locateHash(hashKey(intKey, longKey));
     }
@@ -148,7 +155,7 @@ final class HashIndex extends PageTable {
         }
         insertIntoPage(locator, index);
         if (keyCounts[getPageNumber(locator)] >= MAX_PAGE_KEY_COUNT) {
-            splitPageOutOfLine(getPageNumber(locator));
+splitPageOutOfLine(getPageNumber(locator));
         }
     }
 
@@ -209,10 +216,41 @@ final class HashIndex extends PageTable {
     }
 
     /** Returns the locator with the same tag whose home bucket is the next one in the order of probing. */
-    static long getNextLocator(long locator) {
+    long getNextLocator(long locator) {
         long next = locator + (1 << Byte.SIZE);
-        return getPageNumber(next) == getPageNumber(locator) ? next : next - ((long) BUCKET_COUNT << Byte.SIZE);
+        boolean isInPage = (getHomeIndex(next) & (getPageLength() / LINE_LENGTH - 1)) != 0;
+        return isInPage ? next : next - ((long) bucketCount << Byte.SIZE);
     }
+
+    /** The page is half as long as a short page of the records, so a bucket has under four keys on average. */
+    @Override
+    int getRequiredLineCount() {
+        int recordLineCount = records.getRequiredLineCount();
+        return recordLineCount > LINES_PER_PAGE / 2 ? LINES_PER_PAGE : (recordLineCount + 1) / 2;
+    }
+
+    @Override
+    void onFirstPageMoved() {
+        foundIndex = NO_RECORD;
+        searchedLocator = 0;
+bucketCount = (getPageLength() - PAGE_BUCKETS) / LINE_LENGTH;
+    }
+
+    @Override
+    void copyFirstPage(long block, int length) {
+        long page = getPageAddress(0);
+        int pageLength = getPageLength();
+        int keyCount = collectRecords(page, SPLIT_RECORDS.get());
+// The bytes of the copy then depend only on the keys, and not on when the state was last loaded.
+Arrays.sort(SPLIT_RECORDS.get(), 0, keyCount);
+hashRecords(keyCount, SPLIT_RECORDS.get(), SPLIT_HASHES.get());
+        setFirstPage(block, length);
+        keyCounts[0] = 0;
+        insertKeys(keyCount, SPLIT_RECORDS.get(), SPLIT_HASHES.get());
+        setFirstPage(page, pageLength);
+    }
+
+    
 
     void writeFields(ByteBuffer fields) {
         fields.putLong(intKeySeed).putLong(longKeySeed);
@@ -253,7 +291,7 @@ final class HashIndex extends PageTable {
 
     private long locateHash(long hash) {
         long pageNumber = directoryDepth == 0 ? 0 : findPageNumber(hash);
-        long bucketNumber = PAGE_BUCKETS / LINE_LENGTH + (((hash & 0xFFFF00) * BUCKET_COUNT) >>> 24);
+        long bucketNumber = PAGE_BUCKETS / LINE_LENGTH + (((hash & 0xFFFF00) * bucketCount) >>> 24);
         return (pageNumber << PAGE_NUMBER_SHIFT | bucketNumber) << Byte.SIZE | Math.max(MIN_TAG, (int) hash & 0xFF);
     }
 
@@ -266,13 +304,13 @@ final class HashIndex extends PageTable {
     }
 
     /** Returns the line index of a bucket in the locator's page. */
-    private static int getBucketIndex(long locator, long bucket) {
-        return getPageNumber(locator) << PAGE_NUMBER_SHIFT | (int) (bucket & (PAGE_LENGTH - 1)) >>> LINE_SHIFT;
+    private int getBucketIndex(long locator, long bucket) {
+        return getPageNumber(locator) << PAGE_NUMBER_SHIFT | (int) (bucket & (getPageLength() - 1)) >>> LINE_SHIFT;
     }
 
-    private static long getNextBucket(long bucket) {
+    private long getNextBucket(long bucket) {
         long next = bucket + LINE_LENGTH;
-        return (next & (PAGE_LENGTH - 1)) == 0 ? next - PAGE_LENGTH + PAGE_BUCKETS : next;
+        return (next & (getPageLength() - 1)) == 0 ? next - getPageLength() + PAGE_BUCKETS : next;
     }
 
     private static int getTag(long locator) {
@@ -338,33 +376,40 @@ final class HashIndex extends PageTable {
         foundIndex = NO_RECORD;
         int[] splitRecords = SPLIT_RECORDS.get();
         long[] splitHashes = SPLIT_HASHES.get();
-        int keyCount = collectKeys(page, splitRecords, splitHashes);
+        int keyCount = collectRecords(page, splitRecords);
+hashRecords(keyCount, splitRecords, splitHashes);
         int depth = getInt(page + PAGE_DEPTH) + 1;
         int prefix = getInt(page + PAGE_PREFIX) << 1;
         prepareRangeWrite(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
         NativeMemory.clearBytes(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
         initializePage(pageNumber, depth, prefix);
         initializePage(addPageOutOfLine(), depth, prefix | 1);
+        insertKeys(keyCount, splitRecords, splitHashes);
+    }
+
+    private void insertKeys(int keyCount, int[] splitRecords, long[] splitHashes) {
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             insertIntoPage(locateHash(splitHashes[keyIndex]), splitRecords[keyIndex]);
         }
     }
 
-    /** Fills splitRecords and splitHashes from page, and returns their length. */
-    private int collectKeys(long page, int[] splitRecords, long[] splitHashes) {
+    /** Fills splitRecords from page, and returns its length. */
+private int collectRecords(long page, int[] splitRecords) {
         int keyCount = 0;
-        for (long bucket = page + PAGE_BUCKETS; bucket < page + PAGE_LENGTH; bucket += LINE_LENGTH) {
-            for (long slots = findSlots(bucket, 0) ^ ALL_SLOTS; slots != 0; slots &= slots - 1) {
+        for (long bucket = page + PAGE_BUCKETS; bucket < page + getPageLength(); bucket += LINE_LENGTH) {
+for (long slots = findSlots(bucket, 0) ^ ALL_SLOTS; slots != 0; slots &= slots - 1) {
                 splitRecords[keyCount++] = getRecordIndex(bucket, getFirstSlot(slots));
                 records.prefetchLine(splitRecords[keyCount - 1]);
             }
         }
 
-        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
-            long record = records.getAddress(splitRecords[keyIndex]);
-            splitHashes[keyIndex] = hashKey(getIntKey(record), getLongKey(record));
-        }
         return keyCount;
+}
+
+private void hashRecords(int keyCount, int[] splitRecords, long[] splitHashes) {
+for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+            long record = records.getAddress(splitRecords[keyIndex]);
+            splitHashes[keyIndex] = hashKey(getIntKey(record), getLongKey(record)); }
     }
 
     private void initializePage(int pageNumber, int depth, int prefix) {

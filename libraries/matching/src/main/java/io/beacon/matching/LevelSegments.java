@@ -32,6 +32,11 @@ final class LevelSegments extends RecordPool {
         super(store, PageAllocator.LINE_LENGTH, PADDING);
     }
 
+    @Override
+    int getMaxRecordsPerEntry() {
+        return 1;
+    }
+
     static long getKey(long segment) {
         return getLong(segment + LEVEL_KEY);
     }

@@ -1,5 +1,6 @@
 package io.beacon.matching;
 
+import java.util.function.IntSupplier;
 import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.NativeMemory.putLong;
@@ -47,9 +48,15 @@ final class OrderBook extends RecordPool {
                 new HashIndex(store, this, OrderRecord.SESSION_INDEX, OrderRecord.CLIENT_ORDER_ID, hashSeed, sessions);
         segments = new LevelSegments(store);
         scanQueue = new ScanQueue(sessions.extensions);
-        bookSides = new BookSide[] {
-            new BookSide(EntryRecord.BUY, treeNodes, segments), new BookSide(EntryRecord.SELL, treeNodes, segments)
+        IntSupplier peakOrderCount = () -> store.allowsShortPages() ? getEndIndex() : Integer.MAX_VALUE;
+bookSides = new BookSide[] {
+            new BookSide(EntryRecord.BUY, treeNodes, segments, peakOrderCount), new BookSide(EntryRecord.SELL, treeNodes, segments, peakOrderCount)
         };
+    }
+
+    @Override
+    int getMaxRecordsPerEntry() {
+        return 1;
     }
 
     long getOrderCount() {

@@ -1,5 +1,8 @@
 package io.beacon.matching;
 
+import org.agrona.collections.Int2ObjectHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -25,6 +28,8 @@ public final class PageAllocator {
 
     static final int LINES_PER_PAGE = 1 << PAGE_NUMBER_SHIFT;
 
+    static final int MIN_BLOCK_LENGTH = 4 * LINE_LENGTH;
+
     /** An empty pool grows on the matcher's thread, so the step is small. */
     private static final int ON_DEMAND_SLAB_PAGE_COUNT = 16;
 
@@ -38,14 +43,18 @@ public final class PageAllocator {
     /** Keeps the memory reachable. */
     private final List<ByteBuffer> slabs = new ArrayList<>();
 
+    /** The addresses of the free parts of split pages, by length. Insertion order keeps the usage independent of the addresses. */
+    private final Int2ObjectHashMap<Set<Long>> freeBlocks = new Int2ObjectHashMap<>();
+
     private final long hashSeed;
     private final long maxCacheBytes;
     private long[] freePages = new long[0];
     private int freePageCount;
     private int totalPageCount;
-    private long cacheBytes;
+    private long freeBlockBytes;
+private long cacheBytes;
     /** Written under the lock, and read without it for each group of entries. */
-    private volatile int usedPageCount;
+    private volatile long usedBytes;
 
     /** Uses a constant hash seed, which is safe only if no client chooses identifiers to collide under it. */
     public PageAllocator() {
@@ -89,11 +98,11 @@ public final class PageAllocator {
     }
 
     public synchronized long getFreeBytes() {
-        return (long) freePageCount * PAGE_LENGTH;
+        return (long) freePageCount * PAGE_LENGTH + freeBlockBytes;
     }
 
     public long getUsedBytes() {
-        return (long) usedPageCount * PAGE_LENGTH;
+        return usedBytes;
     }
 
     /** Charges heap memory for a cache, which affects only speed. Returns false if the cache must keep its size. */
@@ -117,14 +126,55 @@ public final class PageAllocator {
             addSlab(ON_DEMAND_SLAB_PAGE_COUNT);
         }
         freePageCount--;
-        usedPageCount = totalPageCount - freePageCount;
+updateUsedBytes();
         return freePages[freePageCount];
     }
 
     synchronized void releasePages(long[] addresses, int pageCount) {
         System.arraycopy(addresses, 0, freePages, freePageCount, pageCount);
         freePageCount += pageCount;
-        usedPageCount = totalPageCount - freePageCount;
+        updateUsedBytes();
+    }
+
+    /** Returns the address of a block with undefined content, aligned to its length: a power of two up to PAGE_LENGTH. */
+    synchronized long acquireBlock(int length) {
+        if (length == PAGE_LENGTH) {
+            return acquirePage();
+        }
+        Set<Long> blocks = getFreeBlocks(length);
+        if (blocks.isEmpty()) {
+            long parent = acquireBlock(2 * length);
+            blocks.add(parent);
+            blocks.add(parent + length);
+            freeBlockBytes += 2L * length;
+        }
+        long block = blocks.iterator().next();
+        blocks.remove(block);
+        freeBlockBytes -= length;
+        updateUsedBytes();
+        return block;
+    }
+
+    /** Merges the block with its buddy if that is free, so a page whose blocks are all free is a free page again. */
+    synchronized void releaseBlock(long block, int length) {
+        if (length == PAGE_LENGTH) {
+            freePages[freePageCount++] = block;
+        } else if (getFreeBlocks(length).remove(block ^ length)) {
+            freeBlockBytes -= length;
+            releaseBlock(block & ~(long) length, 2 * length);
+        } else {
+            getFreeBlocks(length).add(block);
+            freeBlockBytes += length;
+        }
+        updateUsedBytes();
+    }
+
+    private Set<Long> getFreeBlocks(int length) {
+        return freeBlocks.computeIfAbsent(length, (int key) -> new LinkedHashSet<>());
+    }
+
+    private void updateUsedBytes() {
+        usedBytes = (long) (totalPageCount - freePageCount) * PAGE_LENGTH - freeBlockBytes;
     }
 
     private synchronized long getTotalBytes() {

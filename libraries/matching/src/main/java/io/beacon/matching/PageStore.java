@@ -10,12 +10,48 @@ import org.jspecify.annotations.Nullable;
 final class PageStore {
     private final PageAllocator allocator;
     private final List<PageTable> tables = new ArrayList<>();
-    private @Nullable UndoLog undoLog;
+    private int minPageLength = PAGE_LENGTH;
+private @Nullable UndoLog undoLog;
+private boolean growthRequested;
     private long cacheBytes;
     private boolean closed;
 
     PageStore(PageAllocator allocator) {
         this.allocator = allocator;
+    }
+
+    /**
+     * Selects the layout for small books, for the tables that have no page yet. From then on, the caller must call growShortPages
+     * between entries. Without it, a snapshot has the same bytes as one of release 0.3.0.
+     */
+    void enableShortPages() {
+        minPageLength = PageAllocator.MIN_BLOCK_LENGTH;
+        tables.forEach(PageTable::selectFirstPageLength);
+    }
+
+    boolean allowsShortPages() {
+        return minPageLength < PAGE_LENGTH;
+    }
+
+    int getMinPageLength() {
+        return minPageLength;
+    }
+
+    void requestGrowth() {
+        growthRequested = true;
+    }
+
+    /** Returns whether the next entry may not fit in a short page. */
+    boolean isGrowthRequested() {
+        return growthRequested;
+    }
+
+    /** Makes room for the next entry. It can invalidate every address and locator of a short page. */
+    void growShortPages() {
+        if (growthRequested) {
+            tables.forEach(PageTable::growShortPage);
+            growthRequested = false;
+        }
     }
 
     /** The order of addition is the order of the tables in a snapshot. */
@@ -32,7 +68,11 @@ final class PageStore {
     }
 
     long getSizeBytes() {
-        return (long) getPageCount() * PAGE_LENGTH;
+        long sizeBytes = 0;
+        for (int index = 0; index < tables.size(); index++) {
+            sizeBytes += tables.get(index).getPageBytes();
+        }
+        return sizeBytes;
     }
 
     /** Returns an empty cache of twice the length, or cache itself if the allocator's budget for caches is used up. */

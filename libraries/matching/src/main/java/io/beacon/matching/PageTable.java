@@ -1,5 +1,6 @@
 package io.beacon.matching;
 
+import org.agrona.BitUtil;
 import static io.beacon.matching.PageAllocator.LINES_PER_PAGE;
 import static io.beacon.matching.PageAllocator.LINE_LENGTH;
 import static io.beacon.matching.PageAllocator.LINE_SHIFT;
@@ -11,9 +12,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pages of one data structure. Pages are only appended, and their addresses never change. An index is the number of
+ * The pages of one data structure. Pages are only appended, and a whole page never moves. An index is the number of
  * a 64-byte line, counted over all pages of the table. Every write to a line must follow a call of one of the prepare
  * methods for it, unless the store has no open snapshot.
+ *
+ * <p>A table's only page can be <em>short</em>: a block with just the first lines of a page. The store replaces it with a longer one
+ * between two entries, when no handler holds an address. See journal/small-books.md.
  */
 class PageTable {
     /** The first line of a page is in no snapshot. */
@@ -30,6 +34,10 @@ class PageTable {
     private long[] addresses = new long[0];
     private int pageCount;
 
+/** Below PAGE_LENGTH only while pageCount is at most 1. */
+private int pageLength = PAGE_LENGTH;
+
+
     private @Nullable UndoLog undoLog;
     /** The number of the table's first page among all pages of the open snapshot. */
     private int firstSnapshotPage;
@@ -43,7 +51,8 @@ class PageTable {
         this.store = store;
         this.paddingOffset = paddingOffset;
         allocator = store.getAllocator();
-        store.addTable(this);
+        
+store.addTable(this);
     }
 
     /**
@@ -75,13 +84,20 @@ class PageTable {
 
     /** Appends a zeroed page and returns its number. */
     final int addPageOutOfLine() {
-        NativeMemory.clearBytes(appendPage() + PAGE_HEADER_LENGTH, PAGE_LENGTH - PAGE_HEADER_LENGTH);
+        
+NativeMemory.clearBytes(appendPage(pageLength) + PAGE_HEADER_LENGTH, pageLength - PAGE_HEADER_LENGTH);
         return pageCount - 1;
     }
 
     /** Appends a page with undefined content and returns its address. */
-    final long appendPage() {
-        long page = allocator.acquirePage();
+    final long appendPage(int length) {
+        if (hasShortPage()) {
+            throw new IllegalStateException("cannot append to a short page: pageLength=" + pageLength);
+        }
+        if (pageCount == 0) {
+setPageLength(length);
+}
+long page = allocator.acquireBlock(length);
         NativeMemory.clearBytes(page, PAGE_HEADER_LENGTH);
         NativeMemory.putInt(page + HEADER_PAGE_NUMBER, pageCount);
         if (pageCount == addresses.length) {
@@ -94,8 +110,88 @@ class PageTable {
     /** Rebuilds derived data from a page that was loaded from a snapshot. */
     void onPageLoaded(int pageNumber) {}
 
+    final int getPageLength() {
+        return pageLength;
+    }
+
+    final boolean hasShortPage() {
+        return pageCount == 1 && pageLength < PAGE_LENGTH;
+    }
+
+    final long getPageBytes() {
+        return (long) pageCount * pageLength;
+    }
+
+    /**
+     * Returns how many lines of the first page can be in use after the next entry. A table that overrides it must call {@link
+     * PageStore#requestGrowth} when the result exceeds its short page.
+     */
+    int getRequiredLineCount() {
+        return LINES_PER_PAGE;
+    }
+
+    /** Drops what is derived from the address or the length of the first page. */
+    void onFirstPageMoved() {}
+
+    /** Writes the content of the only page to a zeroed block of length bytes, which holds getRequiredLineCount() lines. */
+    void copyFirstPage(long block, int length) {
+        NativeMemory.copyBytes(
+                addresses[0] + PAGE_HEADER_LENGTH,
+                block + PAGE_HEADER_LENGTH,
+                Math.min(length, pageLength) - PAGE_HEADER_LENGTH);
+    }
+
+    /** Returns a new block of length bytes with the content of the only page. The caller releases it. */
+    final long createFirstPageCopy(int length) {
+        long block = allocator.acquireBlock(length);
+        NativeMemory.clearBytes(block, length);
+        copyFirstPage(block, length);
+        return block;
+    }
+
+    final void growShortPage() {
+        if (hasShortPage() && computeFirstPageLength() > pageLength) {
+            resizeFirstPage();
+        }
+    }
+
+    /** Gives the only page, which must not be frozen, the shortest length that holds getRequiredLineCount() lines. */
+    final void resizeFirstPage() {
+        int length = computeFirstPageLength();
+        if (length != pageLength) {
+            long block = createFirstPageCopy(length);
+            allocator.releaseBlock(addresses[0], pageLength);
+            setFirstPage(block, length);
+        }
+    }
+
+    final void setFirstPage(long block, int length) {
+        addresses[0] = block;
+        setPageLength(length);
+    }
+
+    final void selectFirstPageLength() {
+        if (pageCount == 0) {
+            setPageLength(computeFirstPageLength());
+        }
+    }
+
+    private void setPageLength(int length) {
+        pageLength = length;
+        onFirstPageMoved();
+    }
+
+    private int computeFirstPageLength() {
+        int lineCount = BitUtil.findNextPositivePowerOfTwo(Math.min(LINES_PER_PAGE, getRequiredLineCount()));
+        return Math.max(store.getMinPageLength(), lineCount * LINE_LENGTH);
+    }
+
     final void releasePages() {
-        allocator.releasePages(addresses, pageCount);
+        if (hasShortPage()) {
+            allocator.releaseBlock(addresses[0], pageLength);
+        } else {
+            allocator.releasePages(addresses, pageCount);
+        }
         addresses = new long[0];
         pageCount = 0;
     }
@@ -141,12 +237,12 @@ class PageTable {
         return address;
     }
 
-    /** Starts copy-on-write for all present pages. */
+    /** Starts copy-on-write for all whole pages. A snapshot has its own copy of a short page. */
     final void freezePages(UndoLog undoLog, int firstSnapshotPage) {
         this.undoLog = undoLog;
         this.firstSnapshotPage = firstSnapshotPage;
         frozenStartIndex = 1;
-        frozenEndIndex = pageCount << PAGE_NUMBER_SHIFT;
+        frozenEndIndex = hasShortPage() ? 0 : pageCount << PAGE_NUMBER_SHIFT;
     }
 
     /** Ends copy-on-write for the table's part of the first encodedPageCount pages of the snapshot. */
@@ -160,8 +256,8 @@ class PageTable {
         }
     }
 
-    static int findIndex(long address) {
-        long page = address & -PAGE_LENGTH;
+    final int findIndex(long address) {
+long page = address & -pageLength;
         return NativeMemory.getInt(page + HEADER_PAGE_NUMBER) << PAGE_NUMBER_SHIFT
                 | (int) (address - page) >>> LINE_SHIFT;
     }

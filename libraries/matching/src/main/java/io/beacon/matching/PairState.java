@@ -16,7 +16,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  * no I/O and reads no clock. Not thread safe; only {@link Snapshot#encodeChunk} may run on another thread.
  */
 public final class PairState implements AutoCloseable {
-    private final int pairId;
+    /** A copy of the current group of entries, if the caller passes a buffer on the heap. */
+private static final ThreadLocal<UnsafeBuffer> ENTRY_GROUP = ThreadLocal.withInitial(() -> new UnsafeBuffer(ByteBuffer.allocateDirect(EntryPrefetcher.GROUP_SIZE * ENTRY_LENGTH)));
+
+private final int pairId;
     private final PageStore store;
     private final PairControls controls = new PairControls();
     private final SessionTable sessions;
@@ -25,9 +28,7 @@ public final class PairState implements AutoCloseable {
     private final AccountScans scans;
     private final EntryProcessor processor;
 
-    /** A copy of the current group of entries, if the caller passes a buffer on the heap. */
-    private final UnsafeBuffer entryGroup =
-            new UnsafeBuffer(ByteBuffer.allocateDirect(EntryPrefetcher.GROUP_SIZE * ENTRY_LENGTH));
+    
 
     public PairState(int pairId, PageAllocator allocator) {
         this.pairId = pairId;
@@ -37,7 +38,7 @@ public final class PairState implements AutoCloseable {
         book = new OrderBook(store, sessions, hashSeed);
         outcomeWriter = new OutcomeWriter(sessions);
         scans = new AccountScans(controls, book, sessions, outcomeWriter);
-        processor = new EntryProcessor(pairId, allocator, controls, sessions, book, scans, outcomeWriter);
+        processor = new EntryProcessor(pairId, store, controls, sessions, book, scans, outcomeWriter);
     }
 
     /**
@@ -255,6 +256,7 @@ public final class PairState implements AutoCloseable {
     void readFields(ByteBuffer fields, SnapshotVersion version) {
         outcomeWriter.readFields(fields);
         controls.readFields(fields);
+processor.selectPageLayout();
         sessions.readFields(fields);
         book.readFields(fields);
         scans.readFields(fields);
@@ -269,7 +271,8 @@ public final class PairState implements AutoCloseable {
             entries.boundsCheck(offset, groupSize * ENTRY_LENGTH);
             return entries.addressOffset() + offset;
         }
-        entries.getBytes(offset, entryGroup, 0, groupSize * ENTRY_LENGTH);
+        UnsafeBuffer entryGroup = ENTRY_GROUP.get();
+entries.getBytes(offset, entryGroup, 0, groupSize * ENTRY_LENGTH);
         return entryGroup.addressOffset();
     }
 

@@ -55,6 +55,11 @@ final class PriceTree {
         this.segments = segments;
         this.nodes = nodes;
         sums = new TreeSums(nodes, segments, path);
+        nodes.addTree(this);
+    }
+
+    void clearPath() {
+        pathKey = NO_PATH;
     }
 
     int getStaleLevelCount() {

@@ -30,7 +30,17 @@ class RecordPool extends PageTable {
     }
 
     long getUnusedCount() {
-        return (long) getPageCount() * (LINES_PER_PAGE / linesPerRecord - 1) - usedCount;
+        return (long) getPageCount() * (getPageLength() / PageAllocator.LINE_LENGTH / linesPerRecord - 1) - usedCount;
+    }
+
+    /** Returns the most records that one entry allocates. A pool that does not override it has only whole pages. */
+    int getMaxRecordsPerEntry() {
+        return LINES_PER_PAGE;
+    }
+
+    @Override
+    final int getRequiredLineCount() {
+        return Math.max(endIndex, linesPerRecord) + getMaxRecordsPerEntry() * linesPerRecord;
     }
 
     /** Returns the length of the unused records in the pool's pages, or Long.MAX_VALUE if they are at least half of all. */
@@ -80,6 +90,20 @@ class RecordPool extends PageTable {
         }
         int index = endIndex;
         endIndex = Math.addExact(index, linesPerRecord);
+        if (hasShortPage()) {
+            checkShortPageOutOfLine();
+        }
         return index;
+    }
+
+    private void checkShortPageOutOfLine() {
+        int lineCount = getPageLength() / PageAllocator.LINE_LENGTH;
+        if (endIndex > lineCount) {
+            throw new IllegalStateException(
+                    "record is beyond the short page: endIndex=" + endIndex + ", lineCount=" + lineCount);
+        }
+        if (getRequiredLineCount() > lineCount) {
+            store.requestGrowth();
+        }
     }
 }

@@ -24,8 +24,16 @@ final class SessionExtensions extends PageTable {
 
     private static final int SIDE_CANCELLATIONS = 8;
 
-    SessionExtensions(PageStore store) {
+    private final RecordPool sessions;
+
+    SessionExtensions(PageStore store, RecordPool sessions) {
         super(store, NO_PADDING);
+        this.sessions = sessions;
+    }
+
+    @Override
+    int getRequiredLineCount() {
+        return sessions.getRequiredLineCount();
     }
 
     static int getCancellationOffset(int side) {

@@ -73,9 +73,14 @@ final class SessionTable extends RecordPool {
 
     SessionTable(PageStore store, long hashSeed) {
         super(store, RECORD_LENGTH, PADDING);
-        extensions = new SessionExtensions(store);
+        extensions = new SessionExtensions(store, this);
         sessionsById = new HashIndex(store, this, SESSION_ID, HashIndex.NO_LONG_KEY, hashSeed);
         accountsById = new HashIndex(store, this, ACCOUNT_ID, HashIndex.NO_LONG_KEY, hashSeed);
+    }
+
+    @Override
+    int getMaxRecordsPerEntry() {
+        return 1;
     }
 
     long getStateHash() {
@@ -84,11 +89,7 @@ final class SessionTable extends RecordPool {
 
     /** Includes the extensions and the indexes. */
     long getSizeBytes() {
-        return ((long) getPageCount()
-                        + extensions.getPageCount()
-                        + sessionsById.getPageCount()
-                        + accountsById.getPageCount())
-                * PageAllocator.PAGE_LENGTH;
+        return getPageBytes() + extensions.getPageBytes() + sessionsById.getPageBytes() + accountsById.getPageBytes();
     }
 
     /** Returns the index of the session if it is cached, and otherwise that of another session or NO_RECORD. */

@@ -1,5 +1,7 @@
 package io.beacon.matching;
 
+import org.agrona.collections.LongArrayList;
+import java.util.Arrays;
 import static io.beacon.matching.SnapshotFormat.PAGES_PER_CHUNK;
 
 import java.nio.ByteBuffer;
@@ -28,6 +30,9 @@ public final class Snapshot implements AutoCloseable {
     private final ByteBuffer fields = SnapshotFormat.allocateBuffer(MAX_FIELDS_LENGTH);
     private final long[][] pageAddresses;
     private final int[] pageCounts;
+
+/** The whole pages that hold the content of the short ones. */
+private final LongArrayList expandedPages = new LongArrayList();
     /** The encoder's copy of one page. */
     private final long[] scratchPage = new long[1];
 
@@ -54,7 +59,7 @@ public final class Snapshot implements AutoCloseable {
         pageAddresses = new long[version.tableCount][];
         pageCounts = new int[version.tableCount];
         for (int index = 0; index < pageCounts.length; index++) {
-            pageAddresses[index] = tables.get(index).getPageAddresses();
+            pageAddresses[index] = captureWholePages(tables.get(index));
             pageCounts[index] = tables.get(index).getPageCount();
             fields.putInt(pageCounts[index]);
         }
@@ -76,7 +81,7 @@ public final class Snapshot implements AutoCloseable {
     }
 
     public int getChunkCount() {
-        return 1 + (int) ((sizeBytes / PageAllocator.PAGE_LENGTH + PAGES_PER_CHUNK - 1) / PAGES_PER_CHUNK);
+        return 1 + (Arrays.stream(pageCounts).sum() + PAGES_PER_CHUNK - 1) / PAGES_PER_CHUNK;
     }
 
     /** Returns the memory that the loaded state needs. The encoded chunks are usually less than half as large. */
@@ -134,8 +139,18 @@ public final class Snapshot implements AutoCloseable {
                 takeCopiedPage();
             }
             allocator.releasePages(scratchPage, 1);
-            store.endSnapshot();
+            allocator.releasePages(expandedPages.toLongArray(), expandedPages.size());
+store.endSnapshot();
         }
+    }
+
+    private long[] captureWholePages(PageTable table) {
+        if (!table.hasShortPage()) {
+            return table.getPageAddresses();
+        }
+        long page = table.createFirstPageCopy(PageAllocator.PAGE_LENGTH);
+        expandedPages.addLong(page);
+        return new long[] {page};
     }
 
     private void encodePages(ByteBuffer buffer) {

@@ -46,7 +46,7 @@ public final class SnapshotLoader implements AutoCloseable {
         }
     }
 
-    /** Returns the memory that the complete state needs, or 0 before the first chunk. */
+    /** Returns the most memory that the state needs until it is complete, or 0 before the first chunk. */
     public long getSizeBytes() {
         return (long) Arrays.stream(pageCounts).sum() * PageAllocator.PAGE_LENGTH;
     }
@@ -122,8 +122,11 @@ public final class SnapshotLoader implements AutoCloseable {
     private void loadPages() throws SnapshotException {
         for (int count = 0; count < SnapshotFormat.PAGES_PER_CHUNK && !isComplete(); count++) {
             PageTable table = tables.get(tableIndex);
-            PageCodec.decodePage(chunk, table.appendPage());
+            PageCodec.decodePage(chunk, table.appendPage(PageAllocator.PAGE_LENGTH));
             table.onPageLoaded(table.getPageCount() - 1);
+if (pageCounts[tableIndex] == 1) {
+table.resizeFirstPage();
+}
             skipCompleteTables();
         }
     }

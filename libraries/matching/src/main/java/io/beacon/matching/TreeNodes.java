@@ -1,5 +1,7 @@
 package io.beacon.matching;
 
+import java.util.ArrayList;
+import java.util.List;
 import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.putInt;
@@ -27,8 +29,25 @@ final class TreeNodes extends RecordPool {
     @SuppressWarnings("UnusedVariable")
     private int loadedValueSum;
 
+    private final List<PriceTree> trees = new ArrayList<>(2);
+
     TreeNodes(PageStore store) {
         super(store, NODE_LENGTH, NO_PADDING);
+    }
+
+    void addTree(PriceTree tree) {
+        trees.add(tree);
+    }
+
+    /** A split adds a leaf and a root. An inner node splits too only once it has MAX_SLOT_COUNT children. */
+    @Override
+    int getMaxRecordsPerEntry() {
+        return getEndIndex() > MAX_SLOT_COUNT * NODE_LENGTH / PageAllocator.LINE_LENGTH ? 3 : 2;
+    }
+
+    @Override
+    void onFirstPageMoved() {
+        trees.forEach(PriceTree::clearPath);
     }
 
     /** A search without branches, in two rounds of independent loads. It never reads slot 0. */

@@ -23,7 +23,7 @@ class BookSideTest {
     void createSide() {
         PageStore store = new PageStore(new PageAllocator());
         segments = new LevelSegments(store);
-        side = new BookSide(EntryRecord.BUY, new TreeNodes(store), segments);
+        side = new BookSide(EntryRecord.BUY, new TreeNodes(store), segments, () -> Integer.MAX_VALUE);
         tree = side.getTree();
         expectedOrders = new TreeMap<>();
     }

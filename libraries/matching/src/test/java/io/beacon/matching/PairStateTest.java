@@ -30,7 +30,7 @@ class PairStateTest {
         assertThat(allocator.getUsedBytes()).isZero();
 
         applyEntry(state, createOrder(1));
-        assertThat(allocator.getUsedBytes()).isEqualTo(state.getSizeBytes()).isLessThanOrEqualTo(128 << 10);
+        assertThat(allocator.getUsedBytes()).isEqualTo(state.getSizeBytes()).isLessThanOrEqualTo(4 << 10);
     }
 
     @Test
@@ -89,10 +89,51 @@ class PairStateTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the layout for large books needs 128 and 400 KiB", withExceptions = AssertionError.class)
+    
     void shouldKeepABookOfOneOrderSmall() {
-        assertThat(measureBytesAfterEmptyLevels(0)).isLessThanOrEqualTo(112 << 10);
-        assertThat(measureBytesAfterEmptyLevels(50_000)).isLessThanOrEqualTo(160 << 10);
+        assertThat(measureBytesAfterEmptyLevels(0)).isLessThanOrEqualTo(4 << 10);
+        assertThat(measureBytesAfterEmptyLevels(50_000)).isLessThanOrEqualTo(4 << 10);
+    }
+
+    @Test
+    void shouldKeepALoadedBookOfOneOrderSmall() throws SnapshotException {
+        PairState state = createConfiguredState();
+        applyEntry(state, createOrder(1));
+        PageAllocator loadAllocator = new PageAllocator();
+
+        PairState loaded = Snapshots.loadState(1, loadAllocator, Snapshots.encodeState(state));
+
+        assertThat(loadAllocator.getUsedBytes()).isEqualTo(loaded.getSizeBytes()).isEqualTo(state.getSizeBytes());
+    }
+
+    @Test
+    void shouldBoundTheHeapOfManySmallBooks() {
+        List<PairState> states = new ArrayList<>();
+        long initialBytes = measureLiveHeapBytes();
+        for (int index = 0; index < 10_000; index++) {
+            states.add(createConfiguredState());
+            applyEntry(states.get(index), createOrder(1));
+        }
+
+        assertThat((measureLiveHeapBytes() - initialBytes) / states.size()).isLessThan(7 << 10);
+    }
+
+    @Test
+    void shouldReuseThePagesOfClosedSmallBooksForALargeOne() {
+        allocator.reserveBytes(4 << 20);
+        List<PairState> states = new ArrayList<>();
+        for (int index = 0; index < 1_000; index++) {
+            states.add(createConfiguredState());
+            applyEntry(states.get(index), createOrder(1));
+        }
+        states.forEach(PairState::close);
+
+        PairState large = createConfiguredState();
+        for (int number = 1; number <= 45_000; number++) {
+            applyEntry(large, createOrder(number));
+        }
+
+        assertThat(allocator.getUsedBytes() + allocator.getFreeBytes()).isEqualTo(4 << 20);
     }
 
     private long measureBytesAfterEmptyLevels(int levelCount) {

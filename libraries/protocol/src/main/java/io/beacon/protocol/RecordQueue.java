@@ -16,8 +16,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fixed-length records with consecutive sequence numbers, appended at the end and removed from the front. Records are
  * stored in pooled chunks, so growth never copies them. The caller bounds the size. Not thread safe.
+ *
+ * <p>With a pool from {@link ChunkPool#createWithParts}, a queue of few records holds no whole chunk. It stores the records of a chunk
+ * in parts, which it acquires and releases one at a time.
  */
 public final class RecordQueue {
+    private static final int PART_SHIFT = 4;
+    private static final int PART_MASK = (1 << PART_SHIFT) - 1;
+
     /** Chunks for the queues of one thread and one record length. */
     public static final class ChunkPool {
         private final ArrayDeque<UnsafeBuffer> freeChunks = new ArrayDeque<>();
@@ -29,6 +35,10 @@ public final class RecordQueue {
         private final List<UnsafeBuffer> parentChunks = new ArrayList<>();
 
         private int chunkCount;
+        private @Nullable ChunkPool partPool;
+
+        /** The lowest number of free parts since the last returnUnusedMemory. */
+        private int minFreePartCount;
 
         /** Each chunk holds 2^chunkShift records. */
         public ChunkPool(int recordLength, int chunkShift) {
@@ -42,6 +52,13 @@ public final class RecordQueue {
             recordLength = parent.recordLength;
             this.chunkShift = chunkShift;
             this.parent = parent;
+        }
+
+        /** Creates a pool for many queues of which most hold few records. */
+        public static ChunkPool createWithParts(int recordLength, int chunkShift) {
+            ChunkPool pool = new ChunkPool(recordLength, chunkShift);
+            pool.partPool = chunkShift > PART_SHIFT ? new ChunkPool(pool, PART_SHIFT) : null;
+            return pool;
         }
 
         /** Gives the parent each of its chunks that no queue uses any part of. It sorts the free chunks, so call it rarely. */
@@ -105,6 +122,17 @@ public final class RecordQueue {
             }
             return freeChunks.pop();
         }
+
+        private void releasePart(UnsafeBuffer part) {
+            ChunkPool parts = Objects.requireNonNull(partPool);
+            minFreePartCount = Math.min(minFreePartCount, parts.freeChunks.size());
+            parts.freeChunks.push(part);
+            // The threshold keeps the cost per released part constant.
+            if (parts.freeChunks.size() == parts.chunkCount || parts.freeChunks.size() > 2 * minFreePartCount + parts.parentChunks.size() + (1 << (chunkShift - PART_SHIFT))) {
+                parts.returnUnusedMemory();
+                minFreePartCount = parts.freeChunks.size();
+            }
+        }
     }
 
     private final ChunkPool pool;
@@ -113,6 +141,9 @@ public final class RecordQueue {
     private final int recordMask;
     /** A ring indexed by chunk number; holds chunks firstChunkNumber to endChunkNumber - 1. */
     private UnsafeBuffer[] chunks = new UnsafeBuffer[4];
+
+    /** A ring like chunks, with the parts of each chunk that is null there. A part without records may be null. */
+    private UnsafeBuffer[][] parts = new UnsafeBuffer[chunks.length][];
 
     private long firstChunkNumber;
     private long endChunkNumber;
@@ -154,30 +185,33 @@ public final class RecordQueue {
             throw new IndexOutOfBoundsException("record not in queue: sequence=" + sequence + ", firstSequence="
                     + firstSequence + ", nextSequence=" + nextSequence);
         }
-        return chunks[(int) (sequence >> chunkShift) & (chunks.length - 1)];
+        int ringIndex = getRingIndex(sequence >> chunkShift);
+UnsafeBuffer chunk = chunks[ringIndex];
+return chunk != null ? chunk : parts[ringIndex][getPartIndex(sequence)];
     }
 
     public int getOffset(long sequence) {
-        return ((int) sequence & recordMask) * recordLength;
+        return ((int) sequence & getBufferMask(sequence)) * recordLength;
     }
 
     /** Returns how many records from sequence to lastSequence, inclusive, are adjacent in one chunk. */
     public int getContiguousCount(long sequence, long lastSequence) {
-        return (int) Math.min(lastSequence - sequence + 1, recordMask + 1 - ((int) sequence & recordMask));
+        return (int) (Math.min(lastSequence, sequence | getBufferMask(sequence)) - sequence + 1);
     }
 
     /** Fills a chunk with at least one record of undefined content and returns it. removeFrom undoes any surplus. */
     public MutableDirectBuffer claimRestOfChunk() {
-        UnsafeBuffer chunk = getTailChunk();
-        nextSequence = (nextSequence | recordMask) + 1;
+        UnsafeBuffer chunk = getTailChunk(recordMask + 1);
+nextSequence = (nextSequence | getBufferMask(nextSequence)) + 1;
         return chunk;
     }
 
     public void appendRecords(DirectBuffer source, int offset, int recordCount) {
         long lastSequence = nextSequence + recordCount - 1;
         while (nextSequence <= lastSequence) {
-            int count = getContiguousCount(nextSequence, lastSequence);
-            getTailChunk().putBytes(getOffset(nextSequence), source, offset, count * recordLength);
+            UnsafeBuffer chunk = getTailChunk(recordCount);
+int count = getContiguousCount(nextSequence, lastSequence);
+chunk.putBytes(getOffset(nextSequence), source, offset, count * recordLength);
             offset += count * recordLength;
             nextSequence += count;
         }
@@ -207,6 +241,9 @@ public final class RecordQueue {
     public void removeBefore(long sequence) {
         firstSequence = Math.max(firstSequence, Math.min(sequence, nextSequence));
         releaseChunksBefore(firstSequence >> chunkShift);
+if (firstChunkNumber < endChunkNumber) {
+releaseParts(getRingIndex(firstChunkNumber), getPartIndex(firstSequence));
+}
     }
 
     /** Removes the records from sequence on; sequence must not be below getFirstSequence(). */
@@ -224,28 +261,70 @@ public final class RecordQueue {
         }
     }
 
-    private UnsafeBuffer getTailChunk() {
-        long chunkNumber = nextSequence >> chunkShift;
-        if (chunkNumber == endChunkNumber) {
-            addChunk();
-        }
-        return chunks[(int) chunkNumber & (chunks.length - 1)];
+    private int getRingIndex(long chunkNumber) {
+        return (int) chunkNumber & (chunks.length - 1);
     }
 
-    private void addChunk() {
+    private int getPartIndex(long sequence) {
+        return ((int) sequence & recordMask) >> PART_SHIFT;
+    }
+
+    /** Returns the bits of sequence that are its position in its chunk or part. */
+    private int getBufferMask(long sequence) {
+        return pool.partPool == null || parts[getRingIndex(sequence >> chunkShift)] == null ? recordMask : PART_MASK;
+    }
+
+    /** Returns the chunk or part for nextSequence. addedCount is the number of records that the caller appends. */
+    private UnsafeBuffer getTailChunk(int addedCount) {
+        long chunkNumber = nextSequence >> chunkShift;
+        if (chunkNumber == endChunkNumber) {
+            addChunk(pool.partPool != null && getRecordCount() + addedCount <= recordMask / 2);
+        }
+        int ringIndex = getRingIndex(chunkNumber);
+        if (chunks[ringIndex] != null) {
+            return chunks[ringIndex];
+        }
+        int partIndex = getPartIndex(nextSequence);
+        if (parts[ringIndex][partIndex] == null) {
+            parts[ringIndex][partIndex] = Objects.requireNonNull(pool.partPool).acquireChunk();
+        }
+        return parts[ringIndex][partIndex];
+    }
+
+    private void addChunk(boolean inParts) {
         if (endChunkNumber - firstChunkNumber == chunks.length) {
             UnsafeBuffer[] grown = new UnsafeBuffer[chunks.length * 2];
+UnsafeBuffer[][] grownParts = new UnsafeBuffer[grown.length][];
             for (long number = firstChunkNumber; number < endChunkNumber; number++) {
-                grown[(int) number & (grown.length - 1)] = chunks[(int) number & (chunks.length - 1)];
+                grown[(int) number & (grown.length - 1)] = chunks[getRingIndex(number)];
+grownParts[(int) number & (grown.length - 1)] = parts[getRingIndex(number)];
             }
             chunks = grown;
+parts = grownParts;
         }
-        chunks[(int) endChunkNumber++ & (chunks.length - 1)] = pool.acquireChunk();
+        int ringIndex = getRingIndex(endChunkNumber++);
+chunks[ringIndex] = inParts ? null : pool.acquireChunk();
+parts[ringIndex] = inParts ? new UnsafeBuffer[1 << (chunkShift - PART_SHIFT)] : null;
     }
 
     private void releaseChunksBefore(long chunkNumber) {
         while (firstChunkNumber < chunkNumber) {
-            pool.freeChunks.push(chunks[(int) firstChunkNumber++ & (chunks.length - 1)]);
+            int ringIndex = getRingIndex(firstChunkNumber++);
+            if (chunks[ringIndex] != null) {
+                pool.freeChunks.push(chunks[ringIndex]);
+            } else {
+                releaseParts(ringIndex, parts[ringIndex].length);
+            }
+        }
+    }
+
+    private void releaseParts(int ringIndex, int endPartIndex) {
+        UnsafeBuffer[] chunkParts = parts[ringIndex];
+        for (int index = 0; chunkParts != null && index < endPartIndex; index++) {
+            if (chunkParts[index] != null) {
+                pool.releasePart(chunkParts[index]);
+                chunkParts[index] = null;
+            }
         }
     }
 }

@@ -88,9 +88,7 @@ class FullRestartTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a takeover is charged only for what it has loaded",
-            withExceptions = BrokenPromiseException.class)
+    
     void shouldDropNoPairIfOrdersArriveDuringTheRestart() {
         Member owner = run.cluster.findOwner(PAIR_COUNT);
         List<Integer> pairIds = IntStream.range(1, PAIR_COUNT)

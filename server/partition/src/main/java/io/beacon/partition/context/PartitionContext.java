@@ -70,7 +70,7 @@ public final class PartitionContext {
         budget = MemoryBudget.divideLimit(environment.getDirectMemoryLimitBytes(), environment.getHeapLimitBytes());
         allocator = new PageAllocator(environment.getRandom().nextLong(), environment.getHeapLimitBytes());
         entryPool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.queueChunkShift());
-        outcomePool = new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, settings.queueChunkShift());
+        outcomePool = RecordQueue.ChunkPool.createWithParts(Records.OUTCOME_LENGTH, settings.queueChunkShift());
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         checkpoints = new CheckpointClient(environment, coordinators::getCatalog, allocator);
         peers = new PeerMonitor(environment, coordinators, settings.handoffTimeoutMillis());

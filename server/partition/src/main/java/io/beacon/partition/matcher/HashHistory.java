@@ -12,12 +12,11 @@ public final class HashHistory {
 
     private static final int HASH_COUNT = 256;
 
-    private final long[] sequences = new long[HASH_COUNT];
-    private final long[] hashes = new long[HASH_COUNT];
+    // Both grow with the highest index in use, because the log of most pairs is too short to fill them.
+    private long[] sequences = new long[0];
+    private long[] hashes = new long[0];
 
-    HashHistory() {
-        Arrays.fill(sequences, Long.MIN_VALUE);
-    }
+    HashHistory() {}
 
     /** Returns the last sequence up to appliedSequence at which copies record their hash, or -1. */
     public static long getPreviousSequence(long appliedSequence) {
@@ -30,12 +29,18 @@ public final class HashHistory {
     }
 
     void addHash(long sequence, long stateHash) {
+        int length = sequences.length;
+        if (getIndex(sequence) >= length) {
+            sequences = Arrays.copyOf(sequences, Math.min(HASH_COUNT, 2 * getIndex(sequence) + 1));
+            Arrays.fill(sequences, length, sequences.length, Long.MIN_VALUE);
+            hashes = Arrays.copyOf(hashes, sequences.length);
+        }
         sequences[getIndex(sequence)] = sequence;
         hashes[getIndex(sequence)] = stateHash;
     }
 
     boolean hasHash(long sequence) {
-        return sequences[getIndex(sequence)] == sequence;
+        return getIndex(sequence) < sequences.length && sequences[getIndex(sequence)] == sequence;
     }
 
     long getHash(long sequence) {
