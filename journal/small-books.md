@@ -1,30 +1,47 @@
 # Small books
 
-**State:** designed, not built. The figures are computed from the layouts, except the 128 and 400 KiB of
-`PairStateTest.shouldKeepABookOfOneOrderSmall`.
-
-**Problem.** Each of a pair's eight tables takes a 16 KiB page for its first record, so a book of one order takes 128 KiB. Retained empty
-levels raise that to 400 KiB. Each state also has about 11 KiB of prefetch arrays and an 8.5 KiB entry buffer, which no budget counts.
+**Problem.** Each of a pair's eight tables took a 16 KiB page for its first record, so a book of one order took 128 KiB. Retained empty
+levels raised that to 400 KiB. Other allocations per copy were nearly as large, and most were in no budget.
 
 | Option | One order | Objection |
 |---|---|---|
 | Pages of 512 bytes for every book | 5 KiB | A header line per page adds 14% to the large book, and its page array leaves the cache |
 | A second matcher for small books | 1 KiB | The rules would be written twice |
 | Pack an idle pair's non-zero lines, and unpack at its next entry | 2 KiB | An access revision wakes every pair at once, so each partition, feed and replay needs an eviction policy. A pair with one order a second gains nothing. |
-| **A shorter first page** | 3.75 KiB | Addresses change when it grows |
+| **A short first page** | 3.75 KiB | Addresses change when it grows |
 
-## A shorter first page
+Only the last was built; the other figures are computed from the layouts.
 
-- The allocator splits pages into aligned blocks of 256 bytes to 8 KiB, and merges free buddies. Line indexes and `getAddress` stay as they are.
-- A pool starts with 256 bytes, and the tree with 2 KiB: its header, one leaf, and two nodes for a split. A hash index starts with two buckets,
-  so its bucket count becomes a field.
-- Handlers hold addresses during an entry, so a block doubles only between entries. Before a group of entries, each table grows until one entry
-  fits, and the group is limited to the entries that fit. An entry adds at most one session, order and segment, and three tree nodes. Growth
-  clears `PriceTree.pathKey`, and the index's `searchedLocator` and `foundIndex`.
-- Once any table needs a whole page, all get one and the checks stop. The large book pays one branch per group, and no byte per order.
-- A small book retains at most a quarter of its segment capacity as empty levels on each side. It allocates no prefetch arrays.
-- A freeze copies a small state into whole pages and rehashes its indexes, so it needs no undo log, and the snapshot format is unchanged. A loader
-  shrinks a state whose tables all have one page.
+## A short first page
 
-`MemoryBudget.computeMaxOrderCredits` and `getReusableRecordCount` assume that a page's unused records are already allocated. Both must count
-a block's capacity instead, and `FullPartitionTest` must show that small pairs still trade on a full partition.
+- The allocator splits pages into aligned blocks of 256 bytes to 8 KiB, and merges free buddies. Line indexes and `getAddress` are unchanged.
+- Handlers hold addresses during an entry, so a block doubles only between entries. A pool that could not hold one more entry's records sets
+  a flag, which ends the group of entries. An index is half as long as its pool, and is rehashed.
+- A freeze expands each short page to a whole one, so it needs no undo log, and the snapshot format is unchanged. The loader shortens it again.
+- A side retains as many empty levels as the book has ever held orders at once, up to the earlier 2,048.
+
+## What each change saves per copy
+
+| Change | Before | After | Source |
+|---|---|---|---|
+| Short pages, one order | 128 KiB | 3.75 KiB | `PairStateTest` |
+| Empty levels, after 50,000 prices | 400 KiB | at most 4 KiB | `PairStateTest` |
+| Prefetch arrays only from 64 KiB of state | 14 KiB of heap | 0; the state's other heap is 4.6 KiB | Computed; `PairStateTest` |
+| One buffer per thread for entries on the heap | 8.5 KiB | 0 | Computed |
+| `HashHistory` grows with the log | 4 KiB of heap | 16 to 32 bytes per 512 entries | Computed |
+| Few retained outcomes are in parts of 16 records | 58 KiB | 1.8 KiB per 16 outcomes | `RecordQueuePartsTest` |
+
+## What failed
+
+- The design limited each group to the entries that fit, and gave all tables whole pages together. A large book of one session would then have had
+  groups of two entries until that point. The flag costs one load per entry, and lets each table grow alone.
+- An index that grew with its own key count made a loaded state's bytes differ from a replayed one's, because a replayed index does not shrink.
+  Its length now follows the pool, and a rehash inserts in the order of the records.
+- A rehash and fewer empty levels change a snapshot's bytes, which `ReleasedSnapshotTest` compares with those of 0.3.0. The layout therefore
+  starts with matching rules 4.
+
+## Costs
+
+- On a partition that is within half of its reserve, a book takes orders only while it has unused records. A small book now has few.
+- A book that never holds many orders, but uses many prices, adds and removes more tree levels.
+- A freeze or load of a small book uses up to 128 KiB until it ends.

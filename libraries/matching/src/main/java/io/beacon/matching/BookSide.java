@@ -1,12 +1,12 @@
 package io.beacon.matching;
 
-import java.util.function.IntSupplier;
 import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.PriceTree.NO_LEVEL;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
 import java.nio.ByteBuffer;
+import java.util.function.IntSupplier;
 
 /**
  * The price levels of one side. Orders return to the same prices, so this class spares the tree most of its work in two
@@ -32,10 +32,10 @@ final class BookSide {
     private final PriceTree tree;
     private final IntSupplier peakOrderCount;
 
-/** Derived from peakOrderCount, and updated when it is reached. */
-private int emptyLevelLimit;
+    /** Derived from peakOrderCount, and updated when it is reached. */
+    private int emptyLevelLimit;
 
-private long bestKey = NO_KEY;
+    private long bestKey = NO_KEY;
     private int emptyLevelCount;
     /** The next cleanup visits the leaf of this key. */
     private long cleanupKey;
@@ -46,7 +46,7 @@ private long bestKey = NO_KEY;
     private int[] cache = new int[MIN_CACHED_LEVEL_COUNT];
 
     BookSide(int side, TreeNodes nodes, LevelSegments segments, IntSupplier peakOrderCount) {
-this.peakOrderCount = peakOrderCount;
+        this.peakOrderCount = peakOrderCount;
         this.side = side;
         this.segments = segments;
         tree = new PriceTree(nodes, segments);
@@ -148,7 +148,7 @@ this.peakOrderCount = peakOrderCount;
             bestKey = level != NO_LEVEL ? getLong(level) : findBestKeyAfterLeaf(key);
         }
         emptyLevelLimit = Math.min(MAX_EMPTY_LEVEL_COUNT, peakOrderCount.getAsInt());
-if (emptyLevelCount > emptyLevelLimit) {
+        if (emptyLevelCount > emptyLevelLimit) {
             removeExcessLevel(key);
         }
     }

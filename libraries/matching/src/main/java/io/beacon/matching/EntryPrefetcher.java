@@ -17,8 +17,8 @@ import static io.beacon.protocol.Records.ENTRY_LENGTH;
 final class EntryPrefetcher {
     static final int GROUP_SIZE = 128;
 
-/** An instance takes 14 KiB of heap, so a smaller state has none. */
-static final long MIN_STATE_BYTES = 64 << 10;
+    /** An instance takes 14 KiB of heap, so a smaller state has none. */
+    static final long MIN_STATE_BYTES = 64 << 10;
 
     /** While all pairs of the thread use less memory, their cache misses cost less than the passes. */
     private static final long MIN_UNCACHED_BYTES = 2 << 20;

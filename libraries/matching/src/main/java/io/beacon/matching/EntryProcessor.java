@@ -1,11 +1,11 @@
 package io.beacon.matching;
 
-import org.jspecify.annotations.Nullable;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
+import org.jspecify.annotations.Nullable;
 
 /** Dispatches an entry by its type, and runs the work that the entry started in slices. */
 final class EntryProcessor {
@@ -30,7 +30,7 @@ final class EntryProcessor {
     /** By entry type. Type 0 is not a command. */
     private final CommandHandler[] handlers = new CommandHandler[MAX_COMMAND_TYPE + 1];
 
-private @Nullable EntryPrefetcher prefetcher;
+    private @Nullable EntryPrefetcher prefetcher;
 
     EntryProcessor(
             int pairId,
@@ -62,13 +62,13 @@ private @Nullable EntryPrefetcher prefetcher;
     }
 
     /** Must follow each change of the rules version. */
-void selectPageLayout() {
-if (controls.getRulesVersion() >= 4) {
-store.enableShortPages();
-}
-}
+    void selectPageLayout() {
+        if (controls.getRulesVersion() >= 4) {
+            store.enableShortPages();
+        }
+    }
 
-/** Returns whether the last started entry is incomplete. */
+    /** Returns whether the last started entry is incomplete. */
     boolean isActive() {
         return precedingReports.isActive()
                 || incomingOrder.isActive()
@@ -81,9 +81,9 @@ store.enableShortPages();
         store.growShortPages();
         if (prefetcher == null && store.getSizeBytes() >= EntryPrefetcher.MIN_STATE_BYTES) {
             prefetcher = new EntryPrefetcher(store.getAllocator(), sessions, book);
-}
-if (prefetcher != null) {
-prefetcher.prefetchEntries(firstEntry, entryCount);
+        }
+        if (prefetcher != null) {
+            prefetcher.prefetchEntries(firstEntry, entryCount);
         }
         int remainingBudget = workBudget;
         int position = 0;
@@ -128,8 +128,9 @@ prefetcher.prefetchEntries(firstEntry, entryCount);
             }
             outcomes.beginEntry(entry);
             long locator = prefetcher != null && prefetcher.hasLocators()
- ? prefetcher.getLocator(position) : book.locateKey(EntryRecord.getAccountId(entry), EntryRecord.getClientOrderId(entry));
- if (applyCommand(type, entry, sessionIndex, session, locator) || store.isGrowthRequested()) {
+                    ? prefetcher.getLocator(position)
+                    : book.locateKey(EntryRecord.getAccountId(entry), EntryRecord.getClientOrderId(entry));
+            if (applyCommand(type, entry, sessionIndex, session, locator) || store.isGrowthRequested()) {
                 return position + 1;
             }
         }
@@ -205,7 +206,7 @@ prefetcher.prefetchEntries(firstEntry, entryCount);
         switch (type) {
             case PAIR_CONFIGURATION -> {
                 controls.applyConfiguration(entry);
-selectPageLayout();
+                selectPageLayout();
                 controls.historyBounds.recordTimestamp(entry, controls.getRulesVersion());
             }
             case TRADING_STATUS -> controls.applyTradingStatus(entry);

@@ -1,10 +1,10 @@
 package io.beacon.matching;
 
-import static io.beacon.matching.PageAllocator.LINES_PER_PAGE;
 import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.putByte;
 import static io.beacon.matching.NativeMemory.putInt;
+import static io.beacon.matching.PageAllocator.LINES_PER_PAGE;
 import static io.beacon.matching.PageAllocator.LINE_LENGTH;
 import static io.beacon.matching.PageAllocator.LINE_SHIFT;
 import static io.beacon.matching.PageAllocator.PAGE_LENGTH;
@@ -37,8 +37,6 @@ final class HashIndex extends PageTable {
     private static final int BUCKET_PADDING = 15;
     private static final int BUCKET_RECORDS = 16;
     private static final int MAX_PAGE_KEY_COUNT = BUCKET_COUNT * SLOT_COUNT * 3 / 4;
-    
-    
 
     private static final int POSITION_BITS = 31;
     private static final long LOW_BITS = 0x0101010101010101L;
@@ -71,7 +69,7 @@ final class HashIndex extends PageTable {
 
     private long searchedBucket;
     /** Below BUCKET_COUNT in a short page. */
-private int bucketCount = BUCKET_COUNT;
+    private int bucketCount = BUCKET_COUNT;
 
     private int directoryDepth;
     private int[] directory = new int[1];
@@ -155,7 +153,7 @@ private int bucketCount = BUCKET_COUNT;
         }
         insertIntoPage(locator, index);
         if (keyCounts[getPageNumber(locator)] >= MAX_PAGE_KEY_COUNT) {
-splitPageOutOfLine(getPageNumber(locator));
+            splitPageOutOfLine(getPageNumber(locator));
         }
     }
 
@@ -233,7 +231,7 @@ splitPageOutOfLine(getPageNumber(locator));
     void onFirstPageMoved() {
         foundIndex = NO_RECORD;
         searchedLocator = 0;
-bucketCount = (getPageLength() - PAGE_BUCKETS) / LINE_LENGTH;
+        bucketCount = (getPageLength() - PAGE_BUCKETS) / LINE_LENGTH;
     }
 
     @Override
@@ -241,16 +239,14 @@ bucketCount = (getPageLength() - PAGE_BUCKETS) / LINE_LENGTH;
         long page = getPageAddress(0);
         int pageLength = getPageLength();
         int keyCount = collectRecords(page, SPLIT_RECORDS.get());
-// The bytes of the copy then depend only on the keys, and not on when the state was last loaded.
-Arrays.sort(SPLIT_RECORDS.get(), 0, keyCount);
-hashRecords(keyCount, SPLIT_RECORDS.get(), SPLIT_HASHES.get());
+        // The bytes of the copy then depend only on the keys, and not on when the state was last loaded.
+        Arrays.sort(SPLIT_RECORDS.get(), 0, keyCount);
+        hashRecords(keyCount, SPLIT_RECORDS.get(), SPLIT_HASHES.get());
         setFirstPage(block, length);
         keyCounts[0] = 0;
         insertKeys(keyCount, SPLIT_RECORDS.get(), SPLIT_HASHES.get());
         setFirstPage(page, pageLength);
     }
-
-    
 
     void writeFields(ByteBuffer fields) {
         fields.putLong(intKeySeed).putLong(longKeySeed);
@@ -377,7 +373,7 @@ hashRecords(keyCount, SPLIT_RECORDS.get(), SPLIT_HASHES.get());
         int[] splitRecords = SPLIT_RECORDS.get();
         long[] splitHashes = SPLIT_HASHES.get();
         int keyCount = collectRecords(page, splitRecords);
-hashRecords(keyCount, splitRecords, splitHashes);
+        hashRecords(keyCount, splitRecords, splitHashes);
         int depth = getInt(page + PAGE_DEPTH) + 1;
         int prefix = getInt(page + PAGE_PREFIX) << 1;
         prepareRangeWrite(page + PAGE_DEPTH, PAGE_LENGTH - PAGE_DEPTH);
@@ -394,22 +390,23 @@ hashRecords(keyCount, splitRecords, splitHashes);
     }
 
     /** Fills splitRecords from page, and returns its length. */
-private int collectRecords(long page, int[] splitRecords) {
+    private int collectRecords(long page, int[] splitRecords) {
         int keyCount = 0;
         for (long bucket = page + PAGE_BUCKETS; bucket < page + getPageLength(); bucket += LINE_LENGTH) {
-for (long slots = findSlots(bucket, 0) ^ ALL_SLOTS; slots != 0; slots &= slots - 1) {
+            for (long slots = findSlots(bucket, 0) ^ ALL_SLOTS; slots != 0; slots &= slots - 1) {
                 splitRecords[keyCount++] = getRecordIndex(bucket, getFirstSlot(slots));
                 records.prefetchLine(splitRecords[keyCount - 1]);
             }
         }
 
         return keyCount;
-}
+    }
 
-private void hashRecords(int keyCount, int[] splitRecords, long[] splitHashes) {
-for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+    private void hashRecords(int keyCount, int[] splitRecords, long[] splitHashes) {
+        for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             long record = records.getAddress(splitRecords[keyIndex]);
-            splitHashes[keyIndex] = hashKey(getIntKey(record), getLongKey(record)); }
+            splitHashes[keyIndex] = hashKey(getIntKey(record), getLongKey(record));
+        }
     }
 
     private void initializePage(int pageNumber, int depth, int prefix) {

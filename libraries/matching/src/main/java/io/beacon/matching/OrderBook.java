@@ -1,6 +1,5 @@
 package io.beacon.matching;
 
-import java.util.function.IntSupplier;
 import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.NativeMemory.putLong;
@@ -18,6 +17,7 @@ import static io.beacon.matching.SessionTable.ACCOUNT_LAST_ORDER;
 import static io.beacon.matching.SessionTable.ACCOUNT_ORDER_COUNT;
 
 import java.nio.ByteBuffer;
+import java.util.function.IntSupplier;
 
 /**
  * The resting orders of a pair. Each is in the list of its price level, in the list of its account, and in the index by
@@ -49,8 +49,9 @@ final class OrderBook extends RecordPool {
         segments = new LevelSegments(store);
         scanQueue = new ScanQueue(sessions.extensions);
         IntSupplier peakOrderCount = () -> store.allowsShortPages() ? getEndIndex() : Integer.MAX_VALUE;
-bookSides = new BookSide[] {
-            new BookSide(EntryRecord.BUY, treeNodes, segments, peakOrderCount), new BookSide(EntryRecord.SELL, treeNodes, segments, peakOrderCount)
+        bookSides = new BookSide[] {
+            new BookSide(EntryRecord.BUY, treeNodes, segments, peakOrderCount),
+            new BookSide(EntryRecord.SELL, treeNodes, segments, peakOrderCount)
         };
     }
 

@@ -1,15 +1,15 @@
 package io.beacon.matching;
 
-import org.agrona.collections.Int2ObjectHashMap;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.BitUtil;
 import org.agrona.BufferUtil;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * A pool of pre-touched, aligned, off-heap pages for the pairs of one thread. The memory counts toward {@code
@@ -52,7 +52,7 @@ public final class PageAllocator {
     private int freePageCount;
     private int totalPageCount;
     private long freeBlockBytes;
-private long cacheBytes;
+    private long cacheBytes;
     /** Written under the lock, and read without it for each group of entries. */
     private volatile long usedBytes;
 
@@ -126,7 +126,7 @@ private long cacheBytes;
             addSlab(ON_DEMAND_SLAB_PAGE_COUNT);
         }
         freePageCount--;
-updateUsedBytes();
+        updateUsedBytes();
         return freePages[freePageCount];
     }
 

@@ -11,8 +11,8 @@ final class PageStore {
     private final PageAllocator allocator;
     private final List<PageTable> tables = new ArrayList<>();
     private int minPageLength = PAGE_LENGTH;
-private @Nullable UndoLog undoLog;
-private boolean growthRequested;
+    private @Nullable UndoLog undoLog;
+    private boolean growthRequested;
     private long cacheBytes;
     private boolean closed;
 

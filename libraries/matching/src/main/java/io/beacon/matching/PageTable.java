@@ -1,6 +1,5 @@
 package io.beacon.matching;
 
-import org.agrona.BitUtil;
 import static io.beacon.matching.PageAllocator.LINES_PER_PAGE;
 import static io.beacon.matching.PageAllocator.LINE_LENGTH;
 import static io.beacon.matching.PageAllocator.LINE_SHIFT;
@@ -9,6 +8,7 @@ import static io.beacon.matching.PageAllocator.PAGE_NUMBER_SHIFT;
 
 import java.util.Arrays;
 import java.util.Objects;
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +34,8 @@ class PageTable {
     private long[] addresses = new long[0];
     private int pageCount;
 
-/** Below PAGE_LENGTH only while pageCount is at most 1. */
-private int pageLength = PAGE_LENGTH;
-
+    /** Below PAGE_LENGTH only while pageCount is at most 1. */
+    private int pageLength = PAGE_LENGTH;
 
     private @Nullable UndoLog undoLog;
     /** The number of the table's first page among all pages of the open snapshot. */
@@ -51,8 +50,8 @@ private int pageLength = PAGE_LENGTH;
         this.store = store;
         this.paddingOffset = paddingOffset;
         allocator = store.getAllocator();
-        
-store.addTable(this);
+
+        store.addTable(this);
     }
 
     /**
@@ -84,8 +83,8 @@ store.addTable(this);
 
     /** Appends a zeroed page and returns its number. */
     final int addPageOutOfLine() {
-        
-NativeMemory.clearBytes(appendPage(pageLength) + PAGE_HEADER_LENGTH, pageLength - PAGE_HEADER_LENGTH);
+
+        NativeMemory.clearBytes(appendPage(pageLength) + PAGE_HEADER_LENGTH, pageLength - PAGE_HEADER_LENGTH);
         return pageCount - 1;
     }
 
@@ -95,9 +94,9 @@ NativeMemory.clearBytes(appendPage(pageLength) + PAGE_HEADER_LENGTH, pageLength 
             throw new IllegalStateException("cannot append to a short page: pageLength=" + pageLength);
         }
         if (pageCount == 0) {
-setPageLength(length);
-}
-long page = allocator.acquireBlock(length);
+            setPageLength(length);
+        }
+        long page = allocator.acquireBlock(length);
         NativeMemory.clearBytes(page, PAGE_HEADER_LENGTH);
         NativeMemory.putInt(page + HEADER_PAGE_NUMBER, pageCount);
         if (pageCount == addresses.length) {
@@ -257,7 +256,7 @@ long page = allocator.acquireBlock(length);
     }
 
     final int findIndex(long address) {
-long page = address & -pageLength;
+        long page = address & -pageLength;
         return NativeMemory.getInt(page + HEADER_PAGE_NUMBER) << PAGE_NUMBER_SHIFT
                 | (int) (address - page) >>> LINE_SHIFT;
     }

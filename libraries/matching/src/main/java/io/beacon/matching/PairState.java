@@ -17,9 +17,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class PairState implements AutoCloseable {
     /** A copy of the current group of entries, if the caller passes a buffer on the heap. */
-private static final ThreadLocal<UnsafeBuffer> ENTRY_GROUP = ThreadLocal.withInitial(() -> new UnsafeBuffer(ByteBuffer.allocateDirect(EntryPrefetcher.GROUP_SIZE * ENTRY_LENGTH)));
+    private static final ThreadLocal<UnsafeBuffer> ENTRY_GROUP = ThreadLocal.withInitial(
+            () -> new UnsafeBuffer(ByteBuffer.allocateDirect(EntryPrefetcher.GROUP_SIZE * ENTRY_LENGTH)));
 
-private final int pairId;
+    private final int pairId;
     private final PageStore store;
     private final PairControls controls = new PairControls();
     private final SessionTable sessions;
@@ -27,8 +28,6 @@ private final int pairId;
     private final OutcomeWriter outcomeWriter;
     private final AccountScans scans;
     private final EntryProcessor processor;
-
-    
 
     public PairState(int pairId, PageAllocator allocator) {
         this.pairId = pairId;
@@ -256,7 +255,7 @@ private final int pairId;
     void readFields(ByteBuffer fields, SnapshotVersion version) {
         outcomeWriter.readFields(fields);
         controls.readFields(fields);
-processor.selectPageLayout();
+        processor.selectPageLayout();
         sessions.readFields(fields);
         book.readFields(fields);
         scans.readFields(fields);
@@ -272,7 +271,7 @@ processor.selectPageLayout();
             return entries.addressOffset() + offset;
         }
         UnsafeBuffer entryGroup = ENTRY_GROUP.get();
-entries.getBytes(offset, entryGroup, 0, groupSize * ENTRY_LENGTH);
+        entries.getBytes(offset, entryGroup, 0, groupSize * ENTRY_LENGTH);
         return entryGroup.addressOffset();
     }
 

@@ -1,12 +1,12 @@
 package io.beacon.matching;
 
-import org.agrona.collections.LongArrayList;
-import java.util.Arrays;
 import static io.beacon.matching.SnapshotFormat.PAGES_PER_CHUNK;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +31,8 @@ public final class Snapshot implements AutoCloseable {
     private final long[][] pageAddresses;
     private final int[] pageCounts;
 
-/** The whole pages that hold the content of the short ones. */
-private final LongArrayList expandedPages = new LongArrayList();
+    /** The whole pages that hold the content of the short ones. */
+    private final LongArrayList expandedPages = new LongArrayList();
     /** The encoder's copy of one page. */
     private final long[] scratchPage = new long[1];
 
@@ -140,7 +140,7 @@ private final LongArrayList expandedPages = new LongArrayList();
             }
             allocator.releasePages(scratchPage, 1);
             allocator.releasePages(expandedPages.toLongArray(), expandedPages.size());
-store.endSnapshot();
+            store.endSnapshot();
         }
     }
 

@@ -124,9 +124,9 @@ public final class SnapshotLoader implements AutoCloseable {
             PageTable table = tables.get(tableIndex);
             PageCodec.decodePage(chunk, table.appendPage(PageAllocator.PAGE_LENGTH));
             table.onPageLoaded(table.getPageCount() - 1);
-if (pageCounts[tableIndex] == 1) {
-table.resizeFirstPage();
-}
+            if (pageCounts[tableIndex] == 1) {
+                table.resizeFirstPage();
+            }
             skipCompleteTables();
         }
     }

@@ -1,11 +1,12 @@
 package io.beacon.matching;
 
-import java.util.ArrayList;
-import java.util.List;
 import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.NativeMemory.putLong;
+
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The nodes of a pair's two {@link PriceTree}s. Parameters named node and slot are addresses.

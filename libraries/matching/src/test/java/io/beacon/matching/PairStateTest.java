@@ -19,7 +19,6 @@ import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PairStateTest {
     private final PageAllocator allocator = new PageAllocator();
@@ -89,7 +88,6 @@ class PairStateTest {
     }
 
     @Test
-    
     void shouldKeepABookOfOneOrderSmall() {
         assertThat(measureBytesAfterEmptyLevels(0)).isLessThanOrEqualTo(4 << 10);
         assertThat(measureBytesAfterEmptyLevels(50_000)).isLessThanOrEqualTo(4 << 10);
@@ -103,7 +101,9 @@ class PairStateTest {
 
         PairState loaded = Snapshots.loadState(1, loadAllocator, Snapshots.encodeState(state));
 
-        assertThat(loadAllocator.getUsedBytes()).isEqualTo(loaded.getSizeBytes()).isEqualTo(state.getSizeBytes());
+        assertThat(loadAllocator.getUsedBytes())
+                .isEqualTo(loaded.getSizeBytes())
+                .isEqualTo(state.getSizeBytes());
     }
 
     @Test

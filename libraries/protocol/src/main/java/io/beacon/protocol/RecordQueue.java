@@ -128,7 +128,9 @@ public final class RecordQueue {
             minFreePartCount = Math.min(minFreePartCount, parts.freeChunks.size());
             parts.freeChunks.push(part);
             // The threshold keeps the cost per released part constant.
-            if (parts.freeChunks.size() == parts.chunkCount || parts.freeChunks.size() > 2 * minFreePartCount + parts.parentChunks.size() + (1 << (chunkShift - PART_SHIFT))) {
+            if (parts.freeChunks.size() == parts.chunkCount
+                    || parts.freeChunks.size()
+                            > 2 * minFreePartCount + parts.parentChunks.size() + (1 << (chunkShift - PART_SHIFT))) {
                 parts.returnUnusedMemory();
                 minFreePartCount = parts.freeChunks.size();
             }
@@ -186,8 +188,8 @@ public final class RecordQueue {
                     + firstSequence + ", nextSequence=" + nextSequence);
         }
         int ringIndex = getRingIndex(sequence >> chunkShift);
-UnsafeBuffer chunk = chunks[ringIndex];
-return chunk != null ? chunk : parts[ringIndex][getPartIndex(sequence)];
+        UnsafeBuffer chunk = chunks[ringIndex];
+        return chunk != null ? chunk : parts[ringIndex][getPartIndex(sequence)];
     }
 
     public int getOffset(long sequence) {
@@ -202,7 +204,7 @@ return chunk != null ? chunk : parts[ringIndex][getPartIndex(sequence)];
     /** Fills a chunk with at least one record of undefined content and returns it. removeFrom undoes any surplus. */
     public MutableDirectBuffer claimRestOfChunk() {
         UnsafeBuffer chunk = getTailChunk(recordMask + 1);
-nextSequence = (nextSequence | getBufferMask(nextSequence)) + 1;
+        nextSequence = (nextSequence | getBufferMask(nextSequence)) + 1;
         return chunk;
     }
 
@@ -210,8 +212,8 @@ nextSequence = (nextSequence | getBufferMask(nextSequence)) + 1;
         long lastSequence = nextSequence + recordCount - 1;
         while (nextSequence <= lastSequence) {
             UnsafeBuffer chunk = getTailChunk(recordCount);
-int count = getContiguousCount(nextSequence, lastSequence);
-chunk.putBytes(getOffset(nextSequence), source, offset, count * recordLength);
+            int count = getContiguousCount(nextSequence, lastSequence);
+            chunk.putBytes(getOffset(nextSequence), source, offset, count * recordLength);
             offset += count * recordLength;
             nextSequence += count;
         }
@@ -241,9 +243,9 @@ chunk.putBytes(getOffset(nextSequence), source, offset, count * recordLength);
     public void removeBefore(long sequence) {
         firstSequence = Math.max(firstSequence, Math.min(sequence, nextSequence));
         releaseChunksBefore(firstSequence >> chunkShift);
-if (firstChunkNumber < endChunkNumber) {
-releaseParts(getRingIndex(firstChunkNumber), getPartIndex(firstSequence));
-}
+        if (firstChunkNumber < endChunkNumber) {
+            releaseParts(getRingIndex(firstChunkNumber), getPartIndex(firstSequence));
+        }
     }
 
     /** Removes the records from sequence on; sequence must not be below getFirstSequence(). */
@@ -294,17 +296,17 @@ releaseParts(getRingIndex(firstChunkNumber), getPartIndex(firstSequence));
     private void addChunk(boolean inParts) {
         if (endChunkNumber - firstChunkNumber == chunks.length) {
             UnsafeBuffer[] grown = new UnsafeBuffer[chunks.length * 2];
-UnsafeBuffer[][] grownParts = new UnsafeBuffer[grown.length][];
+            UnsafeBuffer[][] grownParts = new UnsafeBuffer[grown.length][];
             for (long number = firstChunkNumber; number < endChunkNumber; number++) {
                 grown[(int) number & (grown.length - 1)] = chunks[getRingIndex(number)];
-grownParts[(int) number & (grown.length - 1)] = parts[getRingIndex(number)];
+                grownParts[(int) number & (grown.length - 1)] = parts[getRingIndex(number)];
             }
             chunks = grown;
-parts = grownParts;
+            parts = grownParts;
         }
         int ringIndex = getRingIndex(endChunkNumber++);
-chunks[ringIndex] = inParts ? null : pool.acquireChunk();
-parts[ringIndex] = inParts ? new UnsafeBuffer[1 << (chunkShift - PART_SHIFT)] : null;
+        chunks[ringIndex] = inParts ? null : pool.acquireChunk();
+        parts[ringIndex] = inParts ? new UnsafeBuffer[1 << (chunkShift - PART_SHIFT)] : null;
     }
 
     private void releaseChunksBefore(long chunkNumber) {

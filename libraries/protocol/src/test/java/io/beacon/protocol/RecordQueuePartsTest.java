@@ -43,7 +43,8 @@ class RecordQueuePartsTest {
             }
             queue.copyRecords(queue.getFirstSequence(), queue.getNextSequence() - 1, buffer);
             assertThat(LongStream.range(0, queue.getRecordCount())
-                            .filter(index -> buffer.getLong((int) index * Long.BYTES) != queue.getFirstSequence() + index))
+                            .filter(index ->
+                                    buffer.getLong((int) index * Long.BYTES) != queue.getFirstSequence() + index))
                     .isEmpty();
         }
     }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restarts of two partitions whose books fill their memory. The pairs' home is a third one with little memory. */
 class FullRestartTest {
@@ -88,7 +87,6 @@ class FullRestartTest {
     }
 
     @Test
-    
     void shouldDropNoPairIfOrdersArriveDuringTheRestart() {
         Member owner = run.cluster.findOwner(PAIR_COUNT);
         List<Integer> pairIds = IntStream.range(1, PAIR_COUNT)
