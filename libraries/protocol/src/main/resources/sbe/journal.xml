@@ -112,8 +112,9 @@
     <field name="epoch" id="3" type="int64"/>
   </sbe:message>
 
-  <!-- Reader or peer to replica. With targetSequence 0 it reads committed entries, and waits up to a second for the
-       first one unless maxEntryCount is 0. Otherwise it reads the log that ends with (targetSequence, targetEpoch). -->
+  <!-- Reader or peer to replica. With targetSequence 0 it reads committed entries. If maxEntryCount is not 0 and the high half of
+         requestId is the readerId of a JournalWatch, it waits for the first one, and replaces that reader's waiting read.
+         Otherwise it reads the log that ends with (targetSequence, targetEpoch). -->
   <sbe:message name="JournalRead" id="210">
     <field name="requestId" id="1" type="int64"/>
     <field name="pairId" id="2" type="int32"/>
@@ -141,7 +142,36 @@
     <field name="isolated" id="21" type="BooleanType"/>
   </sbe:message>
 
-  <!-- Learner to peer: merge incarnationVector, sync, and answer with a page of logs from firstPairId on. -->
+  <!-- Reader to replica: list the changes of a log in each JournalChanges, until JournalUnwatch or the end of the connection. -->
+    <sbe:message name="JournalWatch" id="213">
+        <field name="readerId" id="1" type="int32"/>
+        <field name="pairId" id="2" type="int32"/>
+    </sbe:message>
+
+    <sbe:message name="JournalUnwatch" id="214">
+        <field name="readerId" id="1" type="int32"/>
+    </sbe:message>
+
+    <!-- Client to replica, periodically, for all its readers. The answer is JournalChanges. -->
+    <sbe:message name="JournalPoll" id="215">
+        <field name="requestNanos" id="1" type="int64"/>
+    </sbe:message>
+
+    <!-- Replica to client: every watched log that has changed since the previous answer. requestNanos repeats the request, and
+         the other fields are those of JournalReadResult. -->
+    <sbe:message name="JournalChanges" id="216">
+        <field name="requestNanos" id="1" type="int64"/>
+        <field name="voting" id="2" type="BooleanType"/>
+        <field name="diskGenerations" id="20" type="GenerationArray"/>
+        <field name="isolated" id="21" type="BooleanType"/>
+        <group name="logs" id="3" dimensionType="largeGroupSizeEncoding">
+            <field name="readerId" id="4" type="int32"/>
+            <field name="committedSequence" id="5" type="int64"/>
+            <field name="lastSequence" id="6" type="int64"/>
+        </group>
+    </sbe:message>
+
+    <!-- Learner to peer: merge incarnationVector, sync, and answer with a page of logs from firstPairId on. -->
   <sbe:message name="JournalRecover" id="220">
     <field name="incarnationVector" id="1" type="int64"/>
     <field name="firstPairId" id="2" type="int32"/>

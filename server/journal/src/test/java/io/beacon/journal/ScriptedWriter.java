@@ -21,6 +21,7 @@ import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.JournalReadEncoder;
 import io.beacon.protocol.codec.JournalReadResultDecoder;
 import io.beacon.protocol.codec.JournalVectorUpdateEncoder;
+import io.beacon.protocol.codec.JournalWatchEncoder;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,6 +101,8 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
     /** Returns without waiting for the reply. */
     void startRead(int replicaIndex) {
         group.waitUntil("the link is open", () -> links.isConnected(replicaIndex));
+        message.beginMessage(new JournalWatchEncoder()).readerId(0).pairId(PAIR_ID);
+        process.execute(() -> links.sendMessage(replicaIndex, message));
         encodeRead();
         process.execute(() -> links.sendMessage(replicaIndex, message));
     }

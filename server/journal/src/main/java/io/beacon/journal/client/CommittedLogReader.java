@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads from one replica with one outstanding request, and polls the committed sequence of all three to notice when
+ * Reads from one replica with one outstanding request, and watches the committed sequence of all three to notice when
  * that replica lags or is silent. Replicas send only committed entries, so a late answer is as good as any other.
  *
  * <p>A journal that has lost entries reuses their sequences. So the first request to a replica, and the first after a
@@ -27,6 +27,9 @@ final class CommittedLogReader implements LogReader {
     /** With more entries in a timer interval, a batch would delay the listener's other work. */
     private static final int MAX_BATCHED_ENTRY_COUNT = 512;
 
+    /** A listener consumes fewer entries in less time than a separate write of the next request takes. */
+    private static final int MIN_PREFETCH_ENTRY_COUNT = 32;
+
     private final ReaderChannel channel;
     private final int readerId;
     private final int pairId;
@@ -34,6 +37,9 @@ final class CommittedLogReader implements LogReader {
     private final int maxEntryCount;
     /** What each replica last reported on its current connection, or -1. */
     private final long[] committedSequences = new long[JOURNAL_GROUP_SIZE];
+
+    /** As committedSequences, for the end of a voter's log. */
+    private final long[] lastSequences = new long[JOURNAL_GROUP_SIZE];
 
     private final LogFreshness freshness = new LogFreshness();
 
@@ -60,6 +66,7 @@ final class CommittedLogReader implements LogReader {
     private boolean streaming;
 
     private long nextSequenceAtTimer;
+    private boolean timerRequested;
     private boolean paused;
     private boolean closed;
 
@@ -79,6 +86,7 @@ final class CommittedLogReader implements LogReader {
         this.listener = listener;
         nextSequence = firstSequence;
         Arrays.fill(committedSequences, -1);
+        Arrays.fill(lastSequences, -1);
     }
 
     /** firstPredecessor is the committed entry before firstSequence, or NONE if that is unknown. */
@@ -86,7 +94,9 @@ final class CommittedLogReader implements LogReader {
         predecessor = firstPredecessor;
         comparing = predecessor.sequence() > 0;
         predecessorFound = !comparing;
-        pollReplicas();
+        for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
+            watchReplica(index);
+        }
         requestEntries();
     }
 
@@ -111,9 +121,17 @@ final class CommittedLogReader implements LogReader {
 
     @Override
     public long computeStalenessNanos(long appliedSequence) {
-        return closed || !predecessorFound
-                ? Long.MAX_VALUE
-                : freshness.computeStalenessNanos(appliedSequence, channel.getNanos());
+        if (closed || !predecessorFound) {
+            return Long.MAX_VALUE;
+        }
+        freshness.confirmReachedEnds(appliedSequence);
+        for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
+            if (lastSequences[index] >= 0) {
+                freshness.recordLogEnd(index, lastSequences[index], channel.getPolledNanos(index));
+            }
+        }
+        freshness.confirmReachedEnds(appliedSequence);
+        return freshness.computeStalenessNanos(channel.getNanos());
     }
 
     @Override
@@ -123,15 +141,19 @@ final class CommittedLogReader implements LogReader {
     }
 
     void onLinkChange(int changedIndex) {
-        committedSequences[changedIndex] = -1;
+        recordStatus(changedIndex, -1, -1);
         if (changedIndex == replicaIndex) {
             abandonRequest();
         }
-        pollReplica(changedIndex);
+        watchReplica(changedIndex);
         requestEntries();
     }
 
     void onTimer() {
+        timerRequested = false;
+        if (closed) {
+            return;
+        }
         // Some replica reported the next entry as committed a whole interval ago.
         if (outstandingRequestNumber != NO_REQUEST && knownCommittedSequenceAtTimer >= getRequestSequence()) {
             if (committedSequences[replicaIndex] < getRequestSequence()) {
@@ -144,11 +166,18 @@ final class CommittedLogReader implements LogReader {
         knownCommittedSequenceAtTimer = knownCommittedSequence;
         failureCount = 0;
         streaming = nextSequence - nextSequenceAtTimer > MAX_BATCHED_ENTRY_COUNT;
+        boolean advanced = nextSequence != nextSequenceAtTimer;
         nextSequenceAtTimer = nextSequence;
-        if (!batched || paused || outstandingRequestNumber != NO_REQUEST || channel.hasIsolatedReplica()) {
+        boolean lossSuspected = !advanced && isPredecessorBeyondQuorum();
+        if (lossSuspected) {
             pollReplicas();
         }
         requestEntries();
+        boolean waitingAtLogEnd =
+                outstandingRequestNumber != NO_REQUEST && knownCommittedSequence < getRequestSequence();
+        if (advanced || lossSuspected || !(waitingAtLogEnd || (paused && outstandingRequestNumber == NO_REQUEST))) {
+            requestTimer();
+        }
     }
 
     void onStatus(int sourceIndex, int requestNumber, long committedSequence, long lastSequence) {
@@ -157,6 +186,12 @@ final class CommittedLogReader implements LogReader {
             long ageMillis = (TimeUnit.NANOSECONDS.toMillis(nowNanos) - requestNumber) & Integer.MAX_VALUE;
             freshness.recordLogEnd(sourceIndex, lastSequence, nowNanos - TimeUnit.MILLISECONDS.toNanos(ageMillis));
         }
+        recordStatus(sourceIndex, committedSequence, lastSequence);
+    }
+
+    void recordStatus(int sourceIndex, long committedSequence, long lastSequence) {
+        requestTimer();
+        lastSequences[sourceIndex] = lastSequence;
         committedSequences[sourceIndex] = committedSequence;
         knownCommittedSequence = Math.max(knownCommittedSequence, committedSequence);
     }
@@ -214,8 +249,10 @@ final class CommittedLogReader implements LogReader {
             streaming |= newCount > MAX_BATCHED_ENTRY_COUNT;
             if (!batched || streaming || entryCount == 0 || nextSequence <= knownCommittedSequence) {
                 requestEntries();
-                // The replica prepares the next entries while the listener consumes the current ones.
-                channel.flushRequests(replicaIndex);
+                if (newCount >= MIN_PREFETCH_ENTRY_COUNT) {
+                    // The replica prepares the next entries while the listener consumes the current ones.
+                    channel.flushRequests(replicaIndex);
+                }
             }
         }
         if (newCount > 0 && !closed) {
@@ -242,6 +279,27 @@ final class CommittedLogReader implements LogReader {
         comparing = predecessor.sequence() > 0;
     }
 
+    private void requestTimer() {
+        if (!timerRequested) {
+            timerRequested = true;
+            channel.requestTimer(this);
+        }
+    }
+
+    /** The reports may be older than the predecessor's commit, so only a new poll can show a loss. */
+    private boolean isPredecessorBeyondQuorum() {
+        int shorterLogCount = 0;
+        for (long lastSequence : lastSequences) {
+            shorterLogCount += lastSequence >= 0 && lastSequence < predecessor.sequence() ? 1 : 0;
+        }
+        return shorterLogCount > JOURNAL_GROUP_SIZE / 2;
+    }
+
+    private void watchReplica(int index) {
+        channel.sendWatch(index, readerId, pairId);
+        pollReplica(index);
+    }
+
     private void pollReplicas() {
         for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
             pollReplica(index);
@@ -249,7 +307,7 @@ final class CommittedLogReader implements LogReader {
     }
 
     /** The request number of a poll is negative, and its other 31 bits are the time in milliseconds. */
-    private void pollReplica(int index) {
+    void pollReplica(int index) {
         int requestNumber = Integer.MIN_VALUE | (int) TimeUnit.NANOSECONDS.toMillis(channel.getNanos());
         channel.sendRead(index, readerId, requestNumber, pairId, nextSequence, 0);
     }
@@ -259,6 +317,7 @@ final class CommittedLogReader implements LogReader {
         if (closed || paused || outstandingRequestNumber != NO_REQUEST || failureCount >= JOURNAL_GROUP_SIZE) {
             return;
         }
+        requestTimer();
         if (!channel.isConnected(replicaIndex)) {
             switchReplica();
         }

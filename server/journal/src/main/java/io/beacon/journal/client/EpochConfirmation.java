@@ -34,10 +34,12 @@ final class EpochConfirmation {
         }
     }
 
-    void sendProbes() {
+    /** Returns whether a round is running. */
+    boolean sendProbes() {
         for (int index = 0; index < JOURNAL_GROUP_SIZE && !currentTasks.isEmpty(); index++) {
             sender.sendProbe(index, streamId);
         }
+        return !currentTasks.isEmpty();
     }
 
     void onAck(int replicaIndex, int ackStreamId, long incarnationVector) {

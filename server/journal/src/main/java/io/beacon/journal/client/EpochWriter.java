@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replicates a pair's log in one epoch. To each replica it either streams entries without waiting, or, after a refusal,
- * sends probes until the replica has copied from its peers what this writer no longer retains.
+ * sends probes until the replica has copied from its peers what this writer no longer retains. It requests timer ticks only
+ * while it has work, so an idle writer costs nothing.
  */
 final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     private static final class Follower {
@@ -35,6 +36,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         private long matchSequence;
         private long incarnationVector;
         private boolean conflicting;
+        private boolean needsProbe;
     }
 
     /** One conflicting replica leaves a quorum but no redundancy. The delay lets outstanding acknowledgements arrive. */
@@ -64,6 +66,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     private int conflictPartitionId;
     private int conflictCount;
     private int conflictTicks;
+    private boolean timerRequested;
     private boolean blocked;
     private boolean stallReported;
     private boolean followedClosely = true;
@@ -136,6 +139,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
             }
         }
         appendedSinceNoticeTimer = true;
+        requestTimer();
         long lastSequence = getLastSequence() + entryCount;
         // One frame at a time goes to all replicas, so that it is encoded once.
         while (getLastSequence() < lastSequence) {
@@ -180,6 +184,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
             confirmation = new EpochConfirmation(this::sendProbe);
         }
         confirmation.addTask(task);
+        requestTimer();
     }
 
     @Override
@@ -224,13 +229,14 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     public void onRefusal(int replicaIndex, int streamId) {
         Follower follower = followers[replicaIndex];
         if (follower.streaming && streamId == follower.streamId) {
-            stopStream(follower);
+            stopStream(replicaIndex);
             sendAppend(replicaIndex, getQuorumSequence(), 0);
         }
     }
 
     @Override
     public void onConflict(int replicaIndex, long promisedEpoch, int promisedPartitionId) {
+        requestTimer();
         if (promisedEpoch > conflictEpoch) {
             conflictEpoch = promisedEpoch;
             conflictPartitionId = promisedPartitionId;
@@ -245,6 +251,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
 
     @Override
     public void onTimer() {
+        timerRequested = false;
         if (closed) {
             return;
         }
@@ -252,23 +259,45 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
             stopFenced();
             return;
         }
-        // Acknowledgements with different vectors form no quorum; a probe obtains new ones.
-        boolean stalled = committedSequence == committedSequenceAtTimer && committedSequence < getLastSequence();
-        committedSequenceAtTimer = committedSequence;
+        boolean uncommitted = committedSequence < getLastSequence();
+        boolean stalled = uncommitted && committedSequence == committedSequenceAtTimer;
+        committedSequenceAtTimer = uncommitted ? committedSequence : -1;
         int streamingCount = 0;
         for (int index = 0; index < followers.length; index++) {
             Follower follower = followers[index];
             streamingCount += follower.streaming ? 1 : 0;
-            if (stalled || !follower.streaming) {
+            // Acknowledgements with different vectors form no quorum; a probe obtains a new one unless one is
+            // outstanding.
+            if (stalled && (!follower.streaming || follower.matchSequence >= follower.sentSequence)) {
                 sendProbe(index, follower.streamId);
             }
         }
         reportStall(stalled || streamingCount <= JOURNAL_GROUP_SIZE / 2);
-        if (confirmation != null) {
-            confirmation.sendProbes();
-        }
+        boolean confirming = confirmation != null && confirmation.sendProbes();
         sendCommitNotices();
         releaseEntries();
+        if (uncommitted || confirming || conflictCount > 0) {
+            requestTimer();
+        }
+    }
+
+    /** Repeats until the replica accepts the stream. */
+    void sendQueuedProbe(int replicaIndex) {
+        Follower follower = followers[replicaIndex];
+        if (closed || !follower.needsProbe) {
+            return;
+        }
+        if (!follower.streaming || !canSend(replicaIndex)) {
+            channel.queueProbe(replicaIndex, this);
+        }
+        sendProbe(replicaIndex, follower.streamId);
+    }
+
+    private void requestTimer() {
+        if (!timerRequested) {
+            timerRequested = true;
+            channel.requestTimer(this);
+        }
     }
 
     /** Returns whether nothing is left to send. */
@@ -346,9 +375,10 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
             }
         }
         entries.removeBefore(Math.max(releasableSequence, committedSequence - channel.getRetainedEntryCount()) + 1);
-        for (Follower follower : followers) {
-            if (follower.streaming && follower.sentSequence + 1 < entries.getFirstSequence()) {
-                stopStream(follower);
+        entries.releaseIfEmpty();
+        for (int index = 0; index < followers.length; index++) {
+            if (followers[index].streaming && followers[index].sentSequence + 1 < entries.getFirstSequence()) {
+                stopStream(index);
             }
         }
     }
@@ -358,15 +388,22 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         follower.streamId++;
         follower.streaming = links.isConnected(replicaIndex);
         follower.sentSequence = previousSequence;
-        if (follower.streaming && previousSequence == getLastSequence()) {
-            sendAppend(replicaIndex, previousSequence, 0);
+        // Without entries to send, only a probe tells the replica the committed sequence and this connection.
+        follower.needsProbe = follower.streaming && previousSequence == getLastSequence();
+        if (follower.needsProbe) {
+            channel.queueProbe(replicaIndex, this);
         }
         streamEntries(replicaIndex);
+        requestTimer();
     }
 
-    private static void stopStream(Follower follower) {
+    private void stopStream(int replicaIndex) {
+        Follower follower = followers[replicaIndex];
         follower.streamId++;
         follower.streaming = false;
+        follower.needsProbe = true;
+        channel.queueProbe(replicaIndex, this);
+        requestTimer();
     }
 
     /** Returns false if the connection's queue is full. */

@@ -10,18 +10,24 @@ import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.JournalChangesDecoder;
+import io.beacon.protocol.codec.JournalPollEncoder;
 import io.beacon.protocol.codec.JournalReadEncoder;
 import io.beacon.protocol.codec.JournalReadResultDecoder;
+import io.beacon.protocol.codec.JournalUnwatchEncoder;
+import io.beacon.protocol.codec.JournalWatchEncoder;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -29,6 +35,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 /**
  * What all readers of one client share. They have their own links, so that acknowledgements never queue behind history.
  * A requestId is a readerId in its high half and that reader's request number in its low half.
+ *
+ * <p>Each reader watches its log on all replicas. One poll per replica returns the logs that changed, so an idle reader costs nothing.
  */
 public final class ReaderChannel implements ReplicaLinks.Listener {
     private static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -50,9 +58,13 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
     /** For each replica, the disk generations that it last reported on its current connection. */
     private final long[][] reportedGenerations = new long[JOURNAL_GROUP_SIZE][JOURNAL_GROUP_SIZE];
 
-    /** For each replica, the isolated flag of its last response on its current connection. */
-    private final BitSet isolatedReplicas = new BitSet(JOURNAL_GROUP_SIZE);
+    /** The replicas of which a response was ignored, so that the readers may have missed a change. */
+    private final BitSet ignoredReplicas = new BitSet(JOURNAL_GROUP_SIZE);
+    /** For each replica, when the last poll was sent that it answered as a voter. */
+    private final long[] polledNanos = new long[JOURNAL_GROUP_SIZE];
 
+    private final ArrayDeque<CommittedLogReader> activeReaders = new ArrayDeque<>();
+    private final IntToLongFunction resultGenerations = resultDecoder::diskGenerations;
     private final int firstReplicaIndex;
     private int nextReaderId;
 
@@ -66,8 +78,37 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
         environment.scheduleRepeating(TIMER_NANOS, () -> {
             // The clock advances only when it is read, and poll responses must also expire while no reader is open.
             clock.getNanos();
-            copyReaders().forEach(CommittedLogReader::onTimer);
+            onTimer();
         });
+        Arrays.fill(polledNanos, LogFreshness.NEVER);
+    }
+
+    private void onTimer() {
+        for (int remainingCount = activeReaders.size(); remainingCount > 0; remainingCount--) {
+            activeReaders.remove().onTimer();
+        }
+        for (int index = 0; index < JOURNAL_GROUP_SIZE && !readersById.isEmpty(); index++) {
+            if (links.isConnected(index)) {
+                message.beginMessage(new JournalPollEncoder()).requestNanos(getNanos());
+                links.sendMessage(index, message);
+                polls.get(index).recordRequest();
+            }
+        }
+    }
+
+    /** Calls the reader's onTimer once, at the next tick. */
+    void requestTimer(CommittedLogReader reader) {
+        activeReaders.add(reader);
+    }
+
+    /** Returns a time after which every log's end on the replica was the one that its readers last received, or NEVER. */
+    long getPolledNanos(int replicaIndex) {
+        return polledNanos[replicaIndex];
+    }
+
+    void sendWatch(int replicaIndex, int readerId, int pairId) {
+        message.beginMessage(new JournalWatchEncoder()).readerId(readerId).pairId(pairId);
+        links.sendMessage(replicaIndex, message);
     }
 
     public LogReader openReader(int pairId, long firstSequence, LogReader.Listener listener) {
@@ -99,7 +140,10 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
     }
 
     void removeReader(int readerId) {
-        readersById.remove(readerId);
+        if (readersById.remove(readerId) != null) {
+            message.beginMessage(new JournalUnwatchEncoder()).readerId(readerId);
+            links.broadcastMessage(message);
+        }
     }
 
     long getNanos() {
@@ -108,11 +152,6 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
 
     boolean isConnected(int replicaIndex) {
         return links.isConnected(replicaIndex);
-    }
-
-    /** While this is true, every reader must poll: only a poll response of another replica validates an isolated one. */
-    boolean hasIsolatedReplica() {
-        return !isolatedReplicas.isEmpty();
     }
 
     /** With maxEntryCount 0, the replica answers at once and without entries. */
@@ -149,7 +188,7 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
     @Override
     public void onLinkChange(int replicaIndex) {
         Arrays.fill(reportedGenerations[replicaIndex], 0);
-        isolatedReplicas.clear(replicaIndex);
+        ignoredReplicas.clear(replicaIndex);
         copyReaders().forEach(reader -> reader.onLinkChange(replicaIndex));
         if (links.isConnected(replicaIndex)) {
             reconnectListeners.forEach(Runnable::run);
@@ -158,12 +197,16 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
 
     @Override
     public void onFrame(int replicaIndex, DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) == JournalChangesDecoder.TEMPLATE_ID) {
+            onChanges(replicaIndex, Messages.wrapMessage(new JournalChangesDecoder(), buffer, offset));
+            return;
+        }
         JournalReadResultDecoder result = Messages.wrapMessage(resultDecoder, buffer, offset);
         if ((int) result.requestId() < 0) {
             polls.get(replicaIndex).recordResponse();
         }
         CommittedLogReader reader = readersById.get((int) (result.requestId() >>> Integer.SIZE));
-        boolean current = recordGenerations(replicaIndex, result);
+        boolean current = admitResponse(replicaIndex, result.isolated(), resultGenerations);
         if (reader != null && !current) {
             reader.onFailure((int) result.requestId());
         } else if (reader != null) {
@@ -180,22 +223,41 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
         }
     }
 
+    private void onChanges(int replicaIndex, JournalChangesDecoder changes) {
+        polls.get(replicaIndex).recordResponse();
+        boolean current = admitResponse(replicaIndex, changes.isolated(), changes::diskGenerations);
+        for (JournalChangesDecoder.LogsDecoder row : changes.logs()) {
+            CommittedLogReader reader = readersById.get(row.readerId());
+            if (reader != null) {
+                reader.recordStatus(
+                        replicaIndex, current ? row.committedSequence() : -1, current ? row.lastSequence() : -1);
+            }
+        }
+        if (current && changes.voting() == BooleanType.TRUE) {
+            polledNanos[replicaIndex] = changes.requestNanos();
+        }
+    }
+
     /**
      * Returns false if another replica knows that this one's disk is discarded, which it may not have learned itself, or if
      * neither it nor this reader hears another replica.
      */
-    private boolean recordGenerations(int replicaIndex, JournalReadResultDecoder result) {
+    private boolean admitResponse(int replicaIndex, BooleanType isolated, IntToLongFunction generations) {
         boolean current = true;
-        boolean confirmed = result.isolated() != BooleanType.TRUE;
-        isolatedReplicas.set(replicaIndex, !confirmed);
+        boolean confirmed = isolated != BooleanType.TRUE;
         for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
-            reportedGenerations[replicaIndex][index] = result.diskGenerations(index);
-            current &= reportedGenerations[index][replicaIndex] <= result.diskGenerations(replicaIndex);
+            reportedGenerations[replicaIndex][index] = generations.applyAsLong(index);
+            current &= reportedGenerations[index][replicaIndex] <= generations.applyAsLong(replicaIndex);
             confirmed = confirmed
                     || (index != replicaIndex
                             && polls.get(index).getSilenceNanos() <= DiskHistory.REPORT_VALIDITY_NANOS);
         }
-        return current && confirmed;
+        boolean admitted = current && confirmed;
+        if (admitted && ignoredReplicas.get(replicaIndex)) {
+            copyReaders().forEach(reader -> reader.pollReplica(replicaIndex));
+        }
+        ignoredReplicas.set(replicaIndex, !admitted);
+        return admitted;
     }
 
     private List<CommittedLogReader> copyReaders() {

@@ -38,7 +38,8 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     private int fenceTickCount;
 
     private int commitTimeoutTicks = MIN_COMMIT_TIMEOUT_TICKS;
-    private boolean preVoted;
+    private boolean fencing;
+    private boolean timerRequested;
     private boolean started;
     private boolean closed;
     private Environment.@Nullable Cancellable retryTimer;
@@ -65,17 +66,22 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
         Arrays.fill(grants, null);
         requiredEntry = channel.requiredEntry;
         channel.addEndpoint(promise.ownerId(), this);
-        preVoted = false;
+
         fenceTickCount = 0;
-        channel.requestPreVote();
+        channel.requestPreVote(this);
     }
 
     /** One promise stops the current owner, so none is requested before a quorum has responded. */
-    @Override
-    public void onPreVote() {
-        if (!preVoted && !closed) {
-            preVoted = true;
-            sendFences();
+    void onPreVote() {
+        fencing = true;
+        sendFences();
+        requestTimer();
+    }
+
+    private void requestTimer() {
+        if (!timerRequested) {
+            timerRequested = true;
+            channel.requestTimer(this);
         }
     }
 
@@ -125,7 +131,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
 
     @Override
     public void onLinkChange(int replicaIndex) {
-        if (preVoted && !closed) {
+        if (fencing) {
             sendFences();
         }
     }
@@ -136,7 +142,9 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
      */
     @Override
     public void onTimer() {
-        if (preVoted && !closed) {
+        timerRequested = false;
+        if (fencing) {
+            requestTimer();
             fenceTickCount++;
             if (Integer.bitCount(fenceTickCount) == 1 || fenceTickCount % MAX_FENCE_INTERVAL_TICKS == 0) {
                 sendFences();
@@ -184,6 +192,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
 
     /** The writer replaces this object as the endpoint of the ownerId. */
     private void adoptLog(LogPosition end, long requiredLogSequence) {
+        fencing = false;
         boolean ownEntriesLost = end.sequence() < listener.getRequiredSequence();
         if (ownEntriesLost || requiredLogSequence < requiredEntry.sequence()) {
             stopTerm();
@@ -224,6 +233,8 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     }
 
     private void stopTerm() {
+        fencing = false;
+        channel.cancelPreVote(this);
         cancelNextTerm();
         channel.removeEndpoint(promise.ownerId());
         if (writer != null) {

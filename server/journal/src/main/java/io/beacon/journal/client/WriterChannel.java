@@ -28,9 +28,12 @@ import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
 import io.beacon.protocol.codec.JournalWriterHelloEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
@@ -42,11 +45,10 @@ import org.jspecify.annotations.Nullable;
 public final class WriterChannel implements ReplicaLinks.Listener {
     /** A fence round or a writer. */
     interface Endpoint {
-        /** A quorum has responded since the last {@link WriterChannel#requestPreVote}. */
-        default void onPreVote() {}
 
         void onLinkChange(int replicaIndex);
 
+        /** Runs once after each {@link WriterChannel#requestTimer}. */
         void onTimer();
 
         void onConflict(int replicaIndex, long promisedEpoch, int promisedPartitionId);
@@ -68,6 +70,9 @@ public final class WriterChannel implements ReplicaLinks.Listener {
 
     private static final int RETENTION_MEMORY_DIVISOR = 32;
 
+    /** Paces the probes that no commit waits for, so that a returning replica is not probed for thousands of logs at once. */
+    private static final int MAX_QUEUED_PROBES_PER_TICK = 128;
+
     private final Environment environment;
     private final JournalClientSettings settings;
     private final ReplicaLinks links;
@@ -78,6 +83,11 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     private final JournalAcksDecoder acksDecoder = new JournalAcksDecoder();
     private final JournalAckDecoder ackDecoder = new JournalAckDecoder();
     private final Long2ObjectHashMap<Endpoint> endpointsByOwnerId = new Long2ObjectHashMap<>();
+    private final ArrayDeque<Endpoint> activeEndpoints = new ArrayDeque<>();
+    private final Set<Takeover> preVotingTakeovers = new LinkedHashSet<>();
+    /** For each replica, the writers that wait to probe it. */
+    private final List<Set<EpochWriter>> probeQueues = new ArrayList<>();
+
     private final List<EpochWriter> blockedWriters = new ArrayList<>();
     private final List<EpochWriter> notifyingWriters = new ArrayList<>();
     private final boolean[] awaitingResponse = new boolean[Catalog.JOURNAL_GROUP_SIZE];
@@ -114,6 +124,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         this.settings = settings;
         pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.memoryChunkShift());
         replicas.get().forEach(replica -> acceptedPairIds.add(new IntHashSet()));
+        replicas.get().forEach(replica -> probeQueues.add(new LinkedHashSet<>()));
         Arrays.setAll(probeTimers, index -> new ProbeTimer());
         links = new ReplicaLinks(environment, replicas, this);
         relay = new PeerRelay(links, settings.maxQueuedBytes());
@@ -155,8 +166,31 @@ public final class WriterChannel implements ReplicaLinks.Listener {
             if ((!voting[index] || unverified[index]) && !awaitingResponse[index]) {
                 probeLink(index);
             }
+            sendQueuedProbes(index);
         }
-        copyEndpoints().forEach(Endpoint::onTimer);
+        for (int remainingCount = activeEndpoints.size(); remainingCount > 0; remainingCount--) {
+            activeEndpoints.remove().onTimer();
+        }
+    }
+
+    void requestTimer(Endpoint endpoint) {
+        activeEndpoints.add(endpoint);
+    }
+
+    /** Calls the writer's sendQueuedProbe once, in turn. */
+    void queueProbe(int replicaIndex, EpochWriter writer) {
+        probeQueues.get(replicaIndex).add(writer);
+    }
+
+    private void sendQueuedProbes(int replicaIndex) {
+        Set<EpochWriter> queue = probeQueues.get(replicaIndex);
+        for (int remainingCount = Math.min(queue.size(), MAX_QUEUED_PROBES_PER_TICK);
+                remainingCount > 0;
+                remainingCount--) {
+            EpochWriter writer = queue.iterator().next();
+            queue.remove(writer);
+            writer.sendQueuedProbe(replicaIndex);
+        }
     }
 
     private void probeLink(int index) {
@@ -174,7 +208,13 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         links.sendMessage(index, message);
     }
 
-    void requestPreVote() {
+    void cancelPreVote(Takeover takeover) {
+        preVotingTakeovers.remove(takeover);
+    }
+
+    /** Calls the takeover's onPreVote once a quorum has responded. */
+    void requestPreVote(Takeover takeover) {
+        preVotingTakeovers.add(takeover);
         if (!preVotePending) {
             preVotePending = true;
             probeLinks();
@@ -184,7 +224,9 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     private void completePreVote() {
         if (preVotePending && isQuorumReachable()) {
             preVotePending = false;
-            copyEndpoints().forEach(Endpoint::onPreVote);
+            List<Takeover> takeovers = List.copyOf(preVotingTakeovers);
+            preVotingTakeovers.clear();
+            takeovers.forEach(Takeover::onPreVote);
         }
     }
 
@@ -295,7 +337,9 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         unverified[replicaIndex] = requiredEntry.sequence() > 0;
         relay.onLinkChange();
         probeLink(replicaIndex); // The kernel accepts a connection even for a paused replica.
+        probeQueues.get(replicaIndex).clear();
         copyEndpoints().forEach(endpoint -> endpoint.onLinkChange(replicaIndex));
+        sendQueuedProbes(replicaIndex);
     }
 
     @Override

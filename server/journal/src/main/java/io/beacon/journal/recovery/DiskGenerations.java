@@ -7,7 +7,7 @@ import java.util.function.IntToLongFunction;
  * without committed entries, so a disk with a lower one may hold entries whose sequences have been reused.
  */
 public record DiskGenerations(long first, long second, long third) {
-    interface Encoder {
+    public interface Encoder {
         void putGenerations(long first, long second, long third);
     }
 
@@ -20,7 +20,7 @@ public record DiskGenerations(long first, long second, long third) {
                 generationByReplicaIndex.applyAsLong(2));
     }
 
-    void encodeTo(Encoder encoder) {
+    public void encodeTo(Encoder encoder) {
         encoder.putGenerations(first, second, third);
     }
 

@@ -13,15 +13,17 @@ import io.beacon.journal.storage.PairLog;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.JournalChangesEncoder;
+import io.beacon.protocol.codec.JournalPollDecoder;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.JournalReadResultEncoder;
+import io.beacon.protocol.codec.JournalUnwatchDecoder;
+import io.beacon.protocol.codec.JournalWatchDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
@@ -31,21 +33,17 @@ import org.slf4j.LoggerFactory;
 
 /** Answers readers and catching-up peers: recent entries from memory, older ones from the archive on a worker. */
 public final class ReadServer {
-    private record Read(
-            Connection connection,
-            long requestId,
-            PairLog log,
-            long firstSequence,
-            int maxEntryCount,
-            long arrivalNanos) {}
+    record Read(Connection connection, long requestId, PairLog log, long firstSequence, int maxEntryCount) {
+        boolean isCommitted() {
+            return firstSequence <= log.getCommittedSequence();
+        }
+    }
 
     private static final Logger LOG = LoggerFactory.getLogger(ReadServer.class);
-    private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final int MAX_QUEUED_READ_COUNT = 4096;
+    private static final int MAX_ARCHIVE_READ_COUNT = 1 << 15;
     private static final long MAX_CONNECTION_QUEUE_BYTES = 16 << 20;
     private static final long MAX_TOTAL_QUEUE_BYTES = 256 << 20;
 
-    private final Environment environment;
     private final JournalStorage storage;
     private final int readEntryCount;
     private final Worker archiveWorker;
@@ -60,12 +58,13 @@ public final class ReadServer {
     private final JournalReadResultEncoder resultEncoder = new JournalReadResultEncoder();
     private final ExpandableArrayBuffer memoryEntries = new ExpandableArrayBuffer();
     private final ExpandableArrayBuffer archiveEntries = new ExpandableArrayBuffer();
-    /** Reads whose first entry is not committed yet. */
-    private final List<Read> waitingReads = new ArrayList<>();
+    private final LogWatches watches = new LogWatches(this::serveCommittedEntries);
     /** The first one is running on the worker. */
     private final ArrayDeque<Read> archiveReads = new ArrayDeque<>();
 
     private int connectionCount;
+    private boolean wasServing;
+    private boolean wasVoting;
 
     /** onDamagedArchive receives the segmentId of a damaged file. */
     ReadServer(
@@ -78,7 +77,7 @@ public final class ReadServer {
             LongConsumer onDamagedArchive) {
         this.diskHistory = diskHistory;
         this.isRecovered = isRecovered;
-        this.environment = environment;
+
         this.storage = storage;
         archiveWorker = environment.createWorker("journal-read");
         archiveReader = new ArchiveReader(files);
@@ -90,8 +89,36 @@ public final class ReadServer {
         connectionCount++;
     }
 
-    void onConnectionClosed() {
+    void onConnectionClosed(Connection connection) {
         connectionCount--;
+        watches.removeWatches(connection);
+    }
+
+    void onWatch(Connection connection, JournalWatchDecoder request) {
+        watches.addWatch(connection, request.readerId(), storage.getState().getLog(request.pairId()));
+    }
+
+    void onUnwatch(Connection connection, JournalUnwatchDecoder request) {
+        watches.removeWatch(connection, request.readerId());
+    }
+
+    void onPoll(Connection connection, JournalPollDecoder request) {
+        boolean serving = diskHistory.canServeReads();
+        boolean voting = serving && isRecovered.getAsBoolean();
+        List<LogWatches.Watch> changedWatches = watches.removeChangedWatches(connection);
+        JournalChangesEncoder response = message.beginMessage(new JournalChangesEncoder())
+                .requestNanos(request.requestNanos())
+                .voting(voting ? BooleanType.TRUE : BooleanType.FALSE)
+                .isolated(diskHistory.isIsolated() ? BooleanType.TRUE : BooleanType.FALSE);
+        diskHistory.getGenerations().encodeTo(response::putDiskGenerations);
+        JournalChangesEncoder.LogsEncoder rows = response.logsCount(changedWatches.size());
+        for (LogWatches.Watch watch : changedWatches) {
+            rows.next()
+                    .readerId(watch.getReaderId())
+                    .committedSequence(serving ? watch.getLog().getCommittedSequence() : -1)
+                    .lastSequence(voting ? watch.getLog().getLastSequence() : -1);
+        }
+        connection.send(message.getBuffer(), message.getLength());
     }
 
     void onRead(Connection connection, JournalReadDecoder request) {
@@ -101,38 +128,27 @@ public final class ReadServer {
                 request.requestId(),
                 log,
                 request.firstSequence(),
-                Math.min(request.maxEntryCount(), readEntryCount),
-                environment.getMonotonicNanos());
+                Math.min(request.maxEntryCount(), readEntryCount));
         if (read.firstSequence() < 1
                 || storage.isSkipping()
-                || waitingReads.size() + archiveReads.size() >= MAX_QUEUED_READ_COUNT
                 || isCongested(connection)
                 || !log.holdsEntry(request.targetSequence(), request.targetEpoch())) {
             sendResult(read, memoryEntries, 0, BooleanType.TRUE);
         } else if (request.targetSequence() > 0) {
             serveRead(read, request.targetSequence());
-        } else if (read.maxEntryCount() > 0 && !isCommitted(read)) {
-            waitingReads.add(read);
-        } else {
+        } else if (read.maxEntryCount() == 0 || read.isCommitted() || !watches.trySetWaitingRead(read)) {
             serveCommittedEntries(read);
         }
     }
 
     /** Answers the waiting reads whose first entry has been committed. */
     void serveWaitingReads() {
-        for (int index = waitingReads.size() - 1; index >= 0; index--) {
-            if (isCommitted(waitingReads.get(index))) {
-                serveCommittedEntries(waitingReads.remove(index));
-            }
+        if (wasServing != diskHistory.canServeReads() || wasVoting != isRecovered.getAsBoolean()) {
+            wasServing = diskHistory.canServeReads();
+            wasVoting = isRecovered.getAsBoolean();
+            watches.markAllChanged();
         }
-    }
-
-    /** Ends long waits with an empty result, so that closed readers leave nothing behind. */
-    void onTimer() {
-        long nowNanos = environment.getMonotonicNanos();
-        while (!waitingReads.isEmpty() && nowNanos - waitingReads.get(0).arrivalNanos() >= MAX_WAIT_NANOS) {
-            serveCommittedEntries(waitingReads.remove(0));
-        }
+        watches.propagateChanges();
     }
 
     void onArchiveReplaced(long segmentId) {
@@ -142,10 +158,6 @@ public final class ReadServer {
     private boolean isCongested(Connection connection) {
         return connection.getQueuedBytes()
                 > Math.min(MAX_CONNECTION_QUEUE_BYTES, MAX_TOTAL_QUEUE_BYTES / Math.max(1, connectionCount));
-    }
-
-    private static boolean isCommitted(Read read) {
-        return read.firstSequence() <= read.log().getCommittedSequence();
     }
 
     private void serveCommittedEntries(Read read) {
@@ -160,13 +172,12 @@ public final class ReadServer {
             // The skip has committed the entries of a waiting read, but no file or gap has them yet.
             sendResult(read, memoryEntries, 0, BooleanType.TRUE);
         } else if (read.firstSequence() <= read.log().getArchivedSequence()) {
-            archiveReads.add(new Read(
-                    read.connection(),
-                    read.requestId(),
-                    read.log(),
-                    read.firstSequence(),
-                    entryCount,
-                    read.arrivalNanos()));
+            if (archiveReads.size() >= MAX_ARCHIVE_READ_COUNT) {
+                sendResult(read, memoryEntries, 0, BooleanType.TRUE);
+                return;
+            }
+            archiveReads.add(
+                    new Read(read.connection(), read.requestId(), read.log(), read.firstSequence(), entryCount));
             if (archiveReads.size() == 1) {
                 startArchiveRead();
             }

@@ -32,12 +32,15 @@ import io.beacon.protocol.codec.JournalDeclareLostDecoder;
 import io.beacon.protocol.codec.JournalDeclareLostResultEncoder;
 import io.beacon.protocol.codec.JournalFenceDecoder;
 import io.beacon.protocol.codec.JournalFileReadDecoder;
+import io.beacon.protocol.codec.JournalPollDecoder;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.JournalReadResultDecoder;
 import io.beacon.protocol.codec.JournalRecoverDecoder;
 import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
+import io.beacon.protocol.codec.JournalUnwatchDecoder;
 import io.beacon.protocol.codec.JournalVectorUpdateDecoder;
 import io.beacon.protocol.codec.JournalVectorUpdateEncoder;
+import io.beacon.protocol.codec.JournalWatchDecoder;
 import io.beacon.protocol.codec.JournalWriterHelloDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
@@ -181,7 +184,7 @@ public final class Replica {
         }
         catchUp.onTimer();
         recovery.onTimer();
-        readServer.onTimer();
+
         repair.onTimer();
         comparison.onTimer();
         backups.onTimer();
@@ -282,7 +285,7 @@ public final class Replica {
 
         @Override
         public void onClose(Connection connection) {
-            readServer.onConnectionClosed();
+            readServer.onConnectionClosed(connection);
             comparison.onConnectionClosed(connection);
         }
 
@@ -310,6 +313,12 @@ public final class Replica {
                 case JournalCommitNoticeDecoder.TEMPLATE_ID ->
                     onCommitNotice(Messages.wrapMessage(noticeDecoder, buffer, offset));
                 case JournalReadDecoder.TEMPLATE_ID -> onRead(connection, buffer, offset, length);
+                case JournalWatchDecoder.TEMPLATE_ID ->
+                    readServer.onWatch(connection, Messages.wrapMessage(new JournalWatchDecoder(), buffer, offset));
+                case JournalUnwatchDecoder.TEMPLATE_ID ->
+                    readServer.onUnwatch(connection, Messages.wrapMessage(new JournalUnwatchDecoder(), buffer, offset));
+                case JournalPollDecoder.TEMPLATE_ID ->
+                    readServer.onPoll(connection, Messages.wrapMessage(new JournalPollDecoder(), buffer, offset));
                 case JournalReadResultDecoder.TEMPLATE_ID -> onReadResult(buffer, offset, length);
                 case JournalCommitProbeDecoder.TEMPLATE_ID -> acceptor.onCommitProbe(connection);
                 case JournalAppendProbeDecoder.TEMPLATE_ID ->

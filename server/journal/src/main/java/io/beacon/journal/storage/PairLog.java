@@ -35,6 +35,7 @@ public final class PairLog {
     private @Nullable MemoryEntries entries;
 
     private @Nullable Connection writerConnection;
+    private @Nullable Runnable changeListener;
     /** The last entry that was assigned to an archive file, which may still be unwritten. */
     private long assignedSequence;
 
@@ -55,12 +56,20 @@ public final class PairLog {
 
     void setPromise(Promise promise) {
         this.promise = promise;
-        state.markChanged(index);
+        markChanged();
     }
 
-    /** Includes this log in the next comparison with each peer. */
+    /** Includes this log in the next comparison with each peer, and notifies the change listener. */
     public void markChanged() {
         state.markChanged(index);
+        if (changeListener != null) {
+            changeListener.run();
+        }
+    }
+
+    /** The listener runs during each change, so it must not read the log. */
+    public void setChangeListener(@Nullable Runnable listener) {
+        changeListener = listener;
     }
 
     /** Sets where to tell the writer that it is fenced, and returns the previous connection. */
@@ -120,7 +129,7 @@ public final class PairLog {
     public void advanceCommit(long sequence) {
         if (sequence > committedSequence) {
             committedSequence = sequence;
-            state.markChanged(index);
+            markChanged();
             state.onCommitted(this);
         }
     }
@@ -151,7 +160,7 @@ public final class PairLog {
         }
         entries.replaceSuffix(firstSequence, source, offset, entryCount);
         lastSequence = firstSequence + entryCount - 1;
-        state.markChanged(index);
+        markChanged();
         epochHistory.removeFrom(firstSequence);
         epochHistory.scanEntries(firstSequence, source, offset, entryCount);
     }
@@ -161,7 +170,7 @@ public final class PairLog {
         releaseEntries(lastSequence, epochStarts);
         epochHistory.removeFrom(0);
         epochStarts.forEach(start -> epochHistory.addEpoch(start.sequence(), start.epoch()));
-        state.markChanged(index);
+        markChanged();
         lastSequence = sequence;
         committedSequence = sequence;
         assignedSequence = sequence;
@@ -173,7 +182,7 @@ public final class PairLog {
         IndexRow row = new IndexRow(pairId, assignedSequence + 1, committedSequence, promise, epochStarts, List.of());
         assignedSequence = committedSequence;
         if (committedSequence < lastSequence) {
-            state.markChanged(index); // The next file has to repeat the uncommitted entries.
+            markChanged(); // The next file has to repeat the uncommitted entries.
         }
         return entries == null
                 ? new ArchiveContent.PairEntries(row, List.of())
