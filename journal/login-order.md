@@ -31,7 +31,18 @@ does not help either: an independent model-run check ended a working login with 
 The check must precede the fence, and the registry has no read of one session. After a pause, the gateway therefore compares the registry's confirmed end with its
 cursor from before the pause, and closes the connection if any entry lies between (`LateLogonTest`). On a busy venue that costs each logon of that second a reconnect.
 
-This covers only a pause. A `Logon` that the client's network delays, or whose login waits for a cut-off registry while the key logs in over another protocol, still ends the later login.
+That covers only a pause. For a delay in the network, the `Logon` carries its `SendingTime`. `MsgSeqNum` does not help, because each reset has 1. The accepted `Logon`'s time must be
+readable before the fence. Only the last of these was built:
+
+| Where it is stored | Result |
+|---|---|
+| The session's log | Two more round trips for each logon, and 8 bytes in each transaction. A logon can lie between the read and the fence. |
+| The registry | One more commit for each logon, with the same race. |
+| **The writer's name in the journal's promise** | Chosen (`LogonOrder`). A takeover already meets that promise before it fences, so there is no new message, format or race. |
+
+Two machines of a client have two clocks. A replacement with a slower one is refused once; its next `Logon` has the same age on the gateway's clock, which two delayed ones rarely have, and is accepted.
+
+Two `Logon`s with equal `SendingTime` can be identical byte for byte, so nothing orders them. A binary or WebSocket login has no client time to compare with.
 
 ## What the message cannot carry
 

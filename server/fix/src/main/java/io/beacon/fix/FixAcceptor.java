@@ -19,7 +19,6 @@ final class FixAcceptor {
     final FixSettings settings;
     final LogonHandler logonHandler;
     final SessionCache sessionCache;
-    final int gatewayIndex;
     final long incarnation;
 
     /** Shared by all acceptors of the process, and thread safe. */
@@ -35,13 +34,11 @@ final class FixAcceptor {
             Environment environment,
             FixSettings settings,
             LogonHandler logonHandler,
-            int gatewayIndex,
             long incarnation,
             Set<Integer> connectedSessionIds) {
         this.environment = environment;
         this.settings = settings;
         this.logonHandler = logonHandler;
-        this.gatewayIndex = gatewayIndex;
         this.incarnation = incarnation;
         sessionCache = new SessionCache(settings);
         this.connectedSessionIds = connectedSessionIds;

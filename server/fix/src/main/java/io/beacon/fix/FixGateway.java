@@ -78,7 +78,6 @@ public final class FixGateway {
                 environment,
                 context.settings(),
                 new Logons(),
-                context.gateway().getMember().index(),
                 context.gateway().getIncarnation(),
                 context.connectedSessionIds());
         journal = new JournalClient(environment, context.gateway()::getCatalog, JOURNAL_GROUP, createJournalSettings());

@@ -106,7 +106,7 @@ final class FixSession {
         input = new MessageInput(this, protocol, store);
         logoutDelay = new LogoutDelay(stored.state, application);
         heartbeats = new HeartbeatTimer(protocol, acceptor::getMonotonicNanos);
-        stored.attachSession(this, acceptor.gatewayIndex, acceptor.incarnation);
+        stored.attachSession(this, logon, acceptor.incarnation);
     }
 
     int getSessionId() {

@@ -31,6 +31,9 @@ final class SessionLog implements LogWriter.Listener {
         /** Every earlier entry can now be read. Records may be written after {@link SessionLog#readTail}. */
         void onTakeover();
 
+        /** The takeover fences the writer with otherWriterId next, unless this method closes the log's writer. */
+        void onConflict(int otherWriterId);
+
         void onFenced();
     }
 
@@ -82,11 +85,10 @@ final class SessionLog implements LogWriter.Listener {
     }
 
     /** Fences every other writer. {@link Owner#onTakeover} follows. Requires that the previous writer is closed. */
-    void takeOver(int gatewayIndex, long incarnation) {
+    void takeOver(int writerId, long incarnation) {
         closed = false;
         checkpointEndSequence = 0;
-        // A negative partitionId marks a writer that is no partition.
-        writer = journal.takeOver(logId, 0, -2 - gatewayIndex, incarnation, this);
+        writer = journal.takeOver(logId, 0, writerId, incarnation, this);
     }
 
     /** Returns the buffer to which the caller writes the record's fields before any other call. */
@@ -243,6 +245,11 @@ final class SessionLog implements LogWriter.Listener {
         while (!waitingActions.isEmpty() && waitingActions.getFirst().lastSequence() <= committedSequence) {
             waitingActions.removeFirst().actions().forEach(owner::runGuarded);
         }
+    }
+
+    @Override
+    public void onConflict(int promisedPartitionId) {
+        owner.runGuarded(() -> owner.onConflict(promisedPartitionId));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.cluster.Feature;
 import io.beacon.journal.client.JournalClient;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class StoredSession implements SessionLog.Owner {
     final TradingState state;
 
     private final SessionCache cache;
+    private final LogonOrder logonOrder = new LogonOrder();
     private @Nullable FixSession session;
     private Phase phase = Phase.IDLE;
     private TransactionDecoder decoder = new TransactionDecoder(this::applyRecord);
@@ -70,7 +72,7 @@ final class StoredSession implements SessionLog.Owner {
      * Takes the log over, calls {@link FixSession#answerLogon} once the sequence numbers are known, and {@link
      * FixSession#startApplication} once the state is current. Requires {@link #isReusable}.
      */
-    void attachSession(FixSession newSession, int gatewayIndex, long incarnation) {
+    void attachSession(FixSession newSession, InboundMessage logon, long incarnation) {
         if (phase == Phase.WRITING) {
             nextSequence = log.getTransactionSequence();
             phase = Phase.IDLE;
@@ -78,7 +80,7 @@ final class StoredSession implements SessionLog.Owner {
         session = newSession;
         idleMillis = 0;
         log.closeWriter();
-        log.takeOver(gatewayIndex, incarnation);
+        log.takeOver(logonOrder.startLogon(logon), incarnation);
         updateCharge();
     }
 
@@ -278,6 +280,15 @@ final class StoredSession implements SessionLog.Owner {
     public void onTransactionOpen() {
         if (session != null) {
             session.getConnection().schedulePoll();
+        }
+    }
+
+    @Override
+    public void onConflict(int otherWriterId) {
+        if (session != null && !logonOrder.tryReplaceWriter(otherWriterId)) {
+            log.closeWriter();
+            session.getConnection()
+                    .abortConnection("UNAVAILABLE retryable=true: the session has a Logon with a later SendingTime");
         }
     }
 

@@ -18,7 +18,7 @@ class HeldInputTest extends VenueTest {
         venue.world.startProcess(address.host(), environment -> {
             TranscriptTest.EchoLogons logons = new TranscriptTest.EchoLogons();
             logons.journal = new JournalClient(environment, venue.catalog, 0);
-            FixAcceptor acceptor = new FixAcceptor(environment, SETTINGS, logons, 0, 1, new HashSet<>());
+            FixAcceptor acceptor = new FixAcceptor(environment, SETTINGS, logons, 1, new HashSet<>());
             environment.listen(address, ConnectionKind.CLIENT_STREAM, () -> connection = new FixConnection(acceptor));
         });
         client = new RawClient(venue, address);

@@ -4,7 +4,7 @@ import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A Logon waits in the socket of a paused gateway. */
+/** A Logon waits in the socket of a paused gateway, or in the network. */
 class LateLogonTest extends VenueTest {
     @Test
     void shouldKeepTheLogonThatReplacedIt() {
@@ -41,14 +41,12 @@ class LateLogonTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a pause of the gateway marks a Logon as late",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepALogonIfAnOlderConnectionDeliversOneLater() {
         String apiKey = venue.createKey(1, 1);
         RawClient abandoned = connectClient(0);
         venue.world.getNetwork().cut("client", "gateway-0");
         abandoned.sendMessage("A", "98=0|108=30|141=Y|554=" + apiKey);
+        venue.runForMillis(1000); // The client's timeout. Its SendingTime has whole seconds.
         RawClient working = sendLogon(1, apiKey, 1, "|141=Y");
         working.expectMessage("35=A");
         placeOrder(working, "bid", BUY + "|44=1|38=1");
@@ -57,5 +55,27 @@ class LateLogonTest extends VenueTest {
         venue.runForMillis(5000);
 
         BrokenPromiseException.checkPromise(!working.isClosed(), "the delayed Logon has ended the working one");
+        abandoned.expectClose();
+    }
+
+    @Test
+    void shouldAcceptTheSecondLogonOfAReplacementWithASlowerClock() {
+        String apiKey = venue.createKey(1, 1);
+        RawClient predecessor = sendLogon(1, apiKey, 1, "|141=Y");
+        predecessor.expectMessage("35=A");
+
+        sendLogonWithSlowClock(apiKey).expectClose();
+        RawClient replacement = sendLogonWithSlowClock(apiKey);
+
+        replacement.expectMessage("35=A");
+        placeOrder(replacement, "bid", BUY + "|44=1|38=1");
+    }
+
+    private RawClient sendLogonWithSlowClock(String apiKey) {
+        RawClient client = connectClient(0);
+        client.nextNumber = 2;
+        client.sendText(RawClient.completeMessage(
+                "8=FIX.4.4|35=A|34=1|49=CLIENT|52=<TIME-60>|56=BEACON|98=0|108=30|141=Y|554=" + apiKey + "|"));
+        return client;
     }
 }

@@ -74,7 +74,7 @@ class TranscriptTest {
             EchoLogons logons = new EchoLogons();
             venue.world.startProcess(address.host(), environment -> {
                 logons.journal = new JournalClient(environment, venue.catalog, 0);
-                new FixAcceptor(environment, SETTINGS, logons, 0, 1, new HashSet<>()).listenAt(address);
+                new FixAcceptor(environment, SETTINGS, logons, 1, new HashSet<>()).listenAt(address);
             });
             venue.runForMillis(1000);
             Map<String, RawClient> clients = new HashMap<>();

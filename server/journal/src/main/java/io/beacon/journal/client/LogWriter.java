@@ -25,6 +25,9 @@ public interface LogWriter {
          */
         void onFenced(long higherEpoch, int ownerPartitionId);
 
+        /** A takeover has met another writer's promise. It fences that writer next, unless this method closes the takeover. */
+        default void onConflict(int promisedPartitionId) {}
+
         /** Returns the last entry that is known to have committed. A takeover adopts no shorter log. */
         default long getRequiredSequence() {
             return 0;

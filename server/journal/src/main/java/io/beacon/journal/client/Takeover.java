@@ -154,7 +154,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
 
     @Override
     public void onConflict(int replicaIndex, long promisedEpoch, int promisedPartitionId) {
-        retryAbove(promisedEpoch);
+        retryAbove(promisedEpoch, promisedPartitionId);
     }
 
     @Override
@@ -211,7 +211,11 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     }
 
     /** The first conflict only shows that minimumEpoch was old. Later ones suggest a competitor, hence the backoff. */
-    private void retryAbove(long promisedEpoch) {
+    private void retryAbove(long promisedEpoch, int promisedPartitionId) {
+        listener.onConflict(promisedPartitionId);
+        if (closed) {
+            return;
+        }
         highestEpoch = Math.max(highestEpoch, promisedEpoch);
         stopTerm();
         int maxTicks = 1 << Math.min(conflictCount++, MAX_BACKOFF_SHIFT);
@@ -268,7 +272,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
             if (started) {
                 listener.onFenced(higherEpoch, ownerPartitionId);
             } else {
-                retryAbove(higherEpoch);
+                retryAbove(higherEpoch, ownerPartitionId);
             }
         }
     }
