@@ -44,6 +44,7 @@
       <validValue name="DISABLE_SESSION">18</validValue>
       <validValue name="ENABLE_SESSION">19</validValue>
       <validValue name="ACCESS_REVISION">20</validValue>
+      <validValue name="SESSION_USE">21</validValue>
     </enum>
     <enum name="Side" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -79,6 +80,7 @@
       <validValue name="RESTED">7</validValue>
       <validValue name="REPLACED">8</validValue>
       <validValue name="OPEN_ORDER">9</validValue>
+      <validValue name="USED_PAIRS">10</validValue>
     </enum>
     <!-- REQUESTED to OPERATOR tell why an order was cancelled, KEY_REVOKED to PRICE_BAND also why a command was
          rejected, and the others only that. -->

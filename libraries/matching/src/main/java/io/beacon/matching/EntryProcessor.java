@@ -37,6 +37,7 @@ final class EntryProcessor {
             PageStore store,
             PairControls controls,
             SessionTable sessions,
+            SessionPairSets pairSets,
             OrderBook book,
             AccountScans scans,
             OutcomeWriter outcomes) {
@@ -51,7 +52,7 @@ final class EntryProcessor {
         quotes = new ReferenceQuotes(controls, book, scans);
         incomingOrder = new IncomingOrder(controls, book, scans, quotes, precedingReports, outcomes);
         sessionProcessor = new SessionProcessor(controls, sessions, scans, outcomes);
-        registry = new SessionRegistry(sessions, outcomes);
+        registry = new SessionRegistry(sessions, pairSets, outcomes);
         newOrderHandler = new NewOrderHandler(controls, sessions, book, outcomes, incomingOrder);
         cancelHandler = new CancelHandler(controls, sessions, book, outcomes);
         handlers[NEW_ORDER] = newOrderHandler;
@@ -191,6 +192,7 @@ final class EntryProcessor {
         outcomes.beginEntry(entry);
         switch (type) {
             case SESSION_LOGIN -> registry.applyLogin(entry);
+            case SESSION_USE -> registry.applyUse(entry);
             case SESSION_FENCE -> sessionProcessor.applyFence(entry);
             case SESSION_END -> sessionProcessor.applyEnd(entry);
             case GATEWAY_LOST -> sessionProcessor.applyGatewayLost(entry);

@@ -5,6 +5,7 @@ import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.NativeMemory.putLong;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.protocol.PairBitmaps;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.OutcomeEncoder;
 import io.beacon.protocol.codec.OutcomeReason;
@@ -116,13 +117,28 @@ final class OutcomeWriter {
     }
 
     void appendSuperseded(int sessionId, int gatewayId, long requestSequence, OutcomeReason reason) {
+        appendNotice(packType(OutcomeType.SESSION_SUPERSEDED, reason), sessionId, gatewayId, requestSequence);
+    }
+
+    void appendUsedPairs(long session, long blockIndex, long bitmapAddress) {
+        long outcome = appendNotice(
+                packType(OutcomeType.USED_PAIRS, OutcomeReason.NONE),
+                SessionTable.getSessionId(session),
+                SessionTable.getGatewayId(session),
+                SessionTable.getRequestSequence(session) | blockIndex);
+        NativeMemory.copyBytes(bitmapAddress, outcome + PairBitmaps.BITMAP_OFFSET, PairBitmaps.WORD_COUNT * Long.BYTES);
+    }
+
+    /** Appends an outcome for a gateway that is in no session's chain. */
+    private long appendNotice(long typeBytes, int sessionId, int gatewayId, long requestSequence) {
         reserveOutcome();
         long outcome = claimOutcome();
         NativeMemory.clearBytes(outcome + OutcomeEncoder.requestSequenceEncodingOffset(), 5 * Long.BYTES);
         clearResultFields(outcome);
-        putLong(outcome, entryType | packType(OutcomeType.SESSION_SUPERSEDED, reason));
+        putLong(outcome, entryType | typeBytes);
         setRecipient(outcome, gatewayId, sessionId, 0);
         setRequestSequence(outcome, requestSequence);
+        return outcome;
     }
 
     /** Appends a report about order for the session that placed it. */
@@ -178,6 +194,10 @@ final class OutcomeWriter {
         putLong(
                 fenceOutcome + OutcomeEncoder.filledQuantityEncodingOffset(),
                 timestampBounds.getHighestBeforeDecreaseNanos());
+    }
+
+    static void setHistoryId(long loginOutcome, int historyId) {
+        putLong(loginOutcome + OutcomeEncoder.orderIdEncodingOffset(), historyId);
     }
 
     static void setAccountHasOrders(long fenceOutcome, boolean hasOrders) {

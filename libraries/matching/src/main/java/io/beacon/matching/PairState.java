@@ -24,6 +24,7 @@ public final class PairState implements AutoCloseable {
     private final PageStore store;
     private final PairControls controls = new PairControls();
     private final SessionTable sessions;
+    private final SessionPairSets pairSets;
     private final OrderBook book;
     private final OutcomeWriter outcomeWriter;
     private final AccountScans scans;
@@ -35,9 +36,10 @@ public final class PairState implements AutoCloseable {
         store = new PageStore(allocator);
         sessions = new SessionTable(store, hashSeed);
         book = new OrderBook(store, sessions, hashSeed);
+        pairSets = new SessionPairSets(store, sessions.extensions);
         outcomeWriter = new OutcomeWriter(sessions);
         scans = new AccountScans(controls, book, sessions, outcomeWriter);
-        processor = new EntryProcessor(pairId, store, controls, sessions, book, scans, outcomeWriter);
+        processor = new EntryProcessor(pairId, store, controls, sessions, pairSets, book, scans, outcomeWriter);
     }
 
     /**
@@ -116,7 +118,7 @@ public final class PairState implements AutoCloseable {
     public long getStateHash() {
         long hash = Hashes.appendValue(getAppliedSequence(), getOutcomeSequence());
         hash = Hashes.appendValue(hash, controls.getStateHash());
-        hash = Hashes.appendValue(hash, sessions.getStateHash());
+        hash = Hashes.appendValue(hash, sessions.getStateHash() + pairSets.getStateHash());
         hash = Hashes.appendValue(hash, scans.getStateHash());
         return Hashes.appendValue(hash, book.getStateHash());
     }
@@ -234,7 +236,7 @@ public final class PairState implements AutoCloseable {
 
     /** Returns the oldest version that holds all of the state. */
     SnapshotVersion getSnapshotVersion() {
-        return getRulesVersion() >= 4 || controls.historyBounds.hasAmbiguousSequence()
+        return getRulesVersion() >= 4 || controls.historyBounds.hasAmbiguousSequence() || pairSets.getPageCount() > 0
                 ? SnapshotVersion.VERSION_9
                 : SnapshotVersion.VERSION_8;
     }
@@ -249,6 +251,7 @@ public final class PairState implements AutoCloseable {
         if (version.isAtLeast(SnapshotVersion.VERSION_9)) {
             controls.priceBand.tradedReference.writeFields(fields);
             controls.historyBounds.writeFields(fields);
+            pairSets.writeFields(fields);
         }
     }
 
@@ -262,6 +265,7 @@ public final class PairState implements AutoCloseable {
         if (version.isAtLeast(SnapshotVersion.VERSION_9)) {
             controls.priceBand.tradedReference.readFields(fields);
             controls.historyBounds.readFields(fields);
+            pairSets.readFields(fields);
         }
     }
 

@@ -22,6 +22,12 @@ final class SessionExtensions extends PageTable {
     /** The outcome sequence of the last successful SESSION_LOGIN that had a connection position, or 0. */
     static final int LOGIN_SEQUENCE = 48;
 
+    /** The head of the session's list in {@link SessionPairSets}. */
+    static final int FIRST_PAIR_RECORD = 56;
+
+    /** The history of the cluster in which that list is complete, or 0. */
+    static final int HISTORY_ID = 60;
+
     private static final int SIDE_CANCELLATIONS = 8;
 
     private final RecordPool sessions;

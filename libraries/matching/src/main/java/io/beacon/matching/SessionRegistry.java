@@ -1,16 +1,20 @@
 package io.beacon.matching;
 
 import static io.beacon.protocol.RequestSequences.createRequestSequence;
+import static io.beacon.protocol.RequestSequences.getCounter;
 import static io.beacon.protocol.RequestSequences.getGeneration;
 
+import io.beacon.protocol.PairBitmaps;
 import io.beacon.protocol.codec.OutcomeReason;
 
 /** Applies the section "Session registry" of docs/matching-rules.md. */
 final class SessionRegistry {
     private final SessionTable sessions;
+    private final SessionPairSets pairSets;
     private final OutcomeWriter outcomes;
 
-    SessionRegistry(SessionTable sessions, OutcomeWriter outcomes) {
+    SessionRegistry(SessionTable sessions, SessionPairSets pairSets, OutcomeWriter outcomes) {
+        this.pairSets = pairSets;
         this.sessions = sessions;
         this.outcomes = outcomes;
     }
@@ -45,14 +49,53 @@ final class SessionRegistry {
         sessions.setLoginNonce(session, nonce, EntryRecord.getRelatedId(entry) != 0);
         sessions.setRequestSequence(session, requestSequence);
         sessions.setConnection(session, EntryRecord.getGatewayId(entry), SessionTable.hasCancelOnDisconnect(session));
-        OutcomeWriter.setRequestSequence(outcomes.appendControl(entry, OutcomeReason.NONE), requestSequence);
-        if (EntryRecord.getPrice(entry) > 0) {
+        long outcome = outcomes.appendControl(entry, OutcomeReason.NONE);
+        OutcomeWriter.setRequestSequence(outcome, requestSequence);
+        // A gateway that writes no connection position records no pairs either.
+        boolean recordsPairs = EntryRecord.getPrice(entry) > 0;
+        if (recordsPairs) {
             sessions.setLoginSequence(index, outcomes.getOutcomeSequence());
+        }
+        if (!recordsPairs || previousGeneration == 0) {
+            sessions.setHistoryId(
+                    index, recordsPairs ? (int) EntryRecord.getRequestSequence(entry) : PairBitmaps.NO_HISTORY_ID);
         }
         if (previousGeneration > 0) {
             outcomes.appendSuperseded(
                     SessionTable.getSessionId(session), previousGatewayId, requestSequence, OutcomeReason.NONE);
         }
+        if (recordsPairs) {
+            OutcomeWriter.setHistoryId(outcome, sessions.getHistoryId(index));
+            OutcomeWriter.setRemainingQuantity(outcome, appendUsedPairs(index, session));
+        }
+    }
+
+    void applyUse(long entry) {
+        int index = sessions.findOrAddSession(EntryRecord.getSessionId(entry), EntryRecord.getAccountId(entry));
+        long requestSequence = EntryRecord.getRequestSequence(entry);
+        if (getGeneration(requestSequence)
+                != getGeneration(SessionTable.getRequestSequence(sessions.getAddress(index)))) {
+            outcomes.appendControl(entry, OutcomeReason.DISCONNECTED);
+            return;
+        }
+        outcomes.appendControl(entry, OutcomeReason.NONE);
+        if (getCounter(requestSequence) == PairBitmaps.COMPLETION_COUNTER) {
+            sessions.setHistoryId(index, (int) EntryRecord.getClientOrderId(entry));
+        } else {
+            pairSets.addPairs(index, getCounter(requestSequence), entry + PairBitmaps.BITMAP_OFFSET);
+        }
+    }
+
+    /** Returns the number of outcomes. */
+    private int appendUsedPairs(int sessionIndex, long session) {
+        int blockCount = 0;
+        for (int index = pairSets.getFirstRecord(sessionIndex);
+                index != RecordPool.NO_RECORD;
+                index = pairSets.getNextRecord(index)) {
+            outcomes.appendUsedPairs(session, pairSets.getBlockIndex(index), pairSets.getBitmapAddress(index));
+            blockCount++;
+        }
+        return blockCount;
     }
 
     /** relatedId is the client's previous generation plus 1. A resume must not end the login that has superseded its client. */

@@ -55,6 +55,7 @@ final class SessionTable extends RecordPool {
     private static final long CHAIN_END_FACTOR = 0x165667B19E3779F9L;
     private static final long LOGIN_NONCE_FACTOR = 0x85EBCA77C2B2AE63L;
     private static final long LOGIN_SEQUENCE_FACTOR = 0x9FB21C651E98DF25L;
+    private static final long HISTORY_ID_FACTOR = 0xD6E8FEB86659FD93L;
     private static final long GATEWAY_ID_FACTOR = 0x27D4EB2F165667C5L;
     private static final long FLAGS_FACTOR = 0xFF51AFD7ED558CCDL;
 
@@ -252,6 +253,16 @@ final class SessionTable extends RecordPool {
                 * LOGIN_SEQUENCE_FACTOR
                 * (outcomeSequence - getLoginSequence(index));
         putLong(extensions.getWritableAddress(index) + SessionExtensions.LOGIN_SEQUENCE, outcomeSequence);
+    }
+
+    int getHistoryId(int index) {
+        return extensions.getField(index, SessionExtensions.HISTORY_ID);
+    }
+
+    void setHistoryId(int index, int historyId) {
+        stateHash +=
+                getLong(getAddress(index) + HASH_WEIGHT) * HISTORY_ID_FACTOR * ((long) historyId - getHistoryId(index));
+        extensions.setField(index, SessionExtensions.HISTORY_ID, historyId);
     }
 
     void setConnection(long session, int gatewayId, boolean cancelOnDisconnect) {

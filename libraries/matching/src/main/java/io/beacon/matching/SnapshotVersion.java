@@ -13,8 +13,8 @@ enum SnapshotVersion {
     /** Release 0.3.0. */
     VERSION_8(8, 8),
 
-    /** Adds the fields of matching rules 4. */
-    VERSION_9(9, 8);
+    /** Adds the fields of matching rules 4, and the registry's table of used pairs. */
+    VERSION_9(9, 9);
 
     final int number;
 

@@ -1,7 +1,7 @@
 package io.beacon.fix;
 
-import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.fixprotocol.InboundMessage;
+import io.beacon.fixprotocol.QuickFixSessions;
 import java.time.ZoneOffset;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;

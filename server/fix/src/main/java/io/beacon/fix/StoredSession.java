@@ -1,7 +1,7 @@
 package io.beacon.fix;
 
-import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.cluster.Feature;
+import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.journal.client.JournalClient;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

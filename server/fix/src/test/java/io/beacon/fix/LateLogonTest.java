@@ -2,7 +2,6 @@ package io.beacon.fix;
 
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Logon waits in the socket of a paused gateway, or in the network. */
 class LateLogonTest extends VenueTest {

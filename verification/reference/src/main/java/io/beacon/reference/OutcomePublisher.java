@@ -84,6 +84,19 @@ final class OutcomePublisher {
         publishOutsideChain();
     }
 
+    void publishUsedPairs(Session session, UsedPairBlock block) {
+        beginOutcome();
+        outcome.outcomeType(OutcomeType.USED_PAIRS)
+                .gatewayId(entry.gatewayId())
+                .sessionId(session.sessionId)
+                .requestSequence(RequestSequences.createRequestSequence(session.getGeneration(), block.blockIndex))
+                .clientOrderId(block.words[0])
+                .price(block.words[1])
+                .quantity(block.words[2])
+                .relatedId(block.words[3]);
+        publishOutsideChain();
+    }
+
     void publishInChain(Session session) {
         outcome.previousSessionSequence(session.chainEndSequence);
         publishOutsideChain();

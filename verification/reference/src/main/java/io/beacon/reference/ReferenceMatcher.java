@@ -55,6 +55,7 @@ public final class ReferenceMatcher {
         switch (entry.entryType()) {
             case NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL, LIST_ORDERS -> applyCommand(entrySequence);
             case SESSION_LOGIN -> registry.applyLogin(getOrCreateSession());
+            case SESSION_USE -> registry.applyUse(getOrCreateSession());
             case SESSION_FENCE -> applySessionFence();
             case SESSION_END -> applySessionEnd();
             case GATEWAY_LOST -> applyGatewayLost();

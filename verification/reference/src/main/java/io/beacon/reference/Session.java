@@ -1,6 +1,8 @@
 package io.beacon.reference;
 
 import io.beacon.protocol.RequestSequences;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a pair stores about one session. */
@@ -20,6 +22,9 @@ final class Session {
 
     boolean lastLoginHasRelatedId;
     long loginSequence;
+    int historyId;
+    /** The blocks of the bitmap of used pairs, most recently created first. */
+    final List<UsedPairBlock> usedPairBlocks = new ArrayList<>(0);
 
     Session(int sessionId, int accountId) {
         this.sessionId = sessionId;

@@ -4,6 +4,7 @@ import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
+import java.util.List;
 
 /** The section "Session registry" of docs/matching-rules.md. */
 final class SessionRegistry {
@@ -57,7 +58,17 @@ final class SessionRegistry {
         session.lastLoginHasRelatedId = entry.relatedId() != 0;
         session.gatewayId = entry.gatewayId();
         session.highestRequestSequence = RequestSequences.createRequestSequence(previousGeneration + 1, 0);
-        publisher.beginHead(OutcomeType.CONTROL).requestSequence(session.highestRequestSequence);
+        if (!hasPosition) {
+            session.historyId = 0;
+        } else if (previousGeneration == 0) {
+            session.historyId = (int) entry.requestSequence();
+        }
+        List<UsedPairBlock> reportedBlocks = hasPosition ? session.usedPairBlocks : List.of();
+        publisher
+                .beginHead(OutcomeType.CONTROL)
+                .requestSequence(session.highestRequestSequence)
+                .orderId(session.historyId)
+                .remainingQuantity(reportedBlocks.size());
         publisher.publishOutsideChain();
         if (hasPosition) {
             session.loginSequence = publisher.getOutcomeSequence();
@@ -65,5 +76,34 @@ final class SessionRegistry {
         if (previousGeneration > 0) {
             publisher.publishSuperseded(session, previousGatewayId);
         }
+        reportedBlocks.forEach(block -> publisher.publishUsedPairs(session, block));
+    }
+
+    void applyUse(Session session) {
+        if (RequestSequences.getGeneration(entry.requestSequence()) != session.getGeneration()) {
+            publisher.publishControl(OutcomeReason.DISCONNECTED);
+            return;
+        }
+        publisher.publishControl(OutcomeReason.NONE);
+        long counter = RequestSequences.getCounter(entry.requestSequence());
+        if (counter == RequestSequences.MAX_COUNTER) {
+            session.historyId = (int) entry.clientOrderId();
+            return;
+        }
+        long[] words = getOrCreateBlock(session, counter).words;
+        words[0] |= entry.clientOrderId();
+        words[1] |= entry.price();
+        words[2] |= entry.quantity();
+        words[3] |= entry.relatedId();
+    }
+
+    private static UsedPairBlock getOrCreateBlock(Session session, long blockIndex) {
+        for (UsedPairBlock block : session.usedPairBlocks) {
+            if (block.blockIndex == blockIndex) {
+                return block;
+            }
+        }
+        session.usedPairBlocks.add(0, new UsedPairBlock(blockIndex));
+        return session.usedPairBlocks.get(0);
     }
 }
