@@ -45,7 +45,7 @@ class OrderBurstTest {
         }
     }
 
-    private final QueueObserver queueObserver = new QueueObserver();
+    private QueueObserver queueObserver = new QueueObserver();
     private ScriptedRun run = new ScriptedRun(1);
 
     /** The orders of the first burst without an ack when the later orders are sent. */
@@ -76,7 +76,7 @@ class OrderBurstTest {
     /** The later orders exceed the credits, so they wait in the gateway. */
     private long countShortBacklogRefusals(long seed) {
         run = new ScriptedRun(seed);
-        queueObserver.maxQueuedCount = 0;
+        queueObserver = new QueueObserver();
 
         sendBurst(5_000, MICROSECOND, 4_000, 20);
 
