@@ -130,8 +130,7 @@
 
     <!-- Consumer to partition: send the outcomes after cursor that name gatewayId, or all outcomes if it is 0.
        Cursor -1 means the newest outcome. It replaces the earlier subscription of this connection to the pair. The
-       owner answers at once with an OutcomeBatch, which may be empty. While it reaches the journal, it sends a feed
-         another empty one twice a second. -->
+       owner answers at once with an OutcomeBatch, which may be empty. -->
   <sbe:message name="Subscribe" id="102">
     <field name="pairId" id="1" type="int32"/>
     <field name="subscriptionId" id="2" type="int32"/>
@@ -541,6 +540,17 @@
   <!-- Coordinator to owner; the payload is one TRADING_STATUS entry. PartitionLoad shows its revision once it is applied. -->
   <sbe:message name="SubmitEntry" id="135">
     <field name="pairId" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Partition to feed, twice a second: every answered subscription of this connection has been sent its outcomes, and the
+       partition still reaches the journal. This does not apply to the listed journal groups and pairs. -->
+  <sbe:message name="OwnerHeartbeat" id="155">
+    <group name="stalledGroups" id="1">
+      <field name="journalGroup" id="2" type="int32"/>
+    </group>
+    <group name="stalledPairs" id="3">
+      <field name="pairId" id="4" type="int32"/>
+    </group>
   </sbe:message>
 
   <!-- Partition to feed, repeated: a takeover is making progress with the entries that preceded it. -->

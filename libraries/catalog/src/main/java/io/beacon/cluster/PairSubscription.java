@@ -300,6 +300,12 @@ public final class PairSubscription {
         }
     }
 
+    void onOwnerHeartbeat(int partitionId) {
+        if (state == State.ACTIVE) {
+            listener.onOutcomes(partitionId, epoch, links.getOutcomeDecoder().getOutcomes(), 0, 0);
+        }
+    }
+
     void onRejection(SubscriptionRejectedDecoder rejection) {
         if (rejection.subscriptionId() == REGENERATION_REQUEST_ID && state == State.RECOVERING) {
             listener.onRegenerationRejected();

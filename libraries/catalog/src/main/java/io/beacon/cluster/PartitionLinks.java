@@ -15,6 +15,7 @@ import io.beacon.protocol.codec.ConfirmOwnerEncoder;
 import io.beacon.protocol.codec.ConsumerHelloEncoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OwnerConfirmedDecoder;
+import io.beacon.protocol.codec.OwnerHeartbeatDecoder;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesEncoder;
 import io.beacon.protocol.codec.RouteDecoder;
@@ -70,6 +71,7 @@ public final class PartitionLinks {
     private final OutcomeBatchDecoder outcomeBatchDecoder = new OutcomeBatchDecoder();
     private final SubscriptionRejectedDecoder rejectionDecoder = new SubscriptionRejectedDecoder();
     private final OutcomeCodec.Decoder outcomeDecoder = new OutcomeCodec.Decoder();
+    private Catalog catalog = Catalog.EMPTY;
     private int lastSubscriptionId;
 
     private int gatewayLossMillis = Integer.MAX_VALUE;
@@ -146,6 +148,7 @@ public final class PartitionLinks {
 
     /** Connects to each partition that is new or has a new address, and disconnects from the removed ones. */
     public void updateCatalog(Catalog catalog) {
+        this.catalog = catalog;
         if (catalog.version() >= accessLists.catalogVersion()) {
             accessLists = AccessLists.copyFromCatalog(catalog);
         }
@@ -362,6 +365,8 @@ public final class PartitionLinks {
                 case OwnerConfirmedDecoder.TEMPLATE_ID ->
                     onOwnerConfirmed(Messages.wrapMessage(new OwnerConfirmedDecoder(), buffer, offset));
                 case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
+                case OwnerHeartbeatDecoder.TEMPLATE_ID ->
+                    onOwnerHeartbeat(Messages.wrapMessage(new OwnerHeartbeatDecoder(), buffer, offset));
 
                 case TakeoverReplayDecoder.TEMPLATE_ID ->
                     replayedPairIds.add(Messages.wrapMessage(new TakeoverReplayDecoder(), buffer, offset)
@@ -380,6 +385,20 @@ public final class PartitionLinks {
                 readHandler.onFrame(connection, buffer, offset, length);
             } else if (subscription != null) {
                 subscription.onOutcomeBatch(batch, buffer, offset, length);
+            }
+        }
+
+        private void onOwnerHeartbeat(OwnerHeartbeatDecoder heartbeat) {
+            IntHashSet stalledGroups = new IntHashSet();
+            heartbeat.stalledGroups().forEach(row -> stalledGroups.add(row.journalGroup()));
+            IntHashSet stalledPairIds = new IntHashSet();
+            heartbeat.stalledPairs().forEach(row -> stalledPairIds.add(row.pairId()));
+            for (PairSubscription subscription : getRoutedSubscriptions()) {
+                PairDefinition pair = stalledGroups.isEmpty() ? null : catalog.findPair(subscription.getPairId());
+                if (!stalledPairIds.contains(subscription.getPairId())
+                        && (pair == null || !stalledGroups.contains(pair.journalGroup()))) {
+                    subscription.onOwnerHeartbeat(partitionId);
+                }
             }
         }
 

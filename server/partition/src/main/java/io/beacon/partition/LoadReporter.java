@@ -12,7 +12,6 @@ import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.DisconnectedGatewaysEncoder;
 import io.beacon.protocol.codec.PartitionLoadEncoder;
-import java.util.function.ToLongFunction;
 import org.agrona.collections.Int2IntHashMap;
 
 /** Sends the coordinators this partition's pairs, roles and load. */
@@ -33,8 +32,8 @@ final class LoadReporter {
         this.pairs = pairs;
         this.pages = pages;
         this.matcher = matcher;
-        backlog = new BacklogMonitor(context.getNanos(), this::countBacklog);
-        demand = new DemandMonitor(context.getNanos(), () -> sumOverOwnedPairs(OwnedPair::getOfferedCommandCount));
+        backlog = new BacklogMonitor(context.getNanos(), pairs::getBacklogCount);
+        demand = new DemandMonitor(context.getNanos(), pairs::getOfferedCommandCount);
     }
 
     /** Call in each round. */
@@ -54,7 +53,7 @@ final class LoadReporter {
                 .busyNanos(updateBusyNanos())
                 .availableBytes(Math.max(0, pages.getAvailableBytes()))
                 .ownerAvailableBytes(pages.getOwnerAvailableBytes())
-                .pairsCount(pairs.getPairs().length);
+                .pairsCount(pairs.getPairs().size());
         for (PairLifecycle lifecycle : pairs.getPairs()) {
             HostedPair pair = lifecycle.getState();
             PairReplica replica = pair.getReplica();
@@ -100,21 +99,6 @@ final class LoadReporter {
             context.beginMessage(new DisconnectedGatewaysEncoder()).pairId(owned.getPairId());
             context.broadcastToCoordinators(DisconnectedGateways.encodePayload(millisByGatewayId));
         }
-    }
-
-    private long countBacklog() {
-        return sumOverOwnedPairs(
-                owned -> owned.getOfferedCommandCount() - owned.getReplica().getAppliedSequence());
-    }
-
-    private long sumOverOwnedPairs(ToLongFunction<OwnedPair> getCount) {
-        long totalCount = 0;
-        for (PairLifecycle lifecycle : pairs.getPairs()) {
-            if (lifecycle.getState() instanceof OwnedPair owned) {
-                totalCount += getCount.applyAsLong(owned);
-            }
-        }
-        return totalCount;
     }
 
     /** Adds the work of the busier thread since the last report, because that thread limits the partition. */

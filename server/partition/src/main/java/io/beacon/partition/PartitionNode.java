@@ -95,7 +95,7 @@ public final class PartitionNode {
     }
 
     public int getHostedPairCount() {
-        return pairs.getPairs().length;
+        return pairs.getPairs().size();
     }
 
     /** Returns the entries in memory, which is 0 when every pair is idle. */
@@ -146,6 +146,7 @@ public final class PartitionNode {
         @Override
         public void onCatalog(Catalog catalog) {
             context.applyCatalog(catalog);
+            pairs.scheduleOwnedPairs();
             catalogListener.accept(catalog);
             routes.announceCatalog(catalog);
             routes.announceAccessLists(AccessLists.copyFromCatalog(catalog));

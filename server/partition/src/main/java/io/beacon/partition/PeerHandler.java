@@ -131,7 +131,7 @@ final class PeerHandler implements ConnectionHandler {
     private void onOutcomeRead(Connection connection, ReadGatewayOutcomesDecoder request) {
         OwnedPair owned = pairs.findOwnedPair(request.pairId());
         if (owned != null && owned.getRole() == PairRole.OWNER) {
-            owned.getRegeneration().addRequest(connection, request);
+            owned.regenerateOutcomes(connection, request);
         }
     }
 
@@ -146,6 +146,7 @@ final class PeerHandler implements ConnectionHandler {
         gatewayIndex = GatewayIds.getMemberIndex(hello.gatewayId());
         if (hello.feedIndex() != PartitionLinks.NO_FEED_INDEX) {
             context.getFeedLimits().recordFeedMemory(hello.feedIndex(), hello.directMemoryBytes());
+            pairs.scheduleOwnedPairs();
         }
         routes.addConsumer(connection, hello.gatewayId());
         for (PairLifecycle pair : pairs.getPairs()) {

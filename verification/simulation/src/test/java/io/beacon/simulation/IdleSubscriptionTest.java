@@ -4,16 +4,27 @@ import static io.beacon.simulation.Choices.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
+import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.OwnerHeartbeatDecoder;
+import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
+import io.beacon.protocol.codec.SubscriptionRejection;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an owner sends to two gateways, of which at most one has commands on the pair. */
 class IdleSubscriptionTest {
-    private final ScriptedRun run = new ScriptedRun(1);
+    private final ScriptedRun run =
+            new ScriptedRun(1, TestPlans.createPlan("partition: {checkpoint_entry_count: 30000}"));
     private final Map<String, Integer> emptyBatchCountsByHost = new HashMap<>();
     private final Map<String, Long> cursorsByHost = new HashMap<>();
 
@@ -42,16 +53,59 @@ class IdleSubscriptionTest {
     }
 
     @Test
-    void shouldSendEmptyBatchesOnlyToKeepACursorWithin100Millis() {
+    void shouldSendEmptyBatchesOnlyToKeepACursorWithin100MillisAndTheMaxLag() {
         for (int period = 0; period < 10; period++) {
-            long newestSequence = cursorsByHost.values().stream().reduce(0L, Math::max);
-            for (int count = 0; count < 10; count++) {
-                run.sendOrders(1);
-                run.world.runFor(11 * MILLISECOND);
-            }
-            assertThat(cursorsByHost.values()).hasSize(2).allMatch(cursor -> cursor >= newestSequence);
+            run.sendOrders(PairReplica.MAX_CURSOR_LAG_COUNT);
+            run.world.runFor(110 * MILLISECOND);
+            assertThat(cursorsByHost.values()).hasSize(2).containsOnly(Collections.max(cursorsByHost.values()));
         }
+
+        assertThat(emptyBatchCountsByHost.values()).singleElement().isEqualTo(10);
+    }
+
+    @Test
+    void shouldSendOneEmptyBatchForTheMaxLagOfASlowPair() {
+        sendSlowOrders(4 * PairReplica.MAX_CURSOR_LAG_COUNT);
+
         assertThat(emptyBatchCountsByHost.values()).singleElement().satisfies(count -> assertThat(count)
-                .isBetween(10, 15));
+                .isBetween(3, 5));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 60, 90})
+    void shouldRetainALaggingCursorOnTheSuccessor(int orderCount) {
+        List<SubscriptionRejection> rejections = new ArrayList<>();
+        run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (Messages.getTemplateId(buffer, offset) == SubscriptionRejectedDecoder.TEMPLATE_ID) {
+                rejections.add(Messages.wrapMessage(new SubscriptionRejectedDecoder(), buffer, offset)
+                        .reason());
+            }
+        });
+        sendSlowOrders(orderCount);
+
+        run.injectFault(run.source, NodeFault.KILL, 5000 * MILLISECOND);
+        run.world.runFor(2000 * MILLISECOND);
+
+        assertThat(run.cluster.findOwner(ScriptedRun.PAIR_ID)).isNotNull().isNotEqualTo(run.source);
+        assertThat(cursorsByHost.values()).hasSize(2);
+        assertThat(rejections).doesNotContain(SubscriptionRejection.CURSOR_NOT_RETAINED);
+    }
+
+    @Test
+    void shouldSendFeedsNoFramePerIdlePair() {
+        AtomicInteger batchCount = run.countSends(run.source, OutcomeBatchDecoder.TEMPLATE_ID);
+        AtomicInteger heartbeatCount = run.countSends(run.source, OwnerHeartbeatDecoder.TEMPLATE_ID);
+
+        run.world.runFor(3000 * MILLISECOND);
+
+        assertThat(batchCount).hasValue(0);
+        assertThat(heartbeatCount).hasValueGreaterThanOrEqualTo(6);
+    }
+
+    private void sendSlowOrders(int orderCount) {
+        for (int count = 0; count < orderCount; count++) {
+            run.sendOrders(1);
+            run.world.runFor(50 * MILLISECOND);
+        }
     }
 }

@@ -21,12 +21,11 @@ public final class OrderCreditShare {
 
     /**
      * Divides totalCount, but gives each share at least 1 unless it is 0. A share keeps the extra credits that it still needs,
-     * because they may be in use.
+     * because they may be in use. Of the pairCount pairs, shares may omit those without demand or extra credits.
      */
-    public static void divideCredits(long nowNanos, long totalCount, List<OrderCreditShare> shares) {
-        long equalCount = (totalCount - totalCount / SPARE_DIVISOR) / Math.max(1, shares.size());
-        equalCount = totalCount == 0 ? 0 : Long.highestOneBit(Math.max(1, equalCount));
-        long spareCount = Math.max(0, totalCount - equalCount * shares.size());
+    public static void divideCredits(long nowNanos, long totalCount, int pairCount, List<OrderCreditShare> shares) {
+        long equalCount = computeEqualCount(totalCount, pairCount);
+        long spareCount = Math.max(0, totalCount - equalCount * pairCount);
         for (int index = 0; index < shares.size(); index++) {
             OrderCreditShare share = shares.get(index);
             long keptCount = Math.max(0, share.getCreditCount() - equalCount);
@@ -43,6 +42,15 @@ public final class OrderCreditShare {
     /** Returns 0 or a power of two, so it rarely changes. */
     public long getCreditCount() {
         return equalCount + extraCount;
+    }
+
+    public static long computeEqualCount(long totalCount, int pairCount) {
+        long equalCount = (totalCount - totalCount / SPARE_DIVISOR) / Math.max(1, pairCount);
+        return totalCount == 0 ? 0 : Long.highestOneBit(Math.max(1, equalCount));
+    }
+
+    public boolean hasExtraCredits() {
+        return extraCount > 0;
     }
 
     /** orderCount is the number of orders without a result on one shard. */

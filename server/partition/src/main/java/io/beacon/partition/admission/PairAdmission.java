@@ -43,6 +43,9 @@ public final class PairAdmission {
     private int maxOrderCredits = MAX_CREDIT_LIMIT;
     private boolean maxOrderCreditsChanged;
 
+    /** Whether the list of the {@link PartitionAdmission} contains this pair. */
+    boolean listed;
+
     public WorkMeter getWorkMeter() {
         return workMeter;
     }
@@ -86,6 +89,10 @@ public final class PairAdmission {
     public void setMaxOrderCredits(long creditCount) {
         maxOrderCreditsChanged |= Math.min(creditCount, MAX_CREDIT_LIMIT) != maxOrderCredits;
         maxOrderCredits = (int) Math.min(creditCount, MAX_CREDIT_LIMIT);
+    }
+
+    public boolean hasMaxOrderCreditsChanged() {
+        return maxOrderCreditsChanged;
     }
 
     /** Returns whether that limit has changed since the last call. */
@@ -151,6 +158,10 @@ public final class PairAdmission {
                 shards.remove(index).listed = false;
             }
         }
+    }
+
+    boolean isIdle() {
+        return shards.isEmpty() && !workMeter.isBacklogged() && computeDemandWork() < 1;
     }
 
     /** Returns the work that waits now, or that the pair is being served in one window if that is more. */

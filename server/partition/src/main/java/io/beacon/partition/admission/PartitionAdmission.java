@@ -1,7 +1,7 @@
 package io.beacon.partition.admission;
 
 import java.util.ArrayList;
-import java.util.List;
+import org.agrona.collections.ArrayListUtil;
 
 /**
  * A partition's admission controller. A forwarded command can be neither refused nor overtaken, so all pairs together get
@@ -15,37 +15,42 @@ public final class PartitionAdmission {
     /** Lets the measured rate recover after a pause. */
     private static final int MIN_PAIR_WORK = 256 * WorkMeter.ORDINARY_ENTRY_WORK;
 
-    private final List<PairAdmission> pairs = new ArrayList<>();
+    /** Only the pairs with recent work or demand. */
+    private final ArrayList<PairAdmission> pairs = new ArrayList<>();
+
     private final FairShare fairShare = new FairShare();
 
     private final DrainRate drainRate;
     private long roundTripNanos;
+    private double pairWork = Double.POSITIVE_INFINITY;
+    private long roundWork;
+    private boolean roundBacklogged;
 
     public PartitionAdmission(long nowNanos, long loopBusyNanos) {
         drainRate = new DrainRate(nowNanos, loopBusyNanos);
     }
 
-    public PairAdmission addPair() {
-        PairAdmission pair = new PairAdmission();
-        pair.grantWork(Double.POSITIVE_INFINITY, getWindowNanos(), false);
-        pairs.add(pair);
-        return pair;
+    /** Call for each pair of a round, after its {@link WorkMeter} has recorded the round. */
+    public void recordPairRound(PairAdmission pair) {
+        roundWork += pair.getWorkMeter().getRoundWork();
+        roundBacklogged |= pair.getWorkMeter().isBacklogged();
+        if (!pair.listed) {
+            pair.listed = true;
+            pairs.add(pair);
+            pair.grantWork(pairWork, getWindowNanos(), drainRate.isSaturated());
+        }
     }
 
     public void removePair(PairAdmission pair) {
-        pairs.remove(pair);
+        pair.getWorkMeter().recordMissingCopy();
+        pair.endEpoch(); // It leaves the list once its demand has expired.
     }
 
-    /** Call after each pair's {@link WorkMeter} has recorded the round. loopBusyNanos is cumulative. */
+    /** Call after every {@link #recordPairRound} of the round. loopBusyNanos is cumulative. */
     public void recordRound(long nowNanos, long loopBusyNanos) {
-        long work = 0;
-        boolean backlogged = false;
-        for (int index = 0; index < pairs.size(); index++) {
-            WorkMeter meter = pairs.get(index).getWorkMeter();
-            work += meter.getRoundWork();
-            backlogged |= meter.isBacklogged();
-        }
-        long periodNanos = drainRate.recordRound(nowNanos, work, !backlogged, loopBusyNanos);
+        long periodNanos = drainRate.recordRound(nowNanos, roundWork, !roundBacklogged, loopBusyNanos);
+        roundWork = 0;
+        roundBacklogged = false;
         if (periodNanos > 0) {
             updateCredits(nowNanos, periodNanos);
         }
@@ -58,14 +63,19 @@ public final class PartitionAdmission {
             commitLatencyNanos = Math.max(commitLatencyNanos, pairs.get(index).getCommitLatencyNanos());
         }
         // A gateway is assumed to be as far away as the journal. Saturation would add its own queue to the latency.
-        if (!drainRate.isSaturated() || roundTripNanos == 0) {
+        if (commitLatencyNanos > 0 && (!drainRate.isSaturated() || roundTripNanos == 0)) {
             roundTripNanos = 2 * commitLatencyNanos;
         }
         double totalWork = drainRate.getCapacityPerSecond() * getWindowNanos() / 1e9;
-        double pairWork =
+        pairWork =
                 Math.max(MIN_PAIR_WORK, fairShare.computeLimit(totalWork, pairs, PairAdmission::computeDemandWork, 1));
-        for (int index = 0; index < pairs.size(); index++) {
-            pairs.get(index).grantWork(pairWork, getWindowNanos(), drainRate.isSaturated());
+        for (int index = pairs.size() - 1; index >= 0; index--) {
+            PairAdmission pair = pairs.get(index);
+            pair.grantWork(pairWork, getWindowNanos(), drainRate.isSaturated());
+            if (pair.isIdle()) {
+                pair.listed = false;
+                ArrayListUtil.fastUnorderedRemove(pairs, index);
+            }
         }
     }
 

@@ -111,6 +111,15 @@ public final class CheckpointSchedule {
         }
     }
 
+    /** Also true for a store that is delegated, because the delegation may expire. */
+    public boolean isOwnerStorePending(PairReplica replica) {
+        return runningStore != null || isDue(replica, intervalFactor);
+    }
+
+    public boolean isStandbyStorePending(PairReplica replica) {
+        return runningStore != null || (isDue(replica, intervalFactor) && isDelegated());
+    }
+
     /**
      * Each migration cancels the running store, and its target waits before it starts one, so frequent migrations would
      * prevent all checkpoints. The source therefore stores an overdue one after the handoff, when the book no longer

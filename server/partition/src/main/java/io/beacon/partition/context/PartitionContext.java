@@ -104,7 +104,11 @@ public final class PartitionContext {
     }
 
     public long getJournalSilenceNanos(PairDefinition pair) {
-        return peers.getJournalWaitNanos(pair.journalGroup());
+        return getJournalSilenceNanos(pair.journalGroup());
+    }
+
+    public long getJournalSilenceNanos(int journalGroup) {
+        return peers.getJournalWaitNanos(journalGroup);
     }
 
     /** Responds to a gateway's CommitStatusRequest. */

@@ -87,6 +87,10 @@ final class AccessReconciler {
         }
     }
 
+    boolean isScanWaiting() {
+        return phase == Phase.SCANNING;
+    }
+
     /** Queues the entries that make the matcher reject each denied command. Call it before queuing the commands. */
     void checkCommands(DirectBuffer buffer, int offset, int entryCount) {
         for (int index = 0; index < entryCount; index++) {

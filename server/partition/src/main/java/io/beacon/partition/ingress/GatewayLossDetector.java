@@ -82,6 +82,11 @@ final class GatewayLossDetector {
         previousContacts.clear();
     }
 
+    /** Returns whether the last {@link #updateContacts} found a gateway whose timeout runs. */
+    boolean hasAbsentGateways() {
+        return !contactsByGatewayId.isEmpty();
+    }
+
     void checkGateways() {
         if (replica.getAppliedSequence() >= lastLossSequence) {
             replica.forEachCancelOnDisconnectGateway(gatewayCheck);

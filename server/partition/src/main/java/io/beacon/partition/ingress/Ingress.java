@@ -183,6 +183,14 @@ public final class Ingress {
         }
     }
 
+    public boolean needsRound() {
+        return !gapSubscriptions.isEmpty() || (access != null && access.isScanWaiting());
+    }
+
+    public boolean needsTick() {
+        return gatewayLossDetector.hasAbsentGateways();
+    }
+
     /**
      * A rejected shard resends every command without an outcome, so the rejection waits until its queued entries are applied.
      * Their duplicates would otherwise keep the queue full.

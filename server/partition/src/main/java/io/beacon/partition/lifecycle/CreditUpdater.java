@@ -1,9 +1,11 @@
 package io.beacon.partition.lifecycle;
 
 import io.beacon.partition.admission.PairAdmission;
+import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.memory.FeedLimits;
 import io.beacon.partition.memory.GrowthLimit;
+import io.beacon.partition.memory.MemoryBudget;
 
 /** Feeds an owned pair's commit latency and size to its admission controller, which derives the gateways' credits. */
 final class CreditUpdater {
@@ -13,19 +15,17 @@ final class CreditUpdater {
     private final FeedLimits feedLimits;
     private final GrowthLimit growthLimit;
 
-    private long sizeLimitBytes = Long.MAX_VALUE;
+    private final MemoryBudget budget;
+    private final PairSizes sizes;
 
-    CreditUpdater(PairAdmission admission, PairReplica replica, FeedLimits feedLimits) {
+    CreditUpdater(PairAdmission admission, PairReplica replica, PartitionContext context, PairSizes sizes) {
         this.admission = admission;
         this.replica = replica;
-        this.feedLimits = feedLimits;
+        this.sizes = sizes;
+        feedLimits = context.getFeedLimits();
+        budget = context.getBudget();
 
         growthLimit = new GrowthLimit(replica.getPairId());
-    }
-
-    void setSizeLimitBytes(long limitBytes, long reserveLimitBytes) {
-        growthLimit.setReserveLimitBytes(reserveLimitBytes);
-        sizeLimitBytes = limitBytes;
     }
 
     boolean isOutOfMemory() {
@@ -35,6 +35,10 @@ final class CreditUpdater {
     /** Call in each round. Returns true if the gateways must be sent their credits without waiting for an outcome. */
     boolean updateCredits(long commitLatencyNanos) {
         admission.setCommitLatencyNanos(commitLatencyNanos);
+        long servingBytes = sizes.getServingBytes();
+        long sizeLimitBytes =
+                MemoryBudget.computeConsumerLimit(budget.pageBytes(), servingBytes, replica.getSizeBytes());
+        growthLimit.setReserveLimitBytes(budget.computeReserveLimitBytes(servingBytes, replica.getSizeBytes()));
         growthLimit.recordSize(
                 replica.getSizeBytes(),
                 replica.getUnusedOrderBytes(),

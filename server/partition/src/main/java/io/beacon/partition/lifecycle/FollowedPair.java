@@ -36,6 +36,8 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     interface Transitions {
         void onRoleChange();
 
+        void scheduleRound();
+
         void becomeOwner(EpochStart start);
 
         void release();
@@ -103,6 +105,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     /** Starts to read the journal after the replica's entries, which must all be committed. */
     void followReplica(PairReplica loaded) {
         replica = loaded;
+        transitions.scheduleRound();
         reader = context.getJournal(definition).read(getPairId(), loaded.getLastEntryMark(), this);
     }
 
@@ -188,7 +191,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     @Override
     public void followState(PairState state) {
         checkpoints.recordLoad(state.getAppliedSequence());
-        followReplica(new PairReplica(context, services.matcher(), definition, state));
+        followReplica(new PairReplica(context, services.matcher(), definition, state, transitions::scheduleRound));
     }
 
     @Override
@@ -286,6 +289,16 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
             migration.reportReachedProbe();
         }
         return takeoverMinimumEpoch != NO_TAKEOVER && caughtUp && lossReport == null && advanceTakeover(current);
+    }
+
+    @Override
+    public boolean needsRound() {
+        return readerPaused || getRole() != PairRole.STANDBY;
+    }
+
+    @Override
+    public boolean needsTick() {
+        return replica != null && checkpoints.isStandbyStorePending(replica);
     }
 
     /** Returns true if the pair has become owned. */

@@ -25,11 +25,17 @@ public interface HostedPair {
     /** Returns the size of the copy, or the size that it will have once it is loaded. */
     long getChargedBytes();
 
-    /** Runs in each round, after matching. Returns true if work remains that needs no further event. */
+    /** Runs in each scheduled round, after matching. Returns true if work remains that needs no further event. */
     boolean finishRound();
 
-    /** Runs every {@link PartitionContext#TICK_NANOS}. */
+    /** Returns whether the pair waits for a condition that no event reports, so that the next round must visit it. */
+    boolean needsRound();
+
+    /** Runs every {@link PartitionContext#TICK_NANOS} while the pair is active; see {@link ActivePairs}. */
     void onTick();
+
+    /** Returns whether a timeout or other periodic work is pending after {@link #onTick}. */
+    boolean needsTick();
 
     /** Stops all activity and frees the pair's memory. Only the lifecycle calls it. */
     void release();

@@ -18,6 +18,7 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.runtime.Connection;
@@ -33,6 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     interface Transitions {
         void onRoleChange();
+
+        void scheduleRound();
 
         void onFenced(OwnedPair owner);
 
@@ -86,7 +89,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         epoch = events.getEpoch();
         epochStartSequence = events.getEpochStartSequence();
         confirmer = new OwnerConfirmer(context, replica, writer, epochStartSequence);
-        credits = new CreditUpdater(admission, replica, context.getFeedLimits());
+        credits = new CreditUpdater(admission, replica, context, services.sizes());
         sequencer = new Sequencer(context, replica, writer, admission);
         scanContinuation = new ScanContinuation(replica, sequencer);
         settingsReconciler = new SettingsReconciler(replica, sequencer);
@@ -126,17 +129,20 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     public void onCommandBatch(
             Connection connection, CommandBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
         if (batch.epoch() == epoch && ingress.isOpen()) {
+            transitions.scheduleRound();
             ingress.onCommandBatch(connection, batch, buffer, offset, length);
             latencies.recordQueued(replica.getEntries().getNextSequence() - 1);
         }
     }
 
     public void submitEntry(DirectBuffer buffer, int offset) {
+        transitions.scheduleRound();
         ingress.submitEntry(buffer, offset);
     }
 
     /** Returns null if the subscription was added. */
     public @Nullable SubscriptionRejection addSubscription(Connection connection, SubscribeDecoder request) {
+        transitions.scheduleRound();
         SubscriptionRejection rejection =
                 request.epoch() == epoch && ingress.isOpen() && canCheckPredecessor(connection, request)
                         ? ingress.addSubscription(connection, request)
@@ -148,17 +154,20 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     }
 
     public void confirmOwner(Connection connection, long requestId) {
+        transitions.scheduleRound();
         confirmer.addRequest(connection, requestId);
     }
 
     public void removeConsumer(Connection connection) {
+        transitions.scheduleRound();
         confirmer.removeConsumer(connection);
         publisher.removeSubscription(connection);
         regeneration.removeRequest(connection);
     }
 
-    public OutcomeRegeneration getRegeneration() {
-        return regeneration;
+    public void regenerateOutcomes(Connection connection, ReadGatewayOutcomesDecoder request) {
+        transitions.scheduleRound();
+        regeneration.addRequest(connection, request);
     }
 
     public OutgoingMigration getMigration() {
@@ -216,6 +225,16 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     }
 
     @Override
+    public boolean needsRound() {
+        return sequencer.hasUnsequencedEntries()
+                || (active && publisher.hasPendingBatches())
+                || migration.isRunning()
+                || regeneration.isRunning()
+                || ingress.needsRound()
+                || confirmer.isRoundRequired();
+    }
+
+    @Override
     public void onTick() {
         ingress.onTick(active && !sealed);
         if (!active || sealed) {
@@ -223,10 +242,20 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
 
         settingsReconciler.enqueueIfDue(context.getCatalog());
-        publisherSchedule.onTick(getCommitStallNanos());
+        publisherSchedule.onTick(checkpoints.getNewestSequence());
         if (!migration.isRunning()) {
             checkpoints.storeAsOwner(replica, publisher::advanceCursors);
         }
+    }
+
+    @Override
+    public boolean needsTick() {
+        return sequencer.hasUncommittedEntries()
+                || ingress.needsTick()
+                || publisherSchedule.needsTick()
+                || credits.isOutOfMemory()
+                || admission.getCreditShare().hasExtraCredits()
+                || checkpoints.isOwnerStorePending(replica);
     }
 
     boolean isActive() {
@@ -307,10 +336,6 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         if (replica.hasOpenSnapshot()) {
             migration.abortMigration(migration.getMigrationId(), AbortReason.SOURCE_REFUSED);
         }
-    }
-
-    void setSizeLimitBytes(long limitBytes, long reserveLimitBytes) {
-        credits.setSizeLimitBytes(limitBytes, reserveLimitBytes);
     }
 
     public boolean isOutOfMemory() {

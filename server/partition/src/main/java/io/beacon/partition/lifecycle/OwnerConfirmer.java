@@ -58,11 +58,13 @@ final class OwnerConfirmer {
         consumers.remove(connection);
     }
 
+    boolean isRoundRequired() {
+        return requiredRound > startedRound;
+    }
+
     /** A response must cover the outcomes of all earlier epochs, so no round starts before they are applied. */
     void startRoundIfDue() {
-        if (requiredRound > startedRound
-                && startedRound == completedRound
-                && replica.getAppliedSequence() >= epochStartSequence) {
+        if (isRoundRequired() && startedRound == completedRound && replica.getAppliedSequence() >= epochStartSequence) {
             startedRound++;
             writer.confirmEpoch(this::completeRound);
         }

@@ -2,8 +2,6 @@ package io.beacon.partition.lifecycle;
 
 import io.beacon.matching.PageAllocator;
 import io.beacon.partition.memory.MemoryBudget;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +13,7 @@ public final class PageAccounting {
     private final long budgetBytes;
     private final PageAllocator allocator;
     private final PairTable pairs;
+    private final PairSizes sizes;
 
     private long checkedUsedBytes;
 
@@ -23,6 +22,7 @@ public final class PageAccounting {
         budgetBytes = budget.pageBytes();
         this.allocator = allocator;
         this.pairs = pairs;
+        sizes = pairs.getSizes();
     }
 
     /** Returns what remains after all copies and the headroom of the largest. It is negative during a shortage. */
@@ -36,13 +36,11 @@ public final class PageAccounting {
     }
 
     private long computeAvailableBytes(boolean chargesStandbys) {
-        long totalBytes = 0;
-        long largestBytes = 0;
-        for (PairLifecycle pair : pairs.getPairs()) {
-            if (chargesStandbys || !pair.isStandby()) {
-                totalBytes += pair.getChargedBytes();
-                largestBytes = Math.max(largestBytes, pair.getChargedBytes());
-            }
+        long totalBytes = sizes.getServingBytes();
+        long largestBytes = Math.max(sizes.owned.getLargestBytes(), sizes.incoming.getLargestBytes());
+        if (chargesStandbys) {
+            totalBytes += sizes.standbys.getTotalBytes();
+            largestBytes = Math.max(largestBytes, sizes.standbys.getLargestBytes());
         }
         return budgetBytes - totalBytes - MemoryBudget.computeHeadroomBytes(largestBytes);
     }
@@ -52,10 +50,7 @@ public final class PageAccounting {
         PairLifecycle pair = pairs.findPair(pairId);
         long addedBytes = sizeBytes - (pair == null ? 0 : pair.getChargedBytes());
         long standbyBytes = pair != null && pair.isStandby() ? pair.getChargedBytes() : 0;
-        long servingBytes = Arrays.stream(pairs.getPairs())
-                .filter(other -> !other.isStandby())
-                .mapToLong(PairLifecycle::getChargedBytes)
-                .sum();
+        long servingBytes = sizes.getServingBytes();
         return standbyBytes + MemoryBudget.computeRequiredBytes(addedBytes) <= getOwnerAvailableBytes()
                 && standbyBytes + addedBytes <= budget.computeReserveLimitBytes(servingBytes, 0);
     }
@@ -69,24 +64,11 @@ public final class PageAccounting {
     /** Gives up at most one thing per call, and what traders miss least: a standby, then snapshots, then a pair. */
     public void enforceBudget() {
         checkedUsedBytes = allocator.getUsedBytes();
-        long servingBytes = 0;
-        PairLifecycle standby = null;
-        PairLifecycle incoming = null;
-        PairLifecycle owned = null;
-        for (PairLifecycle pair : pairs.getPairs()) {
-            if (pair.isStandby()) {
-                standby = selectLarger(standby, pair);
-                continue;
-            }
-            servingBytes += pair.getChargedBytes();
-            if (pair.getState() instanceof OwnedPair) {
-                owned = selectLarger(owned, pair);
-            } else {
-                incoming = selectLarger(incoming, pair);
-            }
-        }
+        long servingBytes = sizes.getServingBytes();
+        PairLifecycle standby = sizes.standbys.findLargestPair();
+        PairLifecycle incoming = sizes.incoming.findLargestPair();
         limitGrowth(servingBytes);
-        PairLifecycle excess = incoming != null ? incoming : owned;
+        PairLifecycle excess = incoming != null ? incoming : sizes.owned.findLargestPair();
         if (standby != null && getAvailableBytes() < 0) {
             LOG.warn(
                     "dropped a standby for lack of memory: pairId={}, sizeBytes={}",
@@ -101,18 +83,10 @@ public final class PageAccounting {
         }
     }
 
+    /** The growth of other books can take an idle one to its limit, which its gateways must then learn. */
     private void limitGrowth(long servingBytes) {
-        for (PairLifecycle pair : pairs.getPairs()) {
-            if (pair.getState() instanceof OwnedPair owned) {
-                owned.setSizeLimitBytes(
-                        MemoryBudget.computeConsumerLimit(budgetBytes, servingBytes, pair.getChargedBytes()),
-                        budget.computeReserveLimitBytes(servingBytes, pair.getChargedBytes()));
-            }
-        }
+        boolean usesReserve = budget.computeReserveLimitBytes(servingBytes, 0) == 0;
+        sizes.owned.forEachPairAbove(usesReserve ? -1 : budgetBytes - servingBytes, PairLifecycle::scheduleRound);
         pairs.divideOrderCredits(budget.computeMaxOrderCredits(servingBytes));
-    }
-
-    private static PairLifecycle selectLarger(@Nullable PairLifecycle first, PairLifecycle second) {
-        return first == null || second.getChargedBytes() > first.getChargedBytes() ? second : first;
     }
 }

@@ -32,6 +32,9 @@ public final class PairLifecycle {
         void markChanged();
 
         void removePair(int pairId);
+
+        /** Adds the changes of an owner's counters to the partition's totals. */
+        void addCommandCounts(long offeredCount, long appliedCount);
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(PairLifecycle.class);
@@ -42,6 +45,11 @@ public final class PairLifecycle {
     private final CheckpointSchedule checkpoints;
     private final PairAdmission admission;
     private final Transitions transitions = new Transitions();
+    final ActivePairs.Membership membership = new ActivePairs.Membership();
+    private PairSizes.@Nullable Size size;
+    private boolean released;
+    private long countedOfferedCount;
+    private long countedAppliedSequence;
     private HostedPair state;
     private PairRole role = PairRole.LOADING;
 
@@ -56,7 +64,7 @@ public final class PairLifecycle {
         this.definition = definition;
         checkpoints =
                 new CheckpointSchedule(services.context(), services.finalCheckpoints(), services.checkpointPermits());
-        admission = services.admission().addPair();
+        admission = new PairAdmission();
         state = new FollowedPair(services, transitions, checkpoints, definition);
     }
 
@@ -70,6 +78,29 @@ public final class PairLifecycle {
             case SEALED -> from == PairRole.OWNER;
             default -> false;
         };
+    }
+
+    /** Has the next round and the next tick visit this pair. Call it for every change from outside them. */
+    public void scheduleRound() {
+        if (!released) {
+            services.activePairs().schedulePair(this);
+        }
+    }
+
+    int getPairId() {
+        return definition.pairId();
+    }
+
+    boolean isReleased() {
+        return released;
+    }
+
+    boolean needsRound() {
+        PairReplica replica = state.getReplica();
+        // The drain rate is measured in every round of a backlog.
+        return !released
+                && (state.needsRound()
+                        || (replica != null && replica.getAppliedSequence() < replica.getCommittedSequence()));
     }
 
     public HostedPair getState() {
@@ -115,6 +146,9 @@ public final class PairLifecycle {
 
     public void delegateCheckpoints(long checkpointSequence) {
         if (state.getReplica() != null) {
+            if (!checkpoints.isDelegated() || checkpointSequence > checkpoints.getNewestSequence()) {
+                scheduleRound();
+            }
             checkpoints.recordCheckpoint(checkpointSequence);
             checkpoints.renewDelegation();
         }
@@ -125,6 +159,7 @@ public final class PairLifecycle {
                 && role == PairRole.OWNER
                 && owner.getEpoch() == report.getEpoch()
                 && owner.getMigrationId() == 0) {
+            scheduleRound();
             owner.getMigration().startMigration(report, targetAddress);
             return true;
         }
@@ -154,6 +189,7 @@ public final class PairLifecycle {
     }
 
     void recordWork() {
+        updateSize();
         PairReplica replica = state.getReplica();
         if (replica == null) {
             admission.getWorkMeter().recordMissingCopy();
@@ -167,6 +203,14 @@ public final class PairLifecycle {
                             totalWork,
                             replica.hasQueuedScans());
         }
+        services.admission().recordPairRound(admission);
+        long appliedSequence = replica == null ? 0 : replica.getAppliedSequence();
+        if (state instanceof OwnedPair) {
+            listener.addCommandCounts(
+                    admission.getOfferedCommandCount() - countedOfferedCount, appliedSequence - countedAppliedSequence);
+        }
+        countedOfferedCount = admission.getOfferedCommandCount();
+        countedAppliedSequence = appliedSequence;
     }
 
     boolean finishRound() {
@@ -176,7 +220,11 @@ public final class PairLifecycle {
             if (reusingConsumerCount > 0 && replica != null) {
                 limitOrderCreditsToReuse(replica.getReusableRecordCount());
             }
-            return state.finishRound();
+            boolean hasWork = state.finishRound();
+            if (replica != null) {
+                replica.releaseEmptyChunks();
+            }
+            return hasWork;
         }
         LOG.error("cannot apply an entry: pairId={}", definition.pairId(), failure);
         failPair(failure.toString());
@@ -211,6 +259,9 @@ public final class PairLifecycle {
         if (creditCount > 0) {
             admission.setMaxOrderCredits(creditCount);
         }
+        if (admission.hasMaxOrderCreditsChanged()) {
+            scheduleRound();
+        }
     }
 
     /**
@@ -236,6 +287,10 @@ public final class PairLifecycle {
     void release() {
         checkpoints.cancelStore();
         state.release();
+        scheduleRound();
+        released = true;
+        services.sizes().removeSize(size);
+        size = null;
         services.admission().removePair(admission);
         listener.removePair(definition.pairId());
     }
@@ -265,13 +320,26 @@ public final class PairLifecycle {
         }
         state = entered;
         role = enteredRole;
+        updateSize();
+        scheduleRound();
         listener.markChanged();
+    }
+
+    private void updateSize() {
+        if (!released) {
+            size = services.sizes().updateSize(this, size);
+        }
     }
 
     private final class Transitions implements FollowedPair.Transitions, OwnedPair.Transitions {
         @Override
         public void onRoleChange() {
             enterState(state);
+        }
+
+        @Override
+        public void scheduleRound() {
+            PairLifecycle.this.scheduleRound();
         }
 
         @Override

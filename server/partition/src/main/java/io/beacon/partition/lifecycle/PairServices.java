@@ -20,4 +20,6 @@ record PairServices(
         CheckpointPermits checkpointPermits,
         MemoryReserve memory,
         Worker snapshotEncoder,
-        IntSupplier pairCount) {}
+        IntSupplier pairCount,
+        ActivePairs activePairs,
+        PairSizes sizes) {}

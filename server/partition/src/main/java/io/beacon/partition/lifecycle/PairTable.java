@@ -13,24 +13,31 @@ import io.beacon.partition.memory.MemoryReserve;
 import io.beacon.partition.publisher.PublisherResources;
 import io.beacon.partition.publisher.RouteAnnouncer;
 import io.beacon.partition.publisher.SessionRegeneration;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.PairRole;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.agrona.collections.ArrayUtil;
+import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The pairs of a partition, and the round that takes them through the stages. */
 public final class PairTable implements PairLifecycle.Listener, MemoryReserve.Demand, SessionRegeneration.OwnedPairs {
+    private static final int OUTCOME_AUDIT_TICK_COUNT = 8;
+
     private final PairServices services;
     private final List<OrderCreditShare> creditShares = new ArrayList<>();
     private final SessionRegeneration sessionRegeneration;
     private final Int2ObjectHashMap<PairLifecycle> pairsById = new Int2ObjectHashMap<>();
 
-    /** Replaced, never modified, so that a pair may be released during an iteration. */
-    private PairLifecycle[] pairs = new PairLifecycle[0];
+    private final ActivePairs activePairs = new ActivePairs();
+    private final PairSizes sizes = new PairSizes();
+    private final FeedHeartbeats feedHeartbeats;
+    private long equalCreditCount;
+    private long offeredCommandCount;
+    private long appliedEntryCount;
+    private long tickCount;
 
     private boolean changed;
 
@@ -53,12 +60,53 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
                 new CheckpointPermits(),
                 memory,
                 context.getEnvironment().createWorker("migration-snapshot"),
-                pairsById::size);
+                pairsById::size,
+                activePairs,
+                sizes);
+        feedHeartbeats = new FeedHeartbeats(context, services.publishing());
         sessionRegeneration = new SessionRegeneration(context, services.publishing(), this);
     }
 
-    public PairLifecycle[] getPairs() {
+    /** Returns a copy, so a pair may be released during an iteration. Its cost grows with the idle pairs too. */
+    public List<PairLifecycle> getPairs() {
+        return new ArrayList<>(pairsById.values());
+    }
+
+    /** Returns the pairs with recent events or pending timeouts, such as uncommitted entries and absent gateways. */
+    public List<PairLifecycle> getActivePairs() {
+        List<PairLifecycle> pairs = new ArrayList<>(activePairs.getTickPairs());
+        pairs.removeIf(PairLifecycle::isReleased);
         return pairs;
+    }
+
+    /** Passes each pair that was added, removed or active since the last call. */
+    public void takeChangedPairIds(IntConsumer consumer) {
+        activePairs.takeChangedPairIds(consumer);
+    }
+
+    /** Call after a change of the catalog or of the feeds' limits, which every owner must apply. */
+    public void scheduleOwnedPairs() {
+        sizes.owned.forEachPairAbove(-1, PairLifecycle::scheduleRound);
+    }
+
+    /** Returns the commands that have reached the gateways for pairs while this partition owned them. */
+    public long getOfferedCommandCount() {
+        return offeredCommandCount;
+    }
+
+    /** Returns the offered commands minus the entries that owners have applied. Only its changes have a meaning. */
+    public long getBacklogCount() {
+        return offeredCommandCount - appliedEntryCount;
+    }
+
+    @Override
+    public void addCommandCounts(long offeredCount, long appliedCount) {
+        offeredCommandCount += offeredCount;
+        appliedEntryCount += appliedCount;
+    }
+
+    PairSizes getSizes() {
+        return sizes;
     }
 
     public @Nullable PairLifecycle findPair(int pairId) {
@@ -77,7 +125,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
         if (pair == null && definition != null) {
             pair = new PairLifecycle(services, this, definition);
             pairsById.put(pairId, pair);
-            pairs = ArrayUtil.add(pairs, pair);
+            pair.scheduleRound();
             changed = true;
         }
         return pair;
@@ -85,7 +133,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
 
     @Override
     public void removePair(int pairId) {
-        pairs = ArrayUtil.remove(pairs, pairsById.remove(pairId));
+        pairsById.remove(pairId);
         changed = true;
     }
 
@@ -103,7 +151,12 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
 
     /** Sequences, exchanges work with the matcher and publishes. Returns true if work remains that needs no event. */
     public boolean runRound() {
-        for (PairLifecycle pair : pairs) {
+        List<PairLifecycle> pairs = activePairs.getRoundPairs();
+        for (int index = 0; index < pairs.size(); index++) {
+            PairLifecycle pair = pairs.get(index);
+            if (pair.isReleased()) {
+                continue;
+            }
             if (pair.getState() instanceof OwnedPair owner) {
                 owner.sequenceCommands();
             }
@@ -114,45 +167,62 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
         }
         services.context().getEnvironment().flushConnections(); // The appends do not wait for the matcher.
         services.matcher().exchangeWork();
-        for (PairLifecycle pair : pairs) {
-            pair.recordWork();
+        for (int index = 0; index < pairs.size(); index++) {
+            if (!pairs.get(index).isReleased()) {
+                pairs.get(index).recordWork();
+            }
         }
         PartitionContext context = services.context();
         services.admission()
                 .recordRound(context.getNanos(), context.getEnvironment().getBusyNanos());
-        boolean hasWork = false;
-        for (PairLifecycle pair : pairs) {
-            hasWork |= pair.finishRound();
-        }
+        boolean hasWork = activePairs.finishRound();
         hasWork |= sessionRegeneration.advanceReplay();
         return hasWork || services.matcher().needsRound();
     }
 
     public void onTick() {
         services.checkpointPermits().onTick();
-        for (PairLifecycle pair : pairs) {
-            pair.getState().onTick();
+        activePairs.runTick();
+        if (++tickCount % FeedHeartbeats.INTERVAL_TICK_COUNT == 0) {
+            feedHeartbeats.sendHeartbeats(getActivePairs());
+        }
+        if (tickCount % OUTCOME_AUDIT_TICK_COUNT == 0) {
+            auditRetainedOutcomes();
         }
         sessionRegeneration.onTick();
         services.memory().refill();
     }
 
+    /** While outcome memory is scarce, the growth of other queues lowers the limit of an idle pair too. */
+    private void auditRetainedOutcomes() {
+        PartitionContext context = services.context();
+        if (context.getOutcomePool().getUsedRecordCount() <= context.getBudget().outcomeCount() / 2) {
+            return;
+        }
+        for (PairLifecycle pair : pairsById.values()) {
+            PairReplica replica = pair.getState().getReplica();
+            if (replica != null && replica.getOutcomes().getRecordCount() > replica.getMaxOutcomeCount()) {
+                pair.scheduleRound();
+            }
+        }
+    }
+
     /** A forwarded order cannot be refused, so all consumers and owned pairs share totalCount credits. */
     void divideOrderCredits(long totalCount) {
         int consumerCount = Math.max(1, services.publishing().getRoutes().getConsumerCount());
+        long consumerCreditCount = (totalCount + consumerCount - 1) / consumerCount;
+        int bookCount = sizes.getOwnedPairCount() - (findOwnedPair(Records.SESSION_REGISTRY_PAIR_ID) == null ? 0 : 1);
+        long equalCount = OrderCreditShare.computeEqualCount(consumerCreditCount, bookCount);
+        if (equalCount != equalCreditCount) {
+            equalCreditCount = equalCount;
+            scheduleOwnedPairs();
+        }
+        List<PairLifecycle> books = getActivePairs();
+        books.removeIf(pair -> !pair.isOwnedBook());
         creditShares.clear();
-        for (PairLifecycle pair : pairs) {
-            if (pair.isOwnedBook()) {
-                creditShares.add(pair.getCreditShare());
-            }
-        }
-        OrderCreditShare.divideCredits(
-                services.context().getNanos(), (totalCount + consumerCount - 1) / consumerCount, creditShares);
-        for (PairLifecycle pair : pairs) {
-            if (pair.isOwnedBook()) {
-                pair.limitOrderCredits(consumerCount);
-            }
-        }
+        books.forEach(pair -> creditShares.add(pair.getCreditShare()));
+        OrderCreditShare.divideCredits(services.context().getNanos(), consumerCreditCount, bookCount, creditShares);
+        books.forEach(pair -> pair.limitOrderCredits(consumerCount));
     }
 
     public SessionRegeneration getSessionRegeneration() {
@@ -180,16 +250,12 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
 
     @Override
     public long getLargestReserveBytes() {
-        long largestBytes = 0;
-        for (PairLifecycle pair : pairs) {
-            largestBytes = Math.max(largestBytes, pair.getState().getReserveBytes());
-        }
-        return largestBytes;
+        return sizes.getLargestReserveBytes();
     }
 
     @Override
     public boolean isIdle() {
-        return Arrays.stream(pairs).allMatch(PairLifecycle::isStandby);
+        return sizes.hasOnlyStandbys();
     }
 
     long getRegenerationBytes() {
@@ -199,7 +265,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
     void releaseTransientMemory() {
         sessionRegeneration.closeReplay();
         services.finalCheckpoints().cancelAllStores();
-        for (PairLifecycle pair : pairs) {
+        for (PairLifecycle pair : getPairs()) {
             pair.releaseTransientMemory();
         }
     }

@@ -27,6 +27,12 @@ public final class PairReplica {
     /** The same in an entry and in an outcome. */
     public static final int TIMESTAMP_OFFSET = EntryDecoder.timestampNanosEncodingOffset();
 
+    /**
+     * A gateway without outcomes of its own is sent the cursor only once in this many outcomes. Every copy retains as many
+     * beyond the retention time.
+     */
+    public static final int MAX_CURSOR_LAG_COUNT = 64;
+
     /** About what the matcher can yield in one round of the event loop. */
     private static final long MAX_UNPUBLISHED_OUTCOME_COUNT = 1 << 16;
 
@@ -36,6 +42,7 @@ public final class PairReplica {
     private final RecordQueue entries;
     private final RecordQueue outcomes;
     private final EntryMark initialEntry;
+    private final Runnable onChange;
 
     /** Used only in requests to the matcher. */
     private final MatchedPair matchedPair;
@@ -54,8 +61,14 @@ public final class PairReplica {
     private boolean released;
     private @Nullable RuntimeException failure;
 
-    /** Passes state to the matcher. The caller must not use it afterwards. */
-    public PairReplica(PartitionContext context, MatcherStage matcher, PairDefinition definition, PairState state) {
+    /** Passes state to the matcher. The caller must not use it afterwards. onChange runs for each commit and each result of the matcher. */
+    public PairReplica(
+            PartitionContext context,
+            MatcherStage matcher,
+            PairDefinition definition,
+            PairState state,
+            Runnable onChange) {
+        this.onChange = onChange;
         this.context = context;
         this.matcher = matcher;
         this.definition = definition;
@@ -70,15 +83,18 @@ public final class PairReplica {
 
     /** Passes the entries that have committed since the last call to the matcher, without copying them. */
     public void submitCommittedEntries() {
-        // One chunk for each of many idle copies would exceed the shares.
-        entries.releaseIfEmpty();
-        outcomes.releaseIfEmpty();
         while (submittedSequence < committedSequence) {
             long sequence = submittedSequence + 1;
             int entryCount = entries.getContiguousCount(sequence, committedSequence);
             matcher.submitEntries(matchedPair, entries.getBuffer(sequence), entries.getOffset(sequence), entryCount);
             submittedSequence += entryCount;
         }
+    }
+
+    /** One chunk for each of many idle copies would exceed the shares. */
+    public void releaseEmptyChunks() {
+        entries.releaseIfEmpty();
+        outcomes.releaseIfEmpty();
     }
 
     /** Retains the outcomes after sequence, and lets the matcher run only a bounded distance beyond it. */
@@ -117,6 +133,7 @@ public final class PairReplica {
                 matchedPair,
                 pair -> pair.requestSnapshot((snapshot, pauseNanos) -> {
                     longestSliceNanos = pauseNanos;
+                    onChange.run();
                     onFrozen.accept(snapshot);
                 }));
     }
@@ -124,6 +141,7 @@ public final class PairReplica {
     /** May follow {@link #release}. */
     public void closeSnapshot(Snapshot snapshot) {
         snapshotOpen = false;
+        onChange.run();
         matcher.submitRequest(matchedPair, pair -> snapshot.close());
     }
 
@@ -134,7 +152,7 @@ public final class PairReplica {
 
     /** Runs query, which must be short, on the matching thread, and then handler on the event loop. */
     public <T> void queryState(Function<PairState, T> query, Consumer<T> handler) {
-        matcher.submitRequest(matchedPair, pair -> pair.queryState(query, handler));
+        matcher.submitRequest(matchedPair, pair -> pair.queryState(query, handler.andThen(value -> onChange.run())));
     }
 
     public void release() {
@@ -286,6 +304,7 @@ public final class PairReplica {
 
     public void advanceCommittedSequence(long sequence) {
         committedSequence = Math.max(committedSequence, sequence);
+        onChange.run();
     }
 
     /** Another owner may have written other entries at these sequence numbers. */
@@ -321,11 +340,11 @@ public final class PairReplica {
         while (outcomes.getRecordCount() > 0) {
             long firstSequence = outcomes.getFirstSequence();
             long nextChunkSequence = firstSequence + outcomes.getContiguousCount(firstSequence, newestSequence);
-            if (nextChunkSequence > Math.min(requiredSequence, newestSequence)) {
+            long agedSequence = nextChunkSequence - 1 + MAX_CURSOR_LAG_COUNT;
+            if (nextChunkSequence > requiredSequence || agedSequence > newestSequence) {
                 return;
             }
-            long ageNanos =
-                    getTimestampNanos(outcomes, newestSequence) - getTimestampNanos(outcomes, nextChunkSequence - 1);
+            long ageNanos = getTimestampNanos(outcomes, newestSequence) - getTimestampNanos(outcomes, agedSequence);
             if (Math.abs(ageNanos) < retentionNanos) {
                 return;
             }
@@ -372,6 +391,7 @@ public final class PairReplica {
             if (released) {
                 return;
             }
+            onChange.run();
             outcomes.appendLaterRecords(result.outcomes);
             PairProgress previous = progress;
             progress = result.progress;
@@ -389,6 +409,7 @@ public final class PairReplica {
         @Override
         public void onFailure(RuntimeException cause) {
             failure = cause;
+            onChange.run();
         }
     }
 }

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds and sends the OutcomeBatch frames of one pair in one epoch. */
 final class BatchWriter {
-    private static final long MAX_QUEUED_BYTES = 2 << 20;
 
     private final PartitionContext context;
     private final PublisherResources resources;
@@ -48,9 +47,11 @@ final class BatchWriter {
     }
 
     boolean canSend(Subscription subscription) {
-        long shareBytes = context.getBudget().sendQueueBytes()
-                / Math.max(1, resources.getRoutes().getConsumerCount());
-        return subscription.connection.getQueuedBytes() <= Math.min(MAX_QUEUED_BYTES, shareBytes);
+        return resources.canSend(subscription.connection);
+    }
+
+    boolean hasUnsentProgress(Subscription subscription) {
+        return replica != null && subscription.sentAppliedSequence != replica.getAppliedSequence();
     }
 
     /** Adds outcomes that are adjacent in one chunk to the subscription's frame, and sends the frame whenever it is full. */
@@ -125,6 +126,7 @@ final class BatchWriter {
         subscription.connection.setUnsolicited(false);
         subscription.sentCursor = subscription.scannedCursor;
         subscription.answered = true;
+        subscription.sentAppliedSequence = replica == null ? 0 : replica.getAppliedSequence();
     }
 
     private boolean isEntryIncomplete(EntryMark entry, long cursor) {

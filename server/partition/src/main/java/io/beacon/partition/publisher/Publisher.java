@@ -33,6 +33,7 @@ public final class Publisher {
     private final int pairId;
     private final BatchWriter writer;
     private final List<Subscription> subscriptions = new ArrayList<>();
+    private final List<Subscription> feeds = new ArrayList<>();
     private final Map<Connection, Subscription> subscriptionsByConnection = new HashMap<>();
     private final List<SubscriberGroup> groups = new ArrayList<>();
 
@@ -91,6 +92,9 @@ public final class Publisher {
         Subscription subscription = new Subscription(connection, subscriptionId, gatewayId, startCursor);
         subscriptions.add(subscription);
         subscriptionsByConnection.put(connection, subscription);
+        if (subscription.isFeed()) {
+            feeds.add(subscription);
+        }
         waitingSubscriptions.add(subscription);
         publishedSequence = -1;
         checkRetained(subscription);
@@ -133,9 +137,18 @@ public final class Publisher {
         }
     }
 
-    /** Lets a feed tell an idle pair from an owner that it no longer hears. */
-    public void sendFeedHeartbeats() {
-        flushFeeds(true);
+    /** An entry can complete, or change the first ambiguous sequence, without a further outcome. */
+    void requestFeedProgress() {
+        for (int index = 0; index < feeds.size(); index++) {
+            Subscription feed = feeds.get(index);
+            if (feed.frameOutcomeCount == 0 && writer.hasUnsentProgress(feed)) {
+                requestBatch(feed);
+            }
+        }
+    }
+
+    public boolean hasPendingBatches() {
+        return publishedSequence != outcomes.getNextSequence() - 1;
     }
 
     /** A successor that starts from a snapshot has no earlier outcomes, so every consumer's cursor must reach it. */
@@ -162,12 +175,16 @@ public final class Publisher {
         for (int index = 0; index < subscriptions.size(); index++) {
             Subscription subscription = subscriptions.get(index);
             if (subscription.sentCursor < minCursor) {
-                subscription.answered = false;
-                publishedSequence = -1;
-                if (subscription.group != null) {
-                    subscription.group.requestBatches();
-                }
+                requestBatch(subscription);
             }
+        }
+    }
+
+    private void requestBatch(Subscription subscription) {
+        subscription.answered = false;
+        publishedSequence = -1;
+        if (subscription.group != null) {
+            subscription.group.requestBatches();
         }
     }
 
@@ -298,18 +315,15 @@ public final class Publisher {
 
     private void onFeedFlushDue() {
         feedFlushScheduled = false;
-        flushFeeds(false);
-    }
-
-    private void flushFeeds(boolean includeEmpty) {
         for (int index = 0; index < groups.size(); index++) {
-            groups.get(index).flushFeeds(includeEmpty);
+            groups.get(index).flushFeeds();
         }
     }
 
     private void detachSubscription(Subscription subscription) {
         subscriptions.remove(subscription);
         subscriptionsByConnection.remove(subscription.connection);
+        feeds.remove(subscription);
         waitingSubscriptions.remove(subscription);
         if (subscription.group != null) {
             subscription.group.removeMember(subscription);

@@ -3,16 +3,19 @@ package io.beacon.partition.publisher;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.replay.ReplayBuffers;
 import io.beacon.replay.ReplayResources;
+import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import java.util.ArrayDeque;
 
 /** What the publishers of one partition share. */
 public final class PublisherResources {
+    private static final long MAX_QUEUED_BYTES = 2 << 20;
     private static final int REPLAY_BATCH_COUNT = 2;
     private static final int REPLAY_ENTRY_COUNT = 8192;
 
     private final Environment environment;
     private final RouteAnnouncer routes;
+    private final long sendQueueBytes;
     private final ReplayResources replays;
 
     private final PublisherStage stage;
@@ -23,6 +26,7 @@ public final class PublisherResources {
     public PublisherResources(PartitionContext context, RouteAnnouncer routes) {
         environment = context.getEnvironment();
         this.routes = routes;
+        sendQueueBytes = context.getBudget().sendQueueBytes();
         stage = new PublisherStage(environment, 1 << context.getSettings().queueChunkShift());
         // The books come from the partition's allocator, whose budget ends a regeneration that does not fit.
         replays = new ReplayResources(
@@ -40,6 +44,11 @@ public final class PublisherResources {
 
     public long getRegenerationBytes() {
         return replays.getUsedBytes();
+    }
+
+    public boolean canSend(Connection connection) {
+        long shareBytes = sendQueueBytes / Math.max(1, routes.getConsumerCount());
+        return connection.getQueuedBytes() <= Math.min(MAX_QUEUED_BYTES, shareBytes);
     }
 
     ReplayResources getReplays() {
@@ -63,7 +72,7 @@ public final class PublisherResources {
         feedFlushes.add(flush);
     }
 
-    private void runFeedFlushes() {
+    public void runFeedFlushes() {
         while (!feedFlushes.isEmpty()) {
             feedFlushes.remove().run();
         }

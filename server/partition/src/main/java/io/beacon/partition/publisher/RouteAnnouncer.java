@@ -5,6 +5,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CatalogVersionEncoder;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
@@ -84,6 +85,13 @@ public final class RouteAnnouncer {
 
     public int getConsumerCount() {
         return consumers.size();
+    }
+
+    public List<Connection> listFeedConnections() {
+        return consumers.stream()
+                .filter(consumer -> consumer.gatewayId() == Records.NO_GATEWAY_ID)
+                .map(Consumer::connection)
+                .toList();
     }
 
     public boolean isGatewayConnected(int gatewayId) {

@@ -126,12 +126,11 @@ final class SubscriberGroup {
         return !feeds.isEmpty();
     }
 
-    /** Sends the incomplete frames of feeds, and with includeEmpty also frames without an outcome. */
-    void flushFeeds(boolean includeEmpty) {
+    /** Sends the incomplete frames of feeds. */
+    void flushFeeds() {
         for (int index = 0; index < feeds.size(); index++) {
-            Subscription feed = feeds.get(index);
-            if (feed.frameOutcomeCount > 0 || (includeEmpty && writer.canSend(feed))) {
-                writer.sendBatch(feed);
+            if (feeds.get(index).frameOutcomeCount > 0) {
+                writer.sendBatch(feeds.get(index));
             }
         }
     }

@@ -15,6 +15,9 @@ public final class Subscription {
     private long nextCommandNumber;
     long sentCursor;
 
+    /** The last applied entry at the time of the last batch. */
+    long sentAppliedSequence;
+
     /** Null while the subscription waits for its connection to drain. */
     @Nullable
     SubscriberGroup group;

@@ -107,12 +107,20 @@ public final class Sequencer {
         return writer.getNextSequence() - 1;
     }
 
+    public boolean hasUnsequencedEntries() {
+        return entries.getNextSequence() > writer.getNextSequence();
+    }
+
+    public boolean hasUncommittedEntries() {
+        return replica.getCommittedSequence() < getLastSequence();
+    }
+
     public long getCommandCount() {
         return commandCount;
     }
 
     public long getCommitStallNanos() {
-        return replica.getCommittedSequence() < getLastSequence() ? context.getNanos() - commitWaitStartNanos : 0;
+        return hasUncommittedEntries() ? context.getNanos() - commitWaitStartNanos : 0;
     }
 
     private void appendThrough(long lastSequence) {

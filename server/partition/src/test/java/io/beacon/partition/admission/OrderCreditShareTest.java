@@ -54,13 +54,13 @@ class OrderCreditShareTest {
     void shouldGrantNoCreditWithoutFreeMemory() {
         recordBurst(0, 7);
 
-        OrderCreditShare.divideCredits(0, 0, shares);
+        OrderCreditShare.divideCredits(0, 0, shares.size(), shares);
 
         assertThat(shares).allMatch(share -> share.getCreditCount() == 0);
     }
 
     private void recordBurst(long nowNanos, int pairIndex) {
         pairs.get(pairIndex).recordDemand(nowNanos, new ShardDemand(), 3_000, 0, 3_000);
-        OrderCreditShare.divideCredits(nowNanos, TOTAL_COUNT, shares);
+        OrderCreditShare.divideCredits(nowNanos, TOTAL_COUNT, shares.size(), shares);
     }
 }

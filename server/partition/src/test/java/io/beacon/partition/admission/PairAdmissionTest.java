@@ -16,8 +16,8 @@ class PairAdmissionTest {
     private static final long MILLISECOND = 1_000_000;
 
     private final PartitionAdmission partition = new PartitionAdmission(0, 0);
-    private final PairAdmission admission = partition.addPair();
-    private final PairAdmission neighbor = partition.addPair();
+    private final PairAdmission admission = new PairAdmission();
+    private final PairAdmission neighbor = new PairAdmission();
     private int workPerEntry = WorkMeter.ORDINARY_ENTRY_WORK;
     private int neighborEntriesPerRound;
     private long neighborSequence;
@@ -165,6 +165,8 @@ class PairAdmissionTest {
             long backlogCount = matcherIdle ? 0 : entriesPerRound + 1;
             admission.getWorkMeter().recordRound(appliedSequence, appliedSequence + backlogCount, totalWork, false);
             neighbor.getWorkMeter().recordRound(neighborSequence, neighborSequence, 2 * neighborSequence, false);
+            partition.recordPairRound(admission);
+            partition.recordPairRound(neighbor);
             partition.recordRound(nowNanos, busyNanos);
         }
     }

@@ -148,7 +148,7 @@ class PublisherTest {
         assertThat(gateway.sequences).containsExactly(1L);
 
         finishStage();
-        publisher.sendFeedHeartbeats();
+        publisher.advanceCursors();
 
         assertThat(gateway.sequences)
                 .isEqualTo(LongStream.rangeClosed(1, 4002).boxed().toList());

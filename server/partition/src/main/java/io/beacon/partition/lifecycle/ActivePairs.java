@@ -1,0 +1,100 @@
+package io.beacon.partition.lifecycle;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
+
+/**
+ * Selects the pairs that a round and a tick visit. An event schedules its pair for the next round and the next tick. The
+ * pair then stays scheduled only while it has pending work, so an idle pair is never visited. See journal/idle-pairs.md.
+ */
+final class ActivePairs {
+    /** Whether each of the two lists contains a pair. */
+    static final class Membership {
+        private boolean inRound;
+        private boolean inTick;
+    }
+
+    private List<PairLifecycle> roundPairs = new ArrayList<>();
+    private List<PairLifecycle> tickPairs = new ArrayList<>();
+    private List<PairLifecycle> emptyList = new ArrayList<>();
+    private final IntHashSet changedPairIds = new IntHashSet();
+
+    /** The elements of changedPairIds, whose own iteration would cost its capacity. */
+    private final IntArrayList changedPairIdList = new IntArrayList();
+
+    void schedulePair(PairLifecycle pair) {
+        Membership membership = pair.membership;
+        if (!membership.inRound) {
+            membership.inRound = true;
+            roundPairs.add(pair);
+        }
+        if (!membership.inTick) {
+            membership.inTick = true;
+            tickPairs.add(pair);
+        }
+        if (changedPairIds.add(pair.getPairId())) {
+            changedPairIdList.addInt(pair.getPairId());
+        }
+    }
+
+    /** The list may grow during an iteration, and may contain released pairs. */
+    List<PairLifecycle> getRoundPairs() {
+        return roundPairs;
+    }
+
+    /** The list may grow during an iteration, and may contain released pairs. */
+    List<PairLifecycle> getTickPairs() {
+        return tickPairs;
+    }
+
+    /** Returns true if work remains that needs no event. */
+    boolean finishRound() {
+        List<PairLifecycle> pairs = roundPairs;
+        roundPairs = emptyList;
+        boolean hasWork = false;
+        for (int index = 0; index < pairs.size(); index++) {
+            PairLifecycle pair = pairs.get(index);
+            pair.membership.inRound = false;
+            boolean pairHasWork = !pair.isReleased() && pair.finishRound();
+            if (pairHasWork || pair.needsRound()) {
+                pair.scheduleRound();
+            }
+            hasWork |= pairHasWork;
+        }
+        pairs.clear();
+        emptyList = pairs;
+        return hasWork;
+    }
+
+    void runTick() {
+        List<PairLifecycle> pairs = tickPairs;
+        tickPairs = emptyList;
+        for (int index = 0; index < pairs.size(); index++) {
+            PairLifecycle pair = pairs.get(index);
+            pair.membership.inTick = false;
+            if (!pair.isReleased()) {
+                pair.getState().onTick();
+                // A pending round may start a timeout, which only a later tick would notice.
+                if (pair.membership.inRound
+                        || pair.needsRound()
+                        || pair.getState().needsTick()) {
+                    pair.scheduleRound();
+                }
+            }
+        }
+        pairs.clear();
+        emptyList = pairs;
+    }
+
+    void takeChangedPairIds(IntConsumer consumer) {
+        int[] pairIds = changedPairIdList.toIntArray();
+        changedPairIdList.clear();
+        for (int pairId : pairIds) {
+            changedPairIds.remove(pairId);
+            consumer.accept(pairId);
+        }
+    }
+}
