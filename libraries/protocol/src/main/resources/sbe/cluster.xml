@@ -243,8 +243,23 @@
     <field name="feedIndex" id="1" type="int32"/>
   </sbe:message>
 
-  <!-- Feed to each sender of RelayHello, periodically. -->
+  <!-- Feed to each sender of RelayHello, periodically. For each pair with a forwarded batch and no later RelayStopped,
+       the feed has heard the owner within 0.8 s and has forwarded every batch. -->
   <sbe:message name="RelayHeartbeat" id="176"/>
+
+  <!-- Feed to a sender of RelayHello: the heartbeats do not cover the pair until its next forwarded batch. -->
+  <sbe:message name="RelayStopped" id="161">
+    <field name="pairId" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Feed to feed. The answer is one OutcomeBatch with subscriptionId = requestId, with a prefix of
+       (cursor, lastSequence]. A batch without outcomes names a range after cursor that the feed has not stored. -->
+  <sbe:message name="ReadStoredOutcomes" id="162">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="requestId" id="2" type="int32"/>
+    <field name="cursor" id="3" type="int64"/>
+    <field name="lastSequence" id="4" type="int64"/>
+  </sbe:message>
 
   <!-- `beacon export` to feed, and the response. The response's problem says why a stream of the journal group is not
        known to agree with the journal, or is empty. -->

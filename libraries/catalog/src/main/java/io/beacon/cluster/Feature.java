@@ -22,6 +22,9 @@ public enum Feature {
     /** The record of a FIX checkpoint for the orders that the session does not store. */
     FIX_SESSION_LOG_5(2),
 
+    /** Version 2 of a feed's blocks. */
+    FEED_BLOCK_2(2),
+
     /** Version 4 of the file .catalog, on which release 0.3.0 does not start. */
     STORED_CATALOG_4(2),
 

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import io.beacon.protocol.codec.OutcomeType;
 import java.util.Locale;
 
-/** The field names of all messages. There are at most 64, so that a set of them is one long. */
+/** The field names of all messages. */
 public enum Field {
     TYPE,
     API_KEY,
@@ -63,6 +63,27 @@ public enum Field {
     ASKS,
     TRADES,
     TAKER_SIDE,
+    DEPTH,
+    INTERVAL,
+    CANDLES,
+    TICKERS,
+    LAST_TRADE,
+    DAY,
+    BID,
+    ASK,
+    START_NANOS,
+    OPEN,
+    HIGH,
+    LOW,
+    CLOSE,
+    VOLUME,
+    QUOTE_VOLUME,
+    TRADE_COUNT,
+    UNAVAILABLE,
+    FEEDS,
+    NAME,
+    HOST,
+    PORT,
     TRADING_STATUS,
     PAIR_COUNT,
     REPLAY_SINCE_NANOS,
