@@ -22,7 +22,7 @@
       <validValue name="FALSE">0</validValue>
       <validValue name="TRUE">1</validValue>
     </enum>
-    <!-- The first five are client commands. -->
+    <!-- The first five, and GRANT_FUNDS to RECONCILE_FUNDS, are client commands. -->
     <enum name="EntryType" encodingType="uint8">
       <validValue name="NEW_ORDER">1</validValue>
       <validValue name="CANCEL">2</validValue>
@@ -45,6 +45,11 @@
       <validValue name="ENABLE_SESSION">19</validValue>
       <validValue name="ACCESS_REVISION">20</validValue>
       <validValue name="SESSION_USE">21</validValue>
+      <validValue name="GRANT_FUNDS">22</validValue>
+      <validValue name="RECALL_FUNDS">23</validValue>
+      <validValue name="QUERY_FUNDS">24</validValue>
+      <validValue name="RECONCILE_FUNDS">25</validValue>
+      <validValue name="FUNDS_RULES">26</validValue>
     </enum>
     <enum name="Side" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -58,6 +63,7 @@
       <validValue name="FILL_OR_KILL">3</validValue>
       <validValue name="POST_ONLY">4</validValue>
       <validValue name="MARKET">5</validValue>
+      <validValue name="QUOTE_MARKET">7</validValue>
     </enum>
     <enum name="SelfTradePrevention" encodingType="uint8">
       <validValue name="CANCEL_TAKER">0</validValue>
@@ -82,7 +88,7 @@
       <validValue name="OPEN_ORDER">9</validValue>
       <validValue name="USED_PAIRS">10</validValue>
     </enum>
-    <!-- REQUESTED to OPERATOR tell why an order was cancelled, KEY_REVOKED to PRICE_BAND also why a command was
+    <!-- REQUESTED to OPERATOR tell why an order was cancelled, KEY_REVOKED to PRICE_BAND and INSUFFICIENT_FUNDS also why a command was
          rejected, and the others only that. -->
     <enum name="OutcomeReason" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -117,6 +123,18 @@
       <validValue name="QUANTITY_INCREMENT">29</validValue>
       <validValue name="REPORTS_PENDING">30</validValue>
       <validValue name="ACCOUNT_DISABLED">31</validValue>
+      <validValue name="INSUFFICIENT_FUNDS">32</validValue>
+      <validValue name="MIN_NOTIONAL">33</validValue>
+      <validValue name="INVALID_AMOUNT">34</validValue>
+      <validValue name="INVALID_ACCOUNT">35</validValue>
+      <validValue name="FUNDS_CHECK_OFF">36</validValue>
+      <validValue name="FUNDS_NOT_RECONCILED">37</validValue>
+      <validValue name="FUNDS_OVERFLOW">38</validValue>
+      <validValue name="INVALID_TRANSFER_NUMBER">39</validValue>
+      <validValue name="TRANSFER_EXPIRED">40</validValue>
+      <validValue name="TRANSFER_MISMATCH">41</validValue>
+      <validValue name="HISTORY_MISMATCH">42</validValue>
+      <validValue name="PAIR_OPEN">43</validValue>
     </enum>
     <enum name="RefusalReason" encodingType="uint8">
       <validValue name="OVERLOADED">1</validValue>
@@ -125,6 +143,7 @@
       <validValue name="RATE_LIMIT">4</validValue>
       <validValue name="UNKNOWN_PAIR">5</validValue>
       <validValue name="ACCOUNT_DISABLED">6</validValue>
+      <validValue name="NOT_PERMITTED">7</validValue>
     </enum>
     <enum name="DisconnectReason" encodingType="uint8">
       <validValue name="AUTHENTICATION_FAILED">1</validValue>
@@ -175,6 +194,7 @@
       <type name="incarnation" primitiveType="int64"/>
       <type name="partitionId" primitiveType="int32"/>
       <ref name="historyBreak" type="HistoryBreak"/>
+      <type name="historyGeneration" primitiveType="int64" offset="44"/>
       <type name="timestampNanos" primitiveType="int64" offset="60"/>
     </composite>
     <!-- View of a PAIR_CONFIGURATION entry, or of its outcome. The tick size is tickUnscaledValue / 10^tickScale. -->
@@ -201,6 +221,15 @@
       <type name="revision" primitiveType="int32"/>
       <type name="referencePrice" primitiveType="int64"/>
       <type name="referenceRevision" primitiveType="int32"/>
+      <type name="timestampNanos" primitiveType="int64" offset="60"/>
+    </composite>
+    <!-- View of a FUNDS_RULES entry, or of its outcome (docs/funds.md). -->
+    <composite name="FundsRulesEntry">
+      <ref name="entryType" type="EntryType"/>
+      <ref name="fundsCheck" type="BooleanType"/>
+      <type name="makerFeePpm" primitiveType="int32" offset="20"/>
+      <type name="takerFeePpm" primitiveType="int32"/>
+      <type name="minNotional" primitiveType="int64"/>
       <type name="timestampNanos" primitiveType="int64" offset="60"/>
     </composite>
     <!-- View of a TRADING_STATUS entry, or of its outcome. -->
@@ -357,6 +386,16 @@
     <field name="quantity" id="8" type="int64"/>
   </sbe:message>
 
+  <!-- A NewOrder of the type QUOTE_MARKET: a market buy that spends at most quoteAmount, and buys at most quantity. -->
+  <sbe:message name="QuoteMarketOrder" id="15">
+    <field name="requestSequence" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+    <field name="selfTradePrevention" id="3" type="SelfTradePrevention"/>
+    <field name="clientOrderId" id="4" type="int64"/>
+    <field name="quantity" id="5" type="int64"/>
+    <field name="quoteAmount" id="6" type="int64"/>
+  </sbe:message>
+
   <sbe:message name="CancelOrder" id="11">
     <field name="requestSequence" id="1" type="int64"/>
     <field name="pairId" id="2" type="int32"/>
@@ -385,6 +424,18 @@
     <field name="requestSequence" id="1" type="int64"/>
     <field name="pairId" id="2" type="int32"/>
     <field name="clientOrderId" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- entryType is GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS or RECONCILE_FUNDS. The last four fields become the entry's
+       clientOrderId, relatedId, quantity and price (docs/funds.md). -->
+  <sbe:message name="FundsCommand" id="16">
+    <field name="requestSequence" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+    <field name="entryType" id="3" type="EntryType"/>
+    <field name="number" id="4" type="int64"/>
+    <field name="targetId" id="5" type="int64"/>
+    <field name="baseAmount" id="6" type="int64"/>
+    <field name="quoteAmount" id="7" type="int64"/>
   </sbe:message>
 
   <!-- Gateway to client: an ack (outcomeType ACCEPTED or REJECTED) or a report about an order. -->
@@ -452,5 +503,6 @@
     <field name="statusEntry" id="4" type="StatusEntry"/>
     <field name="rulesEntry" id="5" type="RulesEntry"/>
     <field name="accessEntry" id="6" type="AccessEntry"/>
+    <field name="fundsRulesEntry" id="10" type="FundsRulesEntry"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -61,7 +61,7 @@ final class AccountScans {
 
     /** Returns whether CONTINUE_SCANS has a step to take. */
     boolean hasQueuedWork() {
-        return !queue.isEmpty() || hasDelistedOrders();
+        return !queue.isEmpty() || isEmptyingBook();
     }
 
     boolean isScanning(int accountIndex) {
@@ -115,8 +115,8 @@ final class AccountScans {
         for (; isActive() && remainingBudget > 0; remainingBudget--) {
             if (runningAccount != NO_RECORD) {
                 advanceScan(runningAccount);
-            } else if (hasDelistedOrders()) {
-                cancelDelistedOrder();
+            } else if (isEmptyingBook()) {
+                cancelBestOrder();
             } else {
                 runningAccount = queue.removeFirstAccount();
             }
@@ -189,15 +189,20 @@ final class AccountScans {
         cancellationHash = fields.getLong();
     }
 
-    private boolean hasDelistedOrders() {
-        return controls.getTradingStatus() == TradingStatus.DELISTED && book.getOrderCount() > 0;
+    private boolean isEmptyingBook() {
+        return (isDelisted() || controls.hasUnfundedOrders()) && book.getOrderCount() > 0;
     }
 
-    private void cancelDelistedOrder() {
+    private boolean isDelisted() {
+        return controls.getTradingStatus() == TradingStatus.DELISTED;
+    }
+
+    private void cancelBestOrder() {
         int index = book.getBestOrder(book.hasOrderWithin(EntryRecord.BUY, 0) ? EntryRecord.BUY : EntryRecord.SELL);
         book.prefetchRemovalOutOfLine(getInt(book.getAddress(index) + OrderRecord.NEXT_IN_SEGMENT));
         if (!appendPendingReports(index)) {
-            outcomes.appendCancelled(book.getAddress(index), OutcomeReason.PAIR_DELISTED, true);
+            OutcomeReason reason = isDelisted() ? OutcomeReason.PAIR_DELISTED : OutcomeReason.INSUFFICIENT_FUNDS;
+            outcomes.appendCancelled(book.getAddress(index), reason, true);
             book.removeOrder(index);
         }
     }

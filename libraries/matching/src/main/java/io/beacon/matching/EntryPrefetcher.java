@@ -125,6 +125,10 @@ final class EntryPrefetcher {
             int sessionId = EntryRecord.getSessionId(getEntry(firstEntry, position));
             entrySessions[position] = sessions.prefetchLine(sessions.findCachedSession(sessionId));
         }
+        FundsLedger funds = book.getFunds();
+        for (int position = 0; funds != null && position < entryCount; position++) {
+            funds.allowances.prefetchAccount(EntryRecord.getAccountId(getEntry(firstEntry, position)));
+        }
     }
 
     /** Puts the best orders of each side in makers, and returns their number. */

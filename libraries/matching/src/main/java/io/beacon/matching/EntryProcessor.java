@@ -5,13 +5,14 @@ import static io.beacon.matching.RecordPool.NO_RECORD;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Dispatches an entry by its type, and runs the work that the entry started in slices. */
 final class EntryProcessor {
     private static final int NEW_ORDER = EntryType.NEW_ORDER.value();
     private static final int CANCEL = EntryType.CANCEL.value();
-    private static final int MAX_COMMAND_TYPE = EntryType.LIST_ORDERS.value();
+    private static final int MAX_ROUTINE_TYPE = EntryType.LIST_ORDERS.value();
 
     private final int pairId;
     private final PairControls controls;
@@ -27,8 +28,10 @@ final class EntryProcessor {
     private final SessionRegistry registry;
     private final NewOrderHandler newOrderHandler;
     private final CancelHandler cancelHandler;
-    /** By entry type. Type 0 is not a command. */
-    private final CommandHandler[] handlers = new CommandHandler[MAX_COMMAND_TYPE + 1];
+    private final FundsLedger funds;
+    private final FundsHandler fundsHandler;
+    /** By entry type, and null for an entry that is not a command. */
+    private final CommandHandler[] handlers = new CommandHandler[EntryType.RECONCILE_FUNDS.value() + 1];
 
     private @Nullable EntryPrefetcher prefetcher;
 
@@ -40,6 +43,7 @@ final class EntryProcessor {
             SessionPairSets pairSets,
             OrderBook book,
             AccountScans scans,
+            FundsLedger funds,
             OutcomeWriter outcomes) {
         this.pairId = pairId;
         this.controls = controls;
@@ -48,7 +52,9 @@ final class EntryProcessor {
         this.outcomes = outcomes;
         this.store = store;
         this.scans = scans;
-        precedingReports = new PrecedingReports(controls, sessions, book, scans);
+        this.funds = funds;
+        fundsHandler = new FundsHandler(controls, sessions, book, outcomes, funds);
+        precedingReports = new PrecedingReports(controls, sessions, book, scans, fundsHandler);
         quotes = new ReferenceQuotes(controls, book, scans);
         incomingOrder = new IncomingOrder(controls, book, scans, quotes, precedingReports, outcomes);
         sessionProcessor = new SessionProcessor(controls, sessions, scans, outcomes);
@@ -57,6 +63,7 @@ final class EntryProcessor {
         cancelHandler = new CancelHandler(controls, sessions, book, outcomes);
         handlers[NEW_ORDER] = newOrderHandler;
         handlers[CANCEL] = cancelHandler;
+        Arrays.fill(handlers, EntryType.GRANT_FUNDS.value(), handlers.length, fundsHandler);
         handlers[EntryType.REPLACE.value()] = new ReplaceHandler(controls, sessions, book, outcomes, incomingOrder);
         handlers[EntryType.MASS_CANCEL.value()] = new MassCancelHandler(controls, sessions, book, outcomes, scans);
         handlers[EntryType.LIST_ORDERS.value()] = new ListOrdersHandler(controls, sessions, book, outcomes, scans);
@@ -120,7 +127,7 @@ final class EntryProcessor {
             long entry = firstEntry + (long) position * Records.ENTRY_LENGTH;
             int type = EntryRecord.getRawEntryType(entry);
             int sessionIndex = sessions.findCachedSession(EntryRecord.getSessionId(entry));
-            if (type == 0 || type > MAX_COMMAND_TYPE || sessionIndex == NO_RECORD) {
+            if (type == 0 || type > MAX_ROUTINE_TYPE || sessionIndex == NO_RECORD) {
                 return position;
             }
             long session = sessions.getAddress(sessionIndex);
@@ -141,7 +148,7 @@ final class EntryProcessor {
     /** Does the constant-time part of any entry, which is not read again afterward. */
     private void startEntry(long entry) {
         int type = EntryRecord.getRawEntryType(entry);
-        if (type == 0 || type > MAX_COMMAND_TYPE) {
+        if (type >= handlers.length || handlers[type] == null) {
             startControlEntry(EntryRecord.getEntryType(entry), entry);
             return;
         }
@@ -153,11 +160,17 @@ final class EntryProcessor {
         }
         if (SessionTable.isRevoked(session)) {
             handlers[type].rejectEntry(entry, session, OutcomeReason.KEY_REVOKED);
-        } else if (SessionTable.isDisabled(session) && (type == NEW_ORDER || type == EntryType.REPLACE.value())) {
+        } else if (SessionTable.isDisabled(session) && needsEnabledAccount(type)) {
             handlers[type].rejectEntry(entry, session, OutcomeReason.ACCOUNT_DISABLED);
         } else {
             precedingReports.holdCommand(entry, sessionIndex);
         }
+    }
+
+    private static boolean needsEnabledAccount(int type) {
+        return type == NEW_ORDER
+                || type == EntryType.REPLACE.value()
+                || (Records.isFundsCommand(type) && type != EntryType.QUERY_FUNDS.value());
     }
 
     /** Two tests are faster than a virtual call with an unpredictable target. */
@@ -213,8 +226,12 @@ final class EntryProcessor {
             }
             case TRADING_STATUS -> controls.applyTradingStatus(entry);
             case TRADING_RULES -> controls.applyTradingRules(entry);
+            case FUNDS_RULES -> funds.applyRules(entry);
             case EPOCH_START -> {
                 controls.applyEpochStart(entry);
+                if (controls.historyBounds.tryRaiseGeneration(entry) && funds.isEnabled()) {
+                    controls.requireReconciliation();
+                }
                 controls.historyBounds.applyEpochStart(
                         entry, outcomes.getOutcomeSequence() + 1, controls.getRulesVersion());
             }
@@ -237,7 +254,8 @@ final class EntryProcessor {
         return switch (controls.getRulesVersion()) {
             case 0, 1 -> EntryType.CANCEL_ACCOUNT;
             case 2 -> EntryType.TRADING_RULES;
-            default -> EntryType.ACCESS_REVISION;
+            case 3 -> EntryType.ACCESS_REVISION;
+            default -> EntryType.FUNDS_RULES;
         };
     }
 

@@ -20,6 +20,7 @@ final class EntryRecord {
     static final int FILL_OR_KILL = OrderType.FILL_OR_KILL.value();
     static final int POST_ONLY = OrderType.POST_ONLY.value();
     static final int MARKET = OrderType.MARKET.value();
+    static final int QUOTE_MARKET = OrderType.QUOTE_MARKET.value();
     static final int CANCEL_TAKER = SelfTradePrevention.CANCEL_TAKER.value();
     static final int CANCEL_MAKER = SelfTradePrevention.CANCEL_MAKER.value();
     static final int CANCEL_BOTH = SelfTradePrevention.CANCEL_BOTH.value();

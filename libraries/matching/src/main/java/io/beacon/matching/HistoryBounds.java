@@ -6,12 +6,14 @@ import io.beacon.protocol.codec.HistoryBreak;
 import java.nio.ByteBuffer;
 
 /**
- * What tells a pair's history from one that its journal group has discarded. No outcome depends on it. It is not part of the state
+ * What tells a pair's history from one that its journal group has discarded. It is not part of the state
  * hash, because release 0.3.0 omits it from the checkpoints that it writes.
  */
 public final class HistoryBounds {
     private long firstAmbiguousSequence = Cursors.NO_AMBIGUOUS_SEQUENCE;
     private long epochTimestampNanos = Cursors.NO_TIMESTAMP;
+
+    private long generation;
 
     HistoryBounds() {}
 
@@ -36,6 +38,21 @@ public final class HistoryBounds {
         return historyBreak == HistoryBreak.RESTORE.value() ? sequence : Cursors.NO_AMBIGUOUS_SEQUENCE;
     }
 
+    /** Returns the history generation of docs/funds.md. */
+    long getGeneration() {
+        return generation;
+    }
+
+    /** Returns whether the EPOCH_START at entry is the first after a restore or an accepted loss. */
+    boolean tryRaiseGeneration(long entry) {
+        int historyBreak = NativeMemory.getUnsignedByte(entry + EpochEntryDecoder.historyBreakEncodingOffset());
+        long entryGeneration = NativeMemory.getLong(entry + EpochEntryDecoder.historyGenerationEncodingOffset());
+        boolean raised = entryGeneration > generation
+                && (historyBreak == HistoryBreak.RESTORE.value() || historyBreak == HistoryBreak.ACCEPTED_LOSS.value());
+        generation = raised ? entryGeneration : generation;
+        return raised;
+    }
+
     boolean hasAmbiguousSequence() {
         return firstAmbiguousSequence != Cursors.NO_AMBIGUOUS_SEQUENCE;
     }
@@ -54,11 +71,12 @@ public final class HistoryBounds {
     }
 
     void writeFields(ByteBuffer fields) {
-        fields.putLong(firstAmbiguousSequence).putLong(epochTimestampNanos);
+        fields.putLong(firstAmbiguousSequence).putLong(epochTimestampNanos).putLong(generation);
     }
 
     void readFields(ByteBuffer fields) {
         firstAmbiguousSequence = fields.getLong();
         epochTimestampNanos = fields.getLong();
+        generation = fields.getLong();
     }
 }

@@ -14,8 +14,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Matches one incoming order against the book, one resting order per step. */
 final class IncomingOrder {
 
+    private static final long NO_BUDGET = -1;
+
     private final OrderBook book;
     private final AccountScans scans;
+    private final PairControls controls;
     private final PriceBand priceBand;
     private final ReferenceQuotes quotes;
     private final PrecedingReports precedingReports;
@@ -29,6 +32,9 @@ final class IncomingOrder {
     private long limitKey;
     private long bandKey;
 
+    /** The quote amount that a market buy may still spend, or NO_BUDGET. */
+    private long quoteBudget;
+
     /** Whether fillOrKillCheck has yet to decide. */
     private boolean checking;
 
@@ -39,6 +45,7 @@ final class IncomingOrder {
             ReferenceQuotes quotes,
             PrecedingReports precedingReports,
             OutcomeWriter outcomes) {
+        this.controls = controls;
         this.quotes = quotes;
         this.precedingReports = precedingReports;
         this.scans = scans;
@@ -84,10 +91,11 @@ final class IncomingOrder {
         return !crosses || book.hasOrderWithin(makerSide, bandKey);
     }
 
-    /** Follows trySetLimits. */
-    void start() {
+    /** Follows trySetLimits. Only a QUOTE_MARKET order uses quoteAmount. */
+    void start(long quoteAmount) {
         active = true;
         takerAccountId = book.getAccountId(taker);
+        quoteBudget = getPrice(taker) == 0 ? findBudget(quoteAmount) : NO_BUDGET;
         checking = getOrderType(taker) == EntryRecord.FILL_OR_KILL;
         if (checking) {
             fillOrKillCheck.startCheck(makerSide, Math.max(limitKey, bandKey));
@@ -113,6 +121,23 @@ final class IncomingOrder {
         return remainingBudget;
     }
 
+    private long findBudget(long quoteAmount) {
+        if (getOrderType(taker) == EntryRecord.QUOTE_MARKET) {
+            return quoteAmount;
+        }
+        FundsLedger funds = book.getFunds();
+        return funds != null && makerSide == EntryRecord.SELL
+                ? funds.getFreeAmount(takerAccountId, EntryRecord.BUY)
+                : NO_BUDGET;
+    }
+
+    /** Returns the part of quantity that the budget pays for at price, and deducts its cost. */
+    private long spendBudgetOutOfLine(long price, long quantity) {
+        long paidQuantity = Math.min(quantity, controls.roundDownQuantity(quoteBudget / price));
+        quoteBudget -= price * paidQuantity;
+        return paidQuantity;
+    }
+
     private void checkNextOrder() {
         FillOrKillCheck.Result result = fillOrKillCheck.takeStep();
         checking = result == FillOrKillCheck.Result.PENDING;
@@ -135,10 +160,28 @@ final class IncomingOrder {
             return;
         }
         long quantity = Math.min(getRemainingQuantity(maker), getRemainingQuantity(taker));
+        if (quoteBudget != NO_BUDGET) {
+            quantity = spendBudgetOutOfLine(getPrice(maker), quantity);
+        }
+        if (quantity > 0) {
+            executeTrade(makerIndex, maker, quantity);
+        } else {
+            cancelTaker(
+                    getOrderType(taker) == EntryRecord.MARKET
+                            ? OutcomeReason.INSUFFICIENT_FUNDS
+                            : OutcomeReason.UNFILLED);
+        }
+    }
+
+    private void executeTrade(int makerIndex, long maker, long quantity) {
         if (quantity < getRemainingQuantity(taker)) {
             book.prefetchRemovalOutOfLine(NativeMemory.getInt(maker + OrderRecord.NEXT_IN_SEGMENT));
         }
         book.fillOrder(makerIndex, quantity);
+        FundsLedger funds = book.getFunds();
+        if (funds != null) {
+            funds.settleTradeOutOfLine(book.getAccountId(maker), takerAccountId, makerSide, getPrice(maker), quantity);
+        }
         priceBand.recordTrade(getPrice(maker), quantity, outcomes.getTimestampNanos());
         OrderRecord.addFilledQuantity(taker, quantity);
         outcomes.appendFill(maker, true, getPrice(maker), quantity, getOrderId(taker));

@@ -4,6 +4,7 @@ import static io.beacon.matching.EntryRecord.BUY;
 import static io.beacon.matching.EntryRecord.GOOD_TILL_CANCELLED;
 import static io.beacon.matching.EntryRecord.MARKET;
 import static io.beacon.matching.EntryRecord.POST_ONLY;
+import static io.beacon.matching.EntryRecord.QUOTE_MARKET;
 import static io.beacon.matching.EntryRecord.SELL;
 import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.RecordPool.NO_RECORD;
@@ -33,6 +34,10 @@ final class NewOrderHandler extends CommandHandler {
         }
         if (findNamedOrder(entry, sessionIndex, session, locator) != NO_RECORD) {
             return rejectEntry(entry, session, OutcomeReason.DUPLICATE_CLIENT_ORDER_ID);
+        }
+        FundsLedger funds = book.getFunds();
+        if (funds != null && !isFundedOutOfLine(funds, entry, session)) {
+            return rejectEntry(entry, session, OutcomeReason.INSUFFICIENT_FUNDS);
         }
         int orderType = EntryRecord.getOrderType(entry);
         if (orderType != GOOD_TILL_CANCELLED && orderType != POST_ONLY) {
@@ -65,8 +70,18 @@ final class NewOrderHandler extends CommandHandler {
         }
         OrderRecord.initializeOrder(incomingOrder.getAddress(), entry, outcomes.getEntrySequence(), sessionIndex);
         outcomes.appendNewOrderAck(entry, session, false);
-        incomingOrder.start();
+        incomingOrder.start(EntryRecord.getRelatedId(entry));
         return true;
+    }
+
+    private static boolean isFundedOutOfLine(FundsLedger funds, long entry, long session) {
+        int side = EntryRecord.getSide(entry);
+        // The cost of a MARKET buy is 0, because it has no price.
+        long requiredAmount = EntryRecord.getOrderType(entry) == QUOTE_MARKET
+                ? EntryRecord.getRelatedId(entry)
+                : Math.max(
+                        1, FundsLedger.computeCost(side, EntryRecord.getPrice(entry), EntryRecord.getQuantity(entry)));
+        return funds.getFreeAmount(SessionTable.getAccountId(session), side) >= requiredAmount;
     }
 
     private OutcomeReason checkNewOrderFields(long entry) {
@@ -79,7 +94,8 @@ final class NewOrderHandler extends CommandHandler {
             return OutcomeReason.INVALID_SIDE;
         }
         int orderType = EntryRecord.getOrderType(entry);
-        if (orderType < GOOD_TILL_CANCELLED || orderType > MARKET) {
+        if ((orderType < GOOD_TILL_CANCELLED || orderType > MARKET)
+                && !(orderType == QUOTE_MARKET && side == BUY && controls.getRulesVersion() >= 4)) {
             return OutcomeReason.INVALID_ORDER_TYPE;
         }
         if (EntryRecord.getSelfTradePrevention(entry) > EntryRecord.CANCEL_BOTH) {
@@ -88,7 +104,10 @@ final class NewOrderHandler extends CommandHandler {
         if (EntryRecord.getClientOrderId(entry) <= 0) {
             return OutcomeReason.INVALID_CLIENT_ORDER_ID;
         }
-        return controls.checkPriceAndQuantity(
-                EntryRecord.getPrice(entry), EntryRecord.getQuantity(entry), orderType == MARKET);
+        reason = controls.checkPriceAndQuantity(
+                EntryRecord.getPrice(entry), EntryRecord.getQuantity(entry), orderType >= MARKET);
+        return orderType == QUOTE_MARKET && reason == NONE
+                ? controls.checkQuoteAmount(EntryRecord.getRelatedId(entry))
+                : reason;
     }
 }

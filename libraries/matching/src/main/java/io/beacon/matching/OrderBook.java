@@ -18,6 +18,7 @@ import static io.beacon.matching.SessionTable.ACCOUNT_ORDER_COUNT;
 
 import java.nio.ByteBuffer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The resting orders of a pair. Each is in the list of its price level, in the list of its account, and in the index by
@@ -33,6 +34,9 @@ final class OrderBook extends RecordPool {
     private final HashIndex ordersByClientId;
     /** Bids, then asks. An array lookup avoids an unpredictable branch on the side. */
     private final BookSide[] bookSides;
+
+    /** Null while the funds check is off. */
+    private @Nullable FundsLedger funds;
 
     private long orderCount;
     private long orderHashSum;
@@ -62,6 +66,15 @@ final class OrderBook extends RecordPool {
 
     long getOrderCount() {
         return orderCount;
+    }
+
+    @Nullable
+    FundsLedger getFunds() {
+        return funds;
+    }
+
+    void setFunds(FundsLedger ledger) {
+        funds = ledger;
     }
 
     long getUnusedLevelBytes() {
@@ -322,6 +335,10 @@ final class OrderBook extends RecordPool {
         putInt(segment + LevelSegments.LAST_ORDER, index);
         putInt(segment + LevelSegments.ORDER_COUNT, segmentOrderCount + 1);
         bookSide.getTree().addQuantity(segment, OrderRecord.getRemainingQuantity(order));
+        if (funds != null) {
+            funds.changeReservationOutOfLine(
+                    SessionTable.getAccountId(account), order, OrderRecord.getRemainingQuantity(order));
+        }
     }
 
     /** Removes an order from the lists of its level and of its account. */
@@ -345,6 +362,10 @@ final class OrderBook extends RecordPool {
         BookSide bookSide = getBookSide(getSide(order));
         bookSide.getTree().addQuantity(segment, -OrderRecord.getRemainingQuantity(order));
         bookSide.onOrderRemoved(segmentIndex, segment, ((previous | next) - 1) >>> 31);
+        if (funds != null) {
+            funds.changeReservationOutOfLine(
+                    SessionTable.getAccountId(account), order, -OrderRecord.getRemainingQuantity(order));
+        }
     }
 
     private void prepareUnlinkOutOfLine(int index, long order, long account) {
@@ -362,6 +383,9 @@ final class OrderBook extends RecordPool {
         getBookSide(getSide(order))
                 .getTree()
                 .addQuantity(segments.getWritableAddress(OrderRecord.getSegmentIndex(order)), -quantity);
+        if (funds != null) {
+            funds.changeReservationOutOfLine(getAccountId(order), order, -quantity);
+        }
     }
 
     /** Makes an account, a segment and two orders writable. An order's index may be NO_RECORD. */

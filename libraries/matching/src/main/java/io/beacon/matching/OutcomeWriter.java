@@ -200,6 +200,19 @@ final class OutcomeWriter {
         putLong(loginOutcome + OutcomeEncoder.orderIdEncodingOffset(), historyId);
     }
 
+    /** Sets the fields that the ack of a transfer or of a QUERY_FUNDS adds to those of its entry. */
+    static void setFundsResult(long ack, long orderId, long baseAmount, long quoteAmount) {
+        putLong(ack + OutcomeEncoder.orderIdEncodingOffset(), orderId);
+        putLong(ack + OutcomeEncoder.filledQuantityEncodingOffset(), baseAmount);
+        setRemainingQuantity(ack, quoteAmount);
+    }
+
+    static void setFreeFunds(long queryAck, long lastTransferNumber, long baseAmount, long quoteAmount) {
+        putLong(queryAck + OutcomeEncoder.clientOrderIdEncodingOffset(), lastTransferNumber);
+        putLong(queryAck + OutcomeEncoder.quantityEncodingOffset(), baseAmount);
+        putLong(queryAck + OutcomeEncoder.priceEncodingOffset(), quoteAmount);
+    }
+
     static void setAccountHasOrders(long fenceOutcome, boolean hasOrders) {
         putLong(fenceOutcome + OutcomeEncoder.quantityEncodingOffset(), hasOrders ? 1 : 0);
     }

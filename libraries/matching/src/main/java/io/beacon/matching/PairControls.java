@@ -30,6 +30,12 @@ final class PairControls {
     private int maxRestingOrderCount;
     private long priceIncrement = 1;
     private long quantityIncrement = 1;
+    private long minNotional;
+
+    /** Whether the book has orders from before the funds check was turned on. */
+    private boolean unfundedOrders;
+
+    private boolean unreconciled;
     private int rulesRevision;
     private long statusRevision;
     private long accessRevision;
@@ -125,6 +131,41 @@ final class PairControls {
         ownerPartitionId = getInt(entry + EpochEntryDecoder.partitionIdEncodingOffset());
     }
 
+    void setMinNotional(long quoteAmount) {
+        minNotional = quoteAmount;
+    }
+
+    boolean hasUnfundedOrders() {
+        return unfundedOrders;
+    }
+
+    void setUnfundedOrders(boolean present) {
+        unfundedOrders = present;
+        updateRejections();
+    }
+
+    boolean isUnreconciled() {
+        return unreconciled;
+    }
+
+    void requireReconciliation() {
+        unreconciled = true;
+        updateRejections();
+    }
+
+    /** Applies RECONCILE_FUNDS, and returns the reason of its ack. */
+    OutcomeReason tryReconcile(long historyGeneration) {
+        if (historyGeneration != historyBounds.getGeneration()) {
+            return OutcomeReason.HISTORY_MISMATCH;
+        }
+        if (unreconciled && tradingStatus == TradingStatus.OPEN) {
+            return OutcomeReason.PAIR_OPEN;
+        }
+        unreconciled = false;
+        updateRejections();
+        return OutcomeReason.NONE;
+    }
+
     OutcomeReason checkConfigured() {
         return isConfigured() ? OutcomeReason.NONE : OutcomeReason.PAIR_NOT_CONFIGURED;
     }
@@ -152,7 +193,21 @@ final class PairControls {
             return OutcomeReason.QUANTITY_INCREMENT;
         }
         boolean overflows = Math.multiplyHigh(price, quantity) != 0 || price * quantity < 0;
-        return overflows ? OutcomeReason.NOTIONAL_OVERFLOW : OutcomeReason.NONE;
+        if (overflows) {
+            return OutcomeReason.NOTIONAL_OVERFLOW;
+        }
+        return price * quantity < minNotional && !isMarketOrder ? OutcomeReason.MIN_NOTIONAL : OutcomeReason.NONE;
+    }
+
+    long roundDownQuantity(long quantity) {
+        return quantity - quantity % quantityIncrement;
+    }
+
+    OutcomeReason checkQuoteAmount(long quoteAmount) {
+        if (quoteAmount <= 0) {
+            return OutcomeReason.INVALID_AMOUNT;
+        }
+        return quoteAmount < minNotional ? OutcomeReason.MIN_NOTIONAL : OutcomeReason.NONE;
     }
 
     OutcomeReason checkOrderCounts(int accountOrderCount, long restingOrderCount) {
@@ -206,6 +261,22 @@ final class PairControls {
         updateRejections();
     }
 
+    /** Covers what writeFundsFields writes, and is 0 for the initial values. */
+    long getFundsHash() {
+        return minNotional * 0x85EBCA77C2B2AE63L + (unfundedOrders ? 1 : 0) + (unreconciled ? 2 : 0);
+    }
+
+    void writeFundsFields(ByteBuffer fields) {
+        fields.putLong(minNotional).put((byte) (unfundedOrders ? 1 : 0)).put((byte) (unreconciled ? 1 : 0));
+    }
+
+    void readFundsFields(ByteBuffer fields) {
+        minNotional = fields.getLong();
+        unfundedOrders = fields.get() != 0;
+        unreconciled = fields.get() != 0;
+        updateRejections();
+    }
+
     private void updateRejections() {
         if (isConfigured()) {
             cancelRejection = switch (tradingStatus) {
@@ -213,8 +284,13 @@ final class PairControls {
                 case DELISTED -> OutcomeReason.PAIR_DELISTED;
                 default -> OutcomeReason.NONE;
             };
-            tradingRejection =
-                    tradingStatus == TradingStatus.CANCEL_ONLY ? OutcomeReason.PAIR_CANCEL_ONLY : cancelRejection;
+            if (cancelRejection != OutcomeReason.NONE) {
+                tradingRejection = cancelRejection;
+            } else if (tradingStatus == TradingStatus.CANCEL_ONLY || unfundedOrders) {
+                tradingRejection = OutcomeReason.PAIR_CANCEL_ONLY;
+            } else {
+                tradingRejection = unreconciled ? OutcomeReason.FUNDS_NOT_RECONCILED : OutcomeReason.NONE;
+            }
         }
     }
 }

@@ -28,6 +28,7 @@ public final class PairState implements AutoCloseable {
     private final OrderBook book;
     private final OutcomeWriter outcomeWriter;
     private final AccountScans scans;
+    private final FundsLedger funds;
     private final EntryProcessor processor;
 
     public PairState(int pairId, PageAllocator allocator) {
@@ -39,7 +40,8 @@ public final class PairState implements AutoCloseable {
         pairSets = new SessionPairSets(store, sessions.extensions);
         outcomeWriter = new OutcomeWriter(sessions);
         scans = new AccountScans(controls, book, sessions, outcomeWriter);
-        processor = new EntryProcessor(pairId, store, controls, sessions, pairSets, book, scans, outcomeWriter);
+        funds = new FundsLedger(store, controls, book, hashSeed);
+        processor = new EntryProcessor(pairId, store, controls, sessions, pairSets, book, scans, funds, outcomeWriter);
     }
 
     /**
@@ -120,7 +122,7 @@ public final class PairState implements AutoCloseable {
         hash = Hashes.appendValue(hash, controls.getStateHash());
         hash = Hashes.appendValue(hash, sessions.getStateHash() + pairSets.getStateHash());
         hash = Hashes.appendValue(hash, scans.getStateHash());
-        return Hashes.appendValue(hash, book.getStateHash());
+        return Hashes.appendValue(hash, book.getStateHash() + funds.getStateHash());
     }
 
     /** Returns whether the owner must append CONTINUE_SCANS. */
@@ -236,7 +238,10 @@ public final class PairState implements AutoCloseable {
 
     /** Returns the oldest version that holds all of the state. */
     SnapshotVersion getSnapshotVersion() {
-        return getRulesVersion() >= 4 || controls.historyBounds.hasAmbiguousSequence() || pairSets.getPageCount() > 0
+        return getRulesVersion() >= 4
+                        || controls.historyBounds.hasAmbiguousSequence()
+                        || pairSets.getPageCount() > 0
+                        || funds.getStateHash() != 0
                 ? SnapshotVersion.VERSION_9
                 : SnapshotVersion.VERSION_8;
     }
@@ -251,6 +256,7 @@ public final class PairState implements AutoCloseable {
         if (version.isAtLeast(SnapshotVersion.VERSION_9)) {
             controls.priceBand.tradedReference.writeFields(fields);
             controls.historyBounds.writeFields(fields);
+            funds.writeFields(fields);
             pairSets.writeFields(fields);
         }
     }
@@ -265,6 +271,7 @@ public final class PairState implements AutoCloseable {
         if (version.isAtLeast(SnapshotVersion.VERSION_9)) {
             controls.priceBand.tradedReference.readFields(fields);
             controls.historyBounds.readFields(fields);
+            funds.readFields(fields);
             pairSets.readFields(fields);
         }
     }

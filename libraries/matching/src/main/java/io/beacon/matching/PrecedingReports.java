@@ -14,11 +14,18 @@ final class PrecedingReports {
     private final SessionTable sessions;
     private final OrderBook book;
     private final AccountScans scans;
+    private final FundsHandler fundsHandler;
     private final UnsafeBuffer record = new UnsafeBuffer(ByteBuffer.allocateDirect(Records.ENTRY_LENGTH));
     private final long entry = record.addressOffset();
     private int sessionIndex;
 
-    PrecedingReports(PairControls controls, SessionTable sessions, OrderBook book, AccountScans scans) {
+    PrecedingReports(
+            PairControls controls,
+            SessionTable sessions,
+            OrderBook book,
+            AccountScans scans,
+            FundsHandler fundsHandler) {
+        this.fundsHandler = fundsHandler;
         this.controls = controls;
         this.sessions = sessions;
         this.book = book;
@@ -44,23 +51,51 @@ final class PrecedingReports {
     boolean tryStep() {
         long session = sessions.getAddress(sessionIndex);
         int accountId = SessionTable.getAccountId(session);
+        if (Records.isFundsCommand(EntryRecord.getRawEntryType(entry))) {
+            return tryEndScan(fundsHandler.findAccountToScan(entry, accountId));
+        }
         int accountIndex = SessionTable.getAccountIndex(session);
         int index = book.findOrder(accountId, EntryRecord.getClientOrderId(entry));
         if (tryReportOrder(index)) {
             return true;
         }
         return switch (EntryRecord.getEntryType(entry)) {
-            case NEW_ORDER -> tryReportCrossedOrder(EntryRecord.getSide(entry)) || tryLowerOrderCounts(accountIndex);
+            case NEW_ORDER ->
+                tryReportCrossedOrder(EntryRecord.getSide(entry))
+                        || tryLowerOrderCounts(accountIndex)
+                        || tryReleaseFunds(session, EntryRecord.getSide(entry));
             case REPLACE ->
                 index != NO_RECORD
                         && (tryReportOrder(book.findOrder(accountId, EntryRecord.getRelatedId(entry)))
-                                || tryReportCrossedOrder(OrderRecord.getSide(book.getAddress(index))));
+                                || tryReportCrossedOrder(OrderRecord.getSide(book.getAddress(index)))
+                                || tryReleaseFunds(session, OrderRecord.getSide(book.getAddress(index))));
             case LIST_ORDERS ->
                 EntryRecord.getClientOrderId(entry) == 0
                         && tryAdvanceScan(
                                 accountIndex, getAccountOrderCount(accountIndex) > AccountScans.MAX_STEPS_PER_ENTRY);
             default -> false;
         };
+    }
+
+    private boolean tryEndScan(int accountId) {
+        int accountIndex = accountId == FundsHandler.NO_ACCOUNT ? NO_RECORD : sessions.findAccount(accountId);
+        return accountIndex != NO_RECORD && tryTakeUncountedStep(accountIndex);
+    }
+
+    private boolean tryReleaseFunds(long session, int side) {
+        FundsLedger funds = book.getFunds();
+        return funds != null
+                && (side == EntryRecord.BUY || side == EntryRecord.SELL)
+                && !funds.coversEntry(SessionTable.getAccountId(session), side, entry)
+                && tryTakeUncountedStep(SessionTable.getAccountIndex(session));
+    }
+
+    private boolean tryTakeUncountedStep(int accountIndex) {
+        boolean scanning = scans.isScanning(accountIndex);
+        if (scanning) {
+            scans.advanceScan(accountIndex);
+        }
+        return scanning;
     }
 
     private boolean tryReportOrder(int index) {
@@ -111,10 +146,6 @@ final class PrecedingReports {
     }
 
     private boolean tryAdvanceScan(int accountIndex, boolean counted) {
-        boolean advancing = scans.isScanning(accountIndex) && tryAdmitStep(counted);
-        if (advancing) {
-            scans.advanceScan(accountIndex);
-        }
-        return advancing;
+        return scans.isScanning(accountIndex) && tryAdmitStep(counted) && tryTakeUncountedStep(accountIndex);
     }
 }

@@ -52,7 +52,7 @@ final class ReplaceHandler extends CommandHandler {
             putLong(order + OrderRecord.CLIENT_ORDER_ID, getNewClientOrderId(entry));
             putLong(order + OrderRecord.PRICE, price);
             putLong(order + OrderRecord.QUANTITY, quantity);
-            incomingOrder.start();
+            incomingOrder.start(0);
         }
         acceptChange(entry, session, order, resting);
         if (OrderRecord.getSessionIndex(order) != sessionIndex) {
@@ -80,7 +80,18 @@ final class ReplaceHandler extends CommandHandler {
         if (renaming && book.findOrder(book.getAccountId(order), newClientOrderId) != NO_RECORD) {
             return OutcomeReason.DUPLICATE_CLIENT_ORDER_ID;
         }
-        return NONE;
+        FundsLedger funds = book.getFunds();
+        return funds == null || isFundedOutOfLine(funds, order, price, quantity)
+                ? NONE
+                : OutcomeReason.INSUFFICIENT_FUNDS;
+    }
+
+    private boolean isFundedOutOfLine(FundsLedger funds, long order, long price, long quantity) {
+        int side = OrderRecord.getSide(order);
+        long reservedAmount =
+                FundsLedger.computeCost(side, OrderRecord.getPrice(order), OrderRecord.getRemainingQuantity(order));
+        long requiredAmount = FundsLedger.computeCost(side, price, quantity - OrderRecord.getFilledQuantity(order));
+        return funds.getFreeAmount(book.getAccountId(order), side) >= requiredAmount - reservedAmount;
     }
 
     /** A scoped entry for an unacknowledged order has no orderId, so no other order of its session may get its identifier. */

@@ -1,9 +1,13 @@
 package io.beacon.matching;
 
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.EpochEntryEncoder;
+import io.beacon.protocol.codec.FundsRulesEntryEncoder;
+import io.beacon.protocol.codec.HistoryBreak;
 import io.beacon.protocol.codec.RulesEntryEncoder;
 import io.beacon.protocol.codec.StatusEntryEncoder;
 import io.beacon.protocol.codec.TradingStatus;
@@ -67,6 +71,26 @@ final class Entries {
                 .revision(revision)
                 .referencePrice(referencePrice)
                 .referenceRevision(referenceRevision);
+        return entry;
+    }
+
+    static EntryEncoder createFundsRules(boolean fundsCheck, int makerFeePpm, int takerFeePpm, long minNotional) {
+        EntryEncoder entry = createEntry(EntryType.FUNDS_RULES);
+        new FundsRulesEntryEncoder()
+                .wrap(entry.buffer(), 0)
+                .fundsCheck(fundsCheck ? BooleanType.TRUE : BooleanType.FALSE)
+                .makerFeePpm(makerFeePpm)
+                .takerFeePpm(takerFeePpm)
+                .minNotional(minNotional);
+        return entry;
+    }
+
+    static EntryEncoder createEpochStartAfterRestore(long historyGeneration) {
+        EntryEncoder entry = createEntry(EntryType.EPOCH_START);
+        new EpochEntryEncoder()
+                .wrap(entry.buffer(), 0)
+                .historyBreak(HistoryBreak.RESTORE)
+                .historyGeneration(historyGeneration);
         return entry;
     }
 }

@@ -1,6 +1,7 @@
 package io.beacon.protocol;
 
 import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 
 /** Constants of the entry and outcome records, which docs/matching-rules.md specifies. */
@@ -23,7 +24,18 @@ public final class Records {
     /** The orders, and likewise the cancels, that a gateway shard may have forwarded to a pair that is not saturated. */
     public static final int MAX_CREDIT_LIMIT = 8192;
 
+    /** The account that receives a pair's fees. */
+    public static final int FEE_ACCOUNT_ID = 0;
+
+    /** A pair can answer a repeat of this many of each issuer's last transfers. */
+    public static final int RETAINED_TRANSFER_COUNT = 4_096;
+
     private Records() {}
+
+    /** Returns whether the raw entryType is one of the four client commands of docs/funds.md. */
+    public static boolean isFundsCommand(int entryType) {
+        return entryType >= EntryType.GRANT_FUNDS.value() && entryType <= EntryType.RECONCILE_FUNDS.value();
+    }
 
     /** Returns the client order identifier in the session's reserved range that has the lower 32 bits of orderNumber. */
     public static long createReservedClientOrderId(int sessionId, long orderNumber) {

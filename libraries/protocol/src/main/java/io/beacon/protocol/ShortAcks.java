@@ -22,6 +22,7 @@ public final class ShortAcks {
     private static final int REJECTED = OutcomeType.REJECTED.value();
     private static final int CANCEL = EntryType.CANCEL.value();
     private static final int REPLACE = EntryType.REPLACE.value();
+    private static final int QUERY_FUNDS = EntryType.QUERY_FUNDS.value();
 
     // These offsets are the same in an entry.
     private static final int SIDE = OutcomeDecoder.sideEncodingOffset();
@@ -60,9 +61,11 @@ public final class ShortAcks {
         addToField(ack, offset + REMAINING_QUANTITY, quantity & getOpenOrderMask(enums));
     }
 
+    /** Selects the acks that can be shortened. That of a QUERY_FUNDS has results in the fields of its command. */
     static long getAckMask(long enums) {
-        return matchLowByte(enums >>> OUTCOME_TYPE_SHIFT, ACCEPTED)
-                | matchLowByte(enums >>> OUTCOME_TYPE_SHIFT, REJECTED);
+        return (matchLowByte(enums >>> OUTCOME_TYPE_SHIFT, ACCEPTED)
+                        | matchLowByte(enums >>> OUTCOME_TYPE_SHIFT, REJECTED))
+                & ~matchLowByte(enums, QUERY_FUNDS);
     }
 
     static long getCancelMask(long enums) {

@@ -68,7 +68,8 @@ public final class ReferenceMatcher {
             case REVOKE_SESSION -> applyRevokeSession();
             case CONTINUE_SCANS -> applyContinueScans();
             case DISABLE_SESSION, ENABLE_SESSION, ACCESS_REVISION -> applyAccessEntry();
-            case SBE_UNKNOWN, NULL_VAL -> publisher.publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
+            case GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS, RECONCILE_FUNDS, FUNDS_RULES, SBE_UNKNOWN, NULL_VAL ->
+                publisher.publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
         }
         if (getOutcomeSequence() > previousOutcomeSequence) {
             timestamps = timestamps.addTimestamp(entry.timestampNanos());

@@ -1,0 +1,14 @@
+package io.beacon.protocol;
+
+/** The fee arithmetic of docs/funds.md. */
+public final class Fees {
+    /** A rate of 100%, in parts per million. */
+    public static final int MAX_FEE_PPM = 1_000_000;
+
+    private Fees() {}
+
+    /** Returns the fee on amount, which is not negative, rounded down. No intermediate value overflows. */
+    public static long computeFee(long amount, int feePpm) {
+        return amount / MAX_FEE_PPM * feePpm + amount % MAX_FEE_PPM * feePpm / MAX_FEE_PPM;
+    }
+}
