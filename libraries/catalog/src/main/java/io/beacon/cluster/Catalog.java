@@ -62,6 +62,7 @@ public record Catalog(
 
     /** A stored document may lack the later components. */
     public Catalog {
+        pairs = IndexedPairs.indexPairs(pairs);
         tradingStatusesByPairId = Objects.requireNonNullElse(tradingStatusesByPairId, Map.of());
         memberChanges = Objects.requireNonNullElse(memberChanges, MemberChanges.EMPTY);
         clusterId = Objects.requireNonNullElse(clusterId, ClusterIdentity.NONE);
@@ -280,16 +281,11 @@ public record Catalog(
     }
 
     public @Nullable PairDefinition findPair(int pairId) {
-        for (PairDefinition pair : pairs) {
-            if (pair.pairId() == pairId) {
-                return pair;
-            }
-        }
-        return null;
+        return IndexedPairs.indexPairs(pairs).findPair(pairId);
     }
 
     public List<PairDefinition> getTradingPairs() {
-        return pairs.stream().filter(PairDefinition::isTradingPair).toList();
+        return IndexedPairs.indexPairs(pairs).getTradingPairs();
     }
 
     public int getJournalGroupCount() {

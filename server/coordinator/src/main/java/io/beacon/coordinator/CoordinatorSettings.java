@@ -4,6 +4,7 @@ import static io.beacon.cluster.SettingChecks.requireAtLeast;
 import static io.beacon.cluster.SettingChecks.requirePositive;
 import static io.beacon.cluster.SettingChecks.requireRange;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.coordinator.policy.PolicySettings;
 
 /**
@@ -73,7 +74,7 @@ public record CoordinatorSettings(
                 0,
                 500_000_000,
                 2_000_000,
-                64,
+                Catalog.MAX_PAIR_COUNT,
                 500,
                 "",
                 "/beacon",

@@ -23,6 +23,7 @@ import io.beacon.coordinator.view.PartitionView;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.RunClock;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 
 /** One term of leadership: the stored records, and the loop that reconciles the cluster with them. */
@@ -100,10 +101,12 @@ public final class Leader {
         restoreConfirmation.completeRequests();
         if (clock.hasElapsed(slowRoundNanos, SLOW_INTERVAL_MILLIS)) {
             slowRoundNanos = clock.getNanos();
-            Collection<PairView> pairs = audit.selectPairs();
-            standbys.reconcileStandbys(pairs);
+            Collection<PairView> auditedPairs = audit.selectNextPairs();
+            List<PairView> activePairs = audit.listActivePairs();
+            standbys.reconcileStandbys(auditedPairs, activePairs);
             reserveSpareMemory();
-            placements.updatePlacements(pairs);
+            placements.updatePlacements(auditedPairs);
+            placements.updatePlacements(activePairs);
             pairSizes.updateRecord();
             newestEntries.updateRecord();
             newestEntries.sendRequiredEntries();

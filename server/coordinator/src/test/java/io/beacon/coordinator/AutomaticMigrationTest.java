@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
@@ -7,11 +8,13 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The policy inside the coordinator, against scripted partitions. All durations are simulated time. */
 class AutomaticMigrationTest {
@@ -96,6 +99,22 @@ class AutomaticMigrationTest {
                 .isBetween(1L, 250_000_000L));
         assertThat(cluster.getOwnerIds(pairIds)).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
         assertThat(cluster.getOwnerId(1)).isIn(3, 4).isNotIn(cluster.getOwnerIds(2, 4, 5, 7));
+    }
+
+    @Test
+    @ExpectedToFail(value = "a surge keeps its spare for 1 s", withExceptions = BrokenPromiseException.class)
+    void shouldMoveEachOfFiveSurgesWithin250Milliseconds() {
+        runFiveSurges();
+
+        List<Long> detectionNanos = cluster.getMigrations().stream()
+                .map(MigrationRecord::getDetectionNanos)
+                .toList();
+        checkPromise(
+                detectionNanos.stream()
+                                .filter(nanos -> nanos > 0 && nanos <= 250_000_000L)
+                                .count()
+                        == 5,
+                "detectionNanos=" + detectionNanos);
     }
 
     @Test

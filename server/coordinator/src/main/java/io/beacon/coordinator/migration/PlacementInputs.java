@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -97,10 +98,23 @@ public final class PlacementInputs {
         PlacementPlan plan = createPlan();
         return new StandbyPlan(
                 plan,
-                listPairs(plan, partition -> partition.index.standbys.stream()),
+                listPairs(plan, partition -> partition.index.loadingStandbys.stream()),
                 listPairs(plan, partition -> partition.index.ownersBySize.descendingSet().stream()
                         .limit(MAX_LARGEST_PAIR_COUNT)),
-                context.settings.maxStandbyCountPerPartition());
+                this::countStandbys,
+                context.settings.maxStandbyCountPerPartition(),
+                TimeUnit.MILLISECONDS.toNanos(context.settings.policy().coolDownMillis()));
+    }
+
+    private StandbyPlan.StandbyCounts countStandbys(int partitionId) {
+        StandbyPlan.StandbyCounts counts = new StandbyPlan.StandbyCounts();
+        for (PairCopy standby : Objects.requireNonNull(context.view.findPartition(partitionId)).index.standbys) {
+            PairCopy owner = standby.pair.lastOwner;
+            if (owner != null) {
+                counts.addStandby(owner.partition.getId(), StandbyPlanner.isLarge(owner, context));
+            }
+        }
+        return counts;
     }
 
     /** Returns the pairs that may have a trigger. An idle pair has one only on a draining partition or on a spare. */
@@ -132,7 +146,7 @@ public final class PlacementInputs {
                 .toList();
     }
 
-    private boolean isDraining(PartitionView partition) {
+    boolean isDraining(PartitionView partition) {
         return control.drainingPartitionIds.contains(partition.getId()) || quarantineDrain.isDraining(partition);
     }
 
@@ -142,6 +156,7 @@ public final class PlacementInputs {
         return new PartitionLoad(
                 partition.getId(),
                 partition.member.host(),
+                partition.zone,
                 partition.member.spare(),
                 isDraining(partition),
                 ready ? nowNanos - partition.readyNanos : -1,

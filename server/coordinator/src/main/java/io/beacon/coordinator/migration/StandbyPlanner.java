@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.policy.Backoff;
+import io.beacon.coordinator.policy.PairLoad;
 import io.beacon.coordinator.policy.StandbyPlan;
 import io.beacon.coordinator.takeover.OwnershipReconciler;
 import io.beacon.coordinator.view.PairCopy;
@@ -14,13 +15,15 @@ import io.beacon.runtime.RunClock;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Keeps one standby for each pair that needs one and fits, slowest recovery first, and releases all others. A standby
@@ -33,12 +36,9 @@ public final class StandbyPlanner {
     /** A former owner or target becomes a standby. It stays this long, in case its peer has just failed. */
     private static final long MIN_AGE_MILLIS = 1_000;
 
-    private static final long ORDER_TIMEOUT_MILLIS = 1_000;
+    static final long ORDER_TIMEOUT_MILLIS = 1_000;
     /** How long a partition that had to drop a standby receives no other. */
     private static final long YIELD_MILLIS = 10_000;
-
-    /** Keeps the loads of small pairs from competing with a partition's orders and takeovers. */
-    private static final int MAX_LOADING_COUNT = 2;
 
     private final CoordinatorContext context;
 
@@ -49,14 +49,15 @@ public final class StandbyPlanner {
     private final Map<Integer, Backoff> movesByPairId = new HashMap<>();
     private final Map<Integer, Long> yieldedNanosByPartitionId = new HashMap<>();
 
-    /** The unfinished takeovers, and the standbys that are loading or were ordered in this round. */
-    private final Map<Integer, Long> loadingCountsByPartitionId = new HashMap<>();
+    private final Map<Integer, Long> tradedNanosByPairId = new HashMap<>();
+    private final StandbyLoadBudget loadBudget;
 
     public StandbyPlanner(CoordinatorContext context, OwnershipReconciler ownership) {
         this.context = context;
 
         this.ownership = ownership;
         clock = context.clock;
+        loadBudget = new StandbyLoadBudget(context);
     }
 
     static long estimateLoadMillis(PairCopy owner, CoordinatorContext context) {
@@ -69,18 +70,34 @@ public final class StandbyPlanner {
                 + owner.replayWorkCount * 1_000 / context.settings.replayEntriesPerSecond();
     }
 
-    public void reconcileStandbys(Collection<PairView> pairs) {
+    static boolean isLarge(PairCopy owner, CoordinatorContext context) {
+        return estimateLoadMillis(owner, context) > PairLoad.MAX_SMALL_LOAD_MILLIS;
+    }
+
+    /** Examines auditedPairs, the large pairs, and those of activePairs whose standby may be missing or unsafe. */
+    public void reconcileStandbys(Collection<PairView> auditedPairs, List<PairView> activePairs) {
         if (!context.failures.isViewReliable()) {
             return;
         }
-        StandbyPlan plan = ownership.placementInputs.createStandbyPlan();
+        Set<PairView> pairs = new LinkedHashSet<>(auditedPairs);
         for (PartitionView partition : context.view.partitions) {
-            loadingCountsByPartitionId.put(
-                    partition.getId(),
-                    Stream.concat(partition.index.standbys.stream(), partition.index.transitional.stream())
-                            .filter(copy -> copy.role == PairRole.LOADING || copy.role == PairRole.TAKING_OVER)
-                            .count());
+            partition.index.ownersBySize.descendingSet().stream()
+                    .takeWhile(owner -> isLarge(owner, context))
+                    .forEach(owner -> pairs.add(owner.pair));
+            if (ownership.placementInputs.isDraining(partition) && context.failures.isRunning(partition)) {
+                partition.index.standbys.forEach(standby -> pairs.add(standby.pair));
+            }
         }
+        for (PairView pair : activePairs) {
+            if (pair.surge.getRate() > 0) {
+                tradedNanosByPairId.put(pair.getId(), clock.getNanos());
+            }
+            if (!pairs.contains(pair) && !tryKeepSettledStandby(pair)) {
+                pairs.add(pair);
+            }
+        }
+        StandbyPlan plan = ownership.placementInputs.createStandbyPlan();
+        loadBudget.startRound();
         pairs.stream()
                 .filter(pair ->
                         !ownership.isRecovering(pair) && context.migrations.findActiveRecord(pair.getId()) == null)
@@ -91,15 +108,18 @@ public final class StandbyPlanner {
     }
 
     /**
-     * Makes the source of a starting migration the pair's standby, if it needs one and has no other. A new standby would
+     * Makes the source of a starting migration the pair's standby, if it needs one and has none outside the target's zone.
+     * A new standby would
      * take seconds to load the checkpoint and replay the journal. An overloaded or draining source keeps a large pair
      * until that standby has loaded.
      */
     void retainSourceIfNeeded(PairCopy owner, int targetPartitionId) {
         PartitionView source = owner.partition;
+        PartitionView target = context.view.findPartition(targetPartitionId);
         boolean hasStandby = owner.pair.copies.stream()
                 .anyMatch(copy -> copy.role == PairRole.STANDBY
-                        && copy.partition.getId() != targetPartitionId
+                        && copy.partition != target
+                        && !(target != null && copy.partition.sharesZoneWith(target))
                         && context.failures.isRunning(copy.partition));
         long recoveryMillis = estimateRecoveryMillis(owner, context);
         if (!hasStandby
@@ -112,6 +132,24 @@ public final class StandbyPlanner {
                     recoveryMillis);
             context.instructions.sendFollow(source, owner.pair);
         }
+    }
+
+    /** Returns true if the pair has one standby, whose placement can wait for the audit. */
+    private boolean tryKeepSettledStandby(PairView pair) {
+        PairCopy owner = context.failures.findOwner(pair);
+        PairCopy standby = context.failures.findRunningCopy(pair, PairRole.STANDBY);
+        if (owner == null || standby == null) {
+            return context.settings.maxStandbyCountPerPartition() == 0;
+        }
+        boolean settled = pair.copies.size() == 2
+                && !standby.partition.sharesZoneWith(owner.partition)
+                && !standby.partition.overload.getThroughput().overloaded()
+                && !pair.surge.getState().isHot();
+        // The owner of a small pair with a few commands per second stores its rare checkpoints itself.
+        if (settled && pair.surge.hasMeasuredBaseline()) {
+            context.instructions.sendCheckpointDelegation(owner, standby);
+        }
+        return settled;
     }
 
     private void reconcilePair(PairCopy owner, StandbyPlan plan) {
@@ -129,7 +167,7 @@ public final class StandbyPlanner {
         }
         boolean yields = best != null && checkYield(best, plan);
         boolean ordered = recoveryMillis >= context.settings.recoveryTargetMillis()
-                && (best == null || yields || mayImproveStandby(pair))
+                && (best == null || yields || best.partition.sharesZoneWith(owner.partition) || mayImproveStandby(pair))
                 && tryOrderStandby(owner, best, plan);
         if (best != null && yields && !(ordered && plan.isLarge(pair.getId()))) {
             releaseStandby(best, "the partition is draining, or its owners need the time or the memory");
@@ -190,29 +228,31 @@ public final class StandbyPlanner {
 
     private void releaseStandby(PairCopy standby, String cause) {
         if (clock.hasElapsed(standby.roleNanos, MIN_AGE_MILLIS) && context.instructions.sendRelease(standby, clock)) {
-            LOG.info(
-                    "releasing a standby: pairId={}, partitionId={}, cause={}",
-                    standby.pair.getId(),
-                    standby.partition.getId(),
-                    cause);
+            LOG.atLevel(selectLogLevel(standby))
+                    .log(
+                            "releasing a standby: pairId={}, partitionId={}, cause={}",
+                            standby.pair.getId(),
+                            standby.partition.getId(),
+                            cause);
         }
     }
 
     private boolean tryOrderStandby(PairCopy owner, @Nullable PairCopy current, StandbyPlan plan) {
         PairView pair = owner.pair;
-        PartitionView host = context.view.findPartition(plan.assignStandby(
+        PartitionView host = context.view.findPartition(plan.chooseHost(
                 pair.getId(),
+                !pair.definition.isTradingPair() || !hasElapsed(tradedNanosByPairId, pair.getId(), RETENTION_MILLIS),
                 current == null ? -1 : current.partition.getId(),
                 partitionId -> hasElapsed(yieldedNanosByPartitionId, partitionId, YIELD_MILLIS)
                         && !pair.quarantine.hasThrownOn(partitionId)));
-        if (host != null
-                && (plan.isLarge(pair.getId())
-                        || loadingCountsByPartitionId.merge(host.getId(), 1L, Long::sum) <= MAX_LOADING_COUNT)) {
-            LOG.info(
-                    "ordering a standby: pairId={}, partitionId={}, estimatedRecoveryMillis={}",
-                    pair.getId(),
-                    host.getId(),
-                    estimateRecoveryMillis(owner, context));
+        if (host != null && loadBudget.tryStartLoad(host, plan.getArrivingCount(host.getId()), owner)) {
+            plan.addStandby(pair.getId(), host.getId());
+            LOG.atLevel(selectLogLevel(owner))
+                    .log(
+                            "ordering a standby: pairId={}, partitionId={}, estimatedRecoveryMillis={}",
+                            pair.getId(),
+                            host.getId(),
+                            estimateRecoveryMillis(owner, context));
             orderedNanosByPairId.put(pair.getId(), clock.getNanos());
             if (current != null) {
                 long coolDownNanos =
@@ -225,6 +265,11 @@ public final class StandbyPlanner {
             context.instructions.sendFollow(host, pair);
         }
         return host != null;
+    }
+
+    /** A zone's loss replaces the standbys of thousands of nearly idle pairs. */
+    private Level selectLogLevel(PairCopy copy) {
+        return isLarge(copy, context) || copy.pair.surge.hasMeasuredBaseline() ? Level.INFO : Level.DEBUG;
     }
 
     private boolean hasElapsed(Map<Integer, Long> startNanosByKey, int key, long durationMillis) {

@@ -37,7 +37,7 @@ public record PairLoad(
         long loadMillis,
         long stateNanos) {
     /** A pair whose copy takes longer does not relieve a saturated partition in time. */
-    private static final long MAX_SMALL_LOAD_MILLIS = 30;
+    public static final long MAX_SMALL_LOAD_MILLIS = 30;
 
     /** In ascending order of the time until the copy can serve. */
     public enum CopyState {

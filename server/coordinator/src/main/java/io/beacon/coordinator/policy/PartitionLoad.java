@@ -12,6 +12,7 @@ package io.beacon.coordinator.policy;
 public record PartitionLoad(
         int partitionId,
         String host,
+        String zone,
         boolean spare,
         boolean draining,
         long readyNanos,

@@ -136,6 +136,7 @@ public final class ClusterView {
                     : new NodeView(member, clock);
         }
         node.member = member;
+        node.zone = catalog.zones().getZone(member);
         nodesByKey.put(getKey(member.role().getCode(), member.index()), node);
         nodes.add(node);
         if (node instanceof PartitionView partition) {

@@ -10,13 +10,18 @@ import java.util.stream.Stream;
 
 /** The subsets and totals of one partition's copies that spare each round a visit of its idle pairs. */
 public final class CopyIndex {
+    private static final Comparator<PairCopy> BY_SIZE =
+            Comparator.comparingLong((PairCopy copy) -> copy.sizeBytes).thenComparingInt(copy -> copy.pair.getId());
+
     /** The copies that have a demand, a recent or transitional role, or no memory for new orders. */
     public final Set<PairCopy> active = new LinkedHashSet<>();
 
-    public final NavigableSet<PairCopy> ownersBySize = new TreeSet<>(
-            Comparator.comparingLong((PairCopy copy) -> copy.sizeBytes).thenComparingInt(copy -> copy.pair.getId()));
+    public final NavigableSet<PairCopy> ownersBySize = new TreeSet<>(BY_SIZE);
 
-    public final Set<PairCopy> standbys = new LinkedHashSet<>();
+    public final NavigableSet<PairCopy> standbys = new TreeSet<>(BY_SIZE);
+
+    /** A subset of standbys. */
+    public final Set<PairCopy> loadingStandbys = new LinkedHashSet<>();
 
     /** The parties of migrations and takeovers. */
     public final Set<PairCopy> transitional = new LinkedHashSet<>();
@@ -25,6 +30,9 @@ public final class CopyIndex {
 
     /** Call after a change of the copy's role or sizeBytes. */
     void addCopy(PairCopy copy) {
+        if (copy.role == PairRole.LOADING) {
+            loadingStandbys.add(copy);
+        }
         if (selectSet(copy).add(copy) && copy.role == PairRole.OWNER) {
             ownedBytes += copy.sizeBytes;
         }
@@ -32,6 +40,7 @@ public final class CopyIndex {
 
     /** Call before a change of the copy's role or sizeBytes. */
     void removeCopy(PairCopy copy) {
+        loadingStandbys.remove(copy);
         if (selectSet(copy).remove(copy) && copy.role == PairRole.OWNER) {
             ownedBytes -= copy.sizeBytes;
         }
@@ -46,7 +55,7 @@ public final class CopyIndex {
     }
 
     public long getLargestCopyBytes() {
-        return Stream.concat(standbys.stream(), transitional.stream())
+        return Stream.concat(standbys.descendingSet().stream().limit(1), transitional.stream())
                 .mapToLong(copy -> copy.sizeBytes)
                 .reduce(getLargestOwnedBytes(), Math::max);
     }

@@ -3,6 +3,7 @@ package io.beacon.coordinator.view;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Release;
+import io.beacon.cluster.Zones;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.PeerLiveness;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** What a coordinator has heard from one member. Times are those of {@link RunClock}. */
 public class NodeView {
     public Member member;
+    public String zone = Zones.NO_ZONE;
 
     public final PeerLiveness heartbeats;
     /** The node's row of the reachability matrix. */
@@ -53,5 +55,10 @@ public class NodeView {
         heartbeats = new PeerLiveness(clock);
         unobservedNanos = clock.getNanos();
         this.member = member;
+    }
+
+    /** Is false in a cluster without zones. */
+    public boolean sharesZoneWith(NodeView other) {
+        return !zone.equals(Zones.NO_ZONE) && zone.equals(other.zone);
     }
 }

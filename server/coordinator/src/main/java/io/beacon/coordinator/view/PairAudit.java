@@ -1,10 +1,10 @@
 package io.beacon.coordinator.view;
 
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.List;
 
-/** Selects the pairs of a periodic task: all at first, then those that are active or have a standby, and a few others in turn. */
+/** Selects the pairs of a periodic task: those that are active, and a few others in turn. */
 public final class PairAudit {
     private static final int AUDITED_PAIR_COUNT = 128;
 
@@ -15,20 +15,26 @@ public final class PairAudit {
         this.view = view;
     }
 
-    public Collection<PairView> selectPairs() {
+    /** Returns all pairs in the first call, and then the next few in turn. */
+    public Collection<PairView> selectNextPairs() {
         if (nextIndex < 0 || view.pairs.size() <= AUDITED_PAIR_COUNT) {
             nextIndex = 0;
             return view.pairs;
         }
-        Set<PairView> pairs = new LinkedHashSet<>();
-        for (PartitionView partition : view.partitions) {
-            partition.index.active.forEach(copy -> pairs.add(copy.pair));
-            partition.index.standbys.forEach(copy -> pairs.add(copy.pair));
-        }
+        List<PairView> pairs = new ArrayList<>();
         for (int count = 0; count < AUDITED_PAIR_COUNT; count++) {
             nextIndex = (nextIndex + 1) % view.pairs.size();
             pairs.add(view.pairs.get(nextIndex));
         }
         return pairs;
+    }
+
+    /** Returns the pairs whose latest owner is in its partition's {@link CopyIndex#active}. */
+    public List<PairView> listActivePairs() {
+        return view.partitions.stream()
+                .flatMap(partition -> partition.index.active.stream())
+                .filter(PairCopy::isLatestOwner)
+                .map(copy -> copy.pair)
+                .toList();
     }
 }

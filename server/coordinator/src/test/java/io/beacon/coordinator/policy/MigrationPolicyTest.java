@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.Zones;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Progress;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
@@ -449,6 +450,7 @@ class MigrationPolicyTest {
         return new PartitionLoad(
                 partitionId,
                 "host-" + partitionId,
+                Zones.NO_ZONE,
                 spareIds.contains(partitionId),
                 false,
                 LONG_AGO_NANOS,
