@@ -5,6 +5,7 @@ from __future__ import annotations
 
 import argparse
 import json
+import math
 import re
 import shutil
 import statistics
@@ -18,9 +19,13 @@ from summarize_report import count_reversed_migrations
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 NO_STANDBY_SETTINGS = "settings: {coordinator: {max_standby_count_per_partition: 0}}"
 LATENCY_LIMIT_MILLIS = 50
+SIMULTANEOUS_FAULT_SECONDS = 1
+RECOVERY_SECONDS = 2
 LEGEND = """Times are in ms. errors: violations, unresolved commands and skipped faults. worst: the worst window of each population.
 p50: settled, of the worst population. cutover, response, duration, pause: the highest of all migrations. rate: the
-highest offered rate that lasted 2 s with a p99 under 50 ms."""
+highest offered rate that lasted 2 s with a p99 under 50 ms. recovery, max_latency: the highest of each group of
+simultaneous faults. after_fault: the highest p99 of any population in any whole second from 2 s after that group until the next
+one, which includes the nodes' return."""
 
 
 def format_value(value: float | None) -> str:
@@ -40,6 +45,28 @@ def find_sustained_rate(time_series: list[dict[str, Any]]) -> int:
     return max(map(min, zip(rates, rates[1:])), default=0)
 
 
+def group_simultaneous_faults(faults: list[dict[str, Any]]) -> list[list[dict[str, Any]]]:
+    groups: list[list[dict[str, Any]]] = []
+    for fault in faults:
+        if not groups or fault["at_seconds"] > groups[-1][0]["at_seconds"] + SIMULTANEOUS_FAULT_SECONDS:
+            groups.append([])
+        groups[-1].append(fault)
+    return groups
+
+
+def compute_fault_figures(report: dict[str, Any]) -> dict[str, list[Any]]:
+    groups = group_simultaneous_faults(report["faults"])
+    start_times = [group[0]["at_seconds"] for group in groups]
+    return {
+        "recovery": [find_maximum(group, "recovery_ms") for group in groups],
+        "max_latency": [find_maximum(group, "max_latency_ms") for group in groups],
+        "after_fault": [
+            find_maximum([population for second in report["time_series"] for population in second["populations"].values()
+                          if round(start_seconds, 1) + RECOVERY_SECONDS <= second["second"] <= end_seconds - 1], "p99_ms")
+            for start_seconds, end_seconds in zip(start_times, [*start_times[1:], math.inf])],
+    }
+
+
 def format_report(report: dict[str, Any]) -> str:
     populations = list(report["populations"].values())
     migrations = report["migrations"]
@@ -50,7 +77,7 @@ def format_report(report: dict[str, Any]) -> str:
         "p50": [find_maximum(populations, "settled_p50_ms")],
         "refused%": [100 * (find_maximum(populations, "refused_fraction") or 0)],
         "takeovers": [len(report["takeovers"])],
-        "recovery": [fault["recovery_ms"] for fault in report["faults"]],
+        **compute_fault_figures(report),
         "cores": [statistics.median(core_counts or [0])],
         "steal%": [round(100 * (report["machine"].get("steal_fraction") or 0))],
     }

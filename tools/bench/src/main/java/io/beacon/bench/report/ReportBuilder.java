@@ -185,7 +185,8 @@ public final class ReportBuilder {
                 statistics.all.latencies.mergeBuckets(isInInterval).getPercentileMillis(100);
         Double maxDelayMillis =
                 statistics.resultDelays.mergeBuckets(isInInterval).getPercentileMillis(100);
-        if (fault.fault().role == Fault.Victim.GATEWAY && maxDelayMillis != null) {
+        Fault.Victim role = fault.fault().role;
+        if ((role == Fault.Victim.GATEWAY || role == Fault.Victim.ZONE) && maxDelayMillis != null) {
             // The other gateways keep delivering each pair's results, so only the commands' delays show the outage.
             // A refusal is not a result: the outage lasts while commands are refused in every attempt.
             int refusingMillis = statistics.findLastNeverAcceptedMillis(endMillis) - startMillis;

@@ -2,6 +2,7 @@ package io.beacon.bench.run;
 
 import io.beacon.bench.scenario.Fault;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.launcher.LocalCluster;
 import io.beacon.launcher.SignalSender;
 import java.util.concurrent.locks.LockSupport;
@@ -15,6 +16,7 @@ final class ActiveFault {
     private static final long POLL_INTERVAL_NANOS = 200_000;
 
     private final Fault fault;
+    private final Fault.Action action;
     private final Member victim;
     private final BenchCluster cluster;
     private final SignalSender signals;
@@ -23,6 +25,8 @@ final class ActiveFault {
 
     ActiveFault(Fault fault, Member victim, BenchCluster cluster, SignalSender signals) {
         this.fault = fault;
+        // ZooKeeper has no fault hooks, so the cut of its zone pauses it.
+        action = victim.role() == Role.ZOOKEEPER && fault.action.isNetworkCut() ? Fault.Action.PAUSE : fault.action;
         this.victim = victim;
         this.cluster = cluster;
         this.signals = signals;
@@ -33,9 +37,9 @@ final class ActiveFault {
 
     /** Returns as soon as the fault is in effect, because a migration's source may be waiting. */
     void startFault() {
-        switch (fault.action) {
+        switch (action) {
             case KILL, RESTART -> process.destroyForcibly();
-            case PAUSE, RESTRICT_CPU -> signals.stopProcess(process);
+            case PAUSE, POWER_LOSS, RESTRICT_CPU -> signals.stopProcess(process);
             case PARTITION, PARTITION_INBOUND, PARTITION_OUTBOUND -> changeCutCounts(1);
         }
     }
@@ -43,8 +47,13 @@ final class ActiveFault {
     /** Keeps the fault until isOver or an interrupt, which marks the end of the load, and then ends it. */
     void finishFault(BooleanSupplier isOver) {
         BooleanSupplier isEnding = () -> Thread.currentThread().isInterrupted() || isOver.getAsBoolean();
-        switch (fault.action) {
+        switch (action) {
             case KILL, RESTART -> restartNode(isEnding);
+            case POWER_LOSS -> {
+                waitUntil(isEnding, 10 * POLL_INTERVAL_NANOS);
+                process.destroyForcibly();
+                restartNode(isEnding);
+            }
             case PAUSE -> {
                 waitUntil(isEnding, 10 * POLL_INTERVAL_NANOS);
                 signals.continueProcess(process);
@@ -64,7 +73,7 @@ final class ActiveFault {
                 () -> process.info().commandLine().isEmpty() && (cluster.isAttached() || !process.isAlive()),
                 10 * POLL_INTERVAL_NANOS);
         processes.killMember(victim);
-        if (fault.action == Fault.Action.KILL) {
+        if (action == Fault.Action.KILL) {
             if (fault.durationSeconds == null) {
                 return;
             }

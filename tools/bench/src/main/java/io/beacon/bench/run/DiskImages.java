@@ -19,7 +19,7 @@ final class DiskImages {
         ClusterFile file = processes.getFile();
         faults.stream()
                 .filter(fault -> fault.disk == Fault.DiskState.OLD)
-                .map(fault -> FaultVictims.getIndexedMember(fault, file.getCatalog()))
+                .flatMap(fault -> FaultVictims.listVictims(fault, FaultVictims.getIndexedMember(fault, file.getCatalog()), file.getCatalog()).stream())
                 .distinct()
                 .forEach(member -> {
                     processes.pauseMember(member);

@@ -6,6 +6,7 @@ import io.beacon.bench.report.RunRecord.InjectedFault;
 import io.beacon.bench.scenario.Fault;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.PairPlan;
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
@@ -210,26 +211,33 @@ final class FaultInjector implements AutoCloseable {
             ClusterStatus status = lastStatus;
             Member victim = FaultVictims.findVictim(
                     fault, cluster.getFile(), listPairIds(fault).get(0), status, migration);
-            ActiveFault active = new ActiveFault(fault, victim, cluster, Objects.requireNonNull(signals));
+            Catalog catalog = cluster.getCatalog();
+            List<ActiveFault> nodeFaults = FaultVictims.listVictims(fault, victim, catalog).stream()
+                    .map(member -> new ActiveFault(fault, member, cluster, Objects.requireNonNull(signals)))
+                    .toList();
             int point = migration == null ? 0 : cluster.getFaultControl().getLastPoint(migration.pairId());
-            active.startFault();
-            activeFaultCount.incrementAndGet();
+            nodeFaults.forEach(ActiveFault::startFault);
+            activeFaultCount.addAndGet(nodeFaults.size());
             BooleanSupplier isOver = createEndCondition(fault, atSeconds, migration);
-            timeline.runCleanup(fault.action.getLabel(), victim.getName(), () -> {
+            String victimName = FaultVictims.formatVictimName(fault, victim, catalog);
+            timeline.runCleanup(fault.action.getLabel(), victimName, () ->
                 recordFault(new InjectedFault(
                         fault,
-                        victim.getName(),
+                        victimName,
                         getPhaseLabel(point),
                         point == FaultControlFile.AFTER_SEAL_POINT,
                         atSeconds,
-                        FaultVictims.listAffectedPairs(fault, victim, cluster.getCatalog(), status, migration)));
-                active.finishFault(isOver);
-                activeFaultCount.decrementAndGet();
-            });
+                        FaultVictims.listAffectedPairs(fault, victim, catalog, status, migration))));
+            for (ActiveFault nodeFault : nodeFaults) {
+                timeline.runCleanup(fault.action.getLabel(), victimName, () -> {
+                    nodeFault.finishFault(isOver);
+                    activeFaultCount.decrementAndGet();
+                });
+            }
             Double replayPerSecond = fault.replayPerSecond;
             if (replayPerSecond != null && migration != null) {
                 timeline.startBackgroundTask(
-                        () -> controlReplayRate(active.cpuShare, migration.pairId(), replayPerSecond, isOver));
+                        () -> controlReplayRate(nodeFaults.get(0).cpuShare, migration.pairId(), replayPerSecond, isOver));
             }
         } catch (RuntimeException e) {
             timeline.recordResult(

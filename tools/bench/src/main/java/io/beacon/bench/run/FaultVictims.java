@@ -12,17 +12,31 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the node that a fault names, and the pairs that depend on it. A null status means that it is unknown. */
+/** Finds the nodes that a fault names, and the pairs that depend on them. A null status means that it is unknown. */
 final class FaultVictims {
     private FaultVictims() {}
 
     /** Rejects a fault that names a node that the cluster lacks. */
     static void validateFaults(List<Fault> faults, Catalog catalog) {
+        if (faults.stream().anyMatch(fault -> fault.role == Fault.Victim.ZONE) && !catalog.zones().isConfigured()) {
+            throw new IllegalArgumentException("faults: the role zone requires cluster.zones");
+        }
         faults.stream().filter(fault -> fault.index != null).forEach(fault -> getIndexedMember(fault, catalog));
         faults.forEach(fault -> NetworkCut.validateNames(fault, catalog));
     }
 
-    /** Returns the member with the fault's index, by default 0. */
+    /** Returns the members of the selected member's zone for the role ZONE, and otherwise only that member. */
+    static List<Member> listVictims(Fault fault, Member selectedMember, Catalog catalog) {
+        return fault.role == Fault.Victim.ZONE
+                ? catalog.members().stream().filter(member -> catalog.zones().shareZone(member, selectedMember)).toList()
+                : List.of(selectedMember);
+    }
+
+    static String formatVictimName(Fault fault, Member selectedMember, Catalog catalog) {
+        return fault.role == Fault.Victim.ZONE ? "zone-" + catalog.zones().getZone(selectedMember) : selectedMember.getName();
+    }
+
+    /** Returns the member with the fault's index, by default 0, or a member of the zone with that index. */
     static Member getIndexedMember(Fault fault, Catalog catalog) {
         return getMember(fault, catalog, Objects.requireNonNullElse(fault.index, 0));
     }
@@ -33,7 +47,7 @@ final class FaultVictims {
         if (fault.index != null) {
             return getIndexedMember(fault, catalog);
         }
-        return switch (fault.role) {
+        return switch (fault.getSelectingRole()) {
             case SOURCE ->
                 getMember(fault, catalog, Objects.requireNonNull(migration).sourcePartitionId());
             case TARGET ->
@@ -63,7 +77,7 @@ final class FaultVictims {
             @Nullable ClusterStatus status,
             @Nullable Suspension migration) {
         return catalog.getTradingPairs().stream()
-                .filter(pair -> !fault.sameSideNodes.isEmpty()
+                .filter(pair -> fault.role == Fault.Victim.ZONE || !fault.sameSideNodes.isEmpty()
                         || (migration != null && migration.pairId() == pair.pairId())
                         || switch (victim.role()) {
                             case PARTITION -> {
@@ -82,11 +96,23 @@ final class FaultVictims {
         return pair == null ? -1 : pair.ownerPartitionId();
     }
 
+    private static Member getZoneMember(Catalog catalog, int zoneIndex) {
+        List<String> zoneNames = catalog.zones().listNames(catalog.members());
+        return catalog.members().stream()
+                .filter(member -> zoneNames.indexOf(catalog.zones().getZone(member)) == zoneIndex)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "faults: the cluster has no zone with the index " + zoneIndex + "; zones=" + zoneNames));
+    }
+
     private static Member getMember(Fault fault, Catalog catalog, int index) {
+        if (fault.getSelectingRole() == Fault.Victim.ZONE) {
+            return getZoneMember(catalog, index);
+        }
         Role role =
-                switch (fault.role) {
+                switch (fault.getSelectingRole()) {
                     case OWNER, SOURCE, TARGET -> Role.PARTITION;
-                    default -> Role.valueOf(fault.role.name());
+                    default -> Role.valueOf(fault.getSelectingRole().name());
                 };
         Member member = catalog.findMember(role, index);
         if (member == null) {

@@ -7,7 +7,7 @@ import io.beacon.cluster.Role;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A failure of one node, at a time or in the first migration that reaches a phase after that time. */
+/** A failure of one node or zone, at a time or in the first migration that reaches a phase after that time. */
 public final class Fault {
     public enum Action implements Labeled {
         /** SIGKILL; the node restarts after durationSeconds, if that is set. */
@@ -16,6 +16,8 @@ public final class Fault {
         PAUSE,
         /** SIGKILL and an immediate start. */
         RESTART,
+        /** SIGSTOP, so that no connection closes; SIGKILL and a start after durationSeconds, or at the end of the load. */
+        POWER_LOSS,
         /** A silent network cut between the node and its peers, until durationSeconds or the end of the load. */
         PARTITION,
         /** Like PARTITION, but what the node sends still arrives. */
@@ -40,7 +42,8 @@ public final class Fault {
         GATEWAY,
         OWNER,
         SOURCE,
-        TARGET
+        TARGET,
+        ZONE
     }
 
     public enum Phase implements Labeled {
@@ -83,6 +86,9 @@ public final class Fault {
     /** The node's index within its role; by default the leader of the coordinators, and otherwise 0. */
     public @Nullable Integer index;
 
+    /** With the role ZONE: the role of the node whose zone fails. If null, index counts the zones in alphabetical order. */
+    public @Nullable Victim zoneOf;
+
     /** The pairs whose migration triggers the fault. The first one is the pair of the role OWNER. */
     public PairSelector pairs = PairSelector.ALL;
 
@@ -107,11 +113,17 @@ public final class Fault {
         return phase != Phase.NONE || action.isNetworkCut();
     }
 
+    /** Returns the role to which index refers. */
+    public Victim getSelectingRole() {
+        return zoneOf == null ? role : zoneOf;
+    }
+
     void validateValues(String key, double scenarioSeconds) {
         requireRange(key + "at_seconds", atSeconds, 0, scenarioSeconds);
         requireCondition(
-                phase != Phase.NONE || (role != Victim.SOURCE && role != Victim.TARGET),
-                key + "phase is required for the role " + role.getLabel());
+                phase != Phase.NONE || (getSelectingRole() != Victim.SOURCE && getSelectingRole() != Victim.TARGET),
+                key + "phase is required for the role " + getSelectingRole().getLabel());
+        requireCondition(zoneOf == null || role == Victim.ZONE, key + "zone_of requires the role zone");
         requireCondition(!afterSeal || phase == Phase.CUTOVER, key + "after_seal requires the phase cutover");
         requireCondition(
                 phase != Phase.NONE || (!migrate && delayMillis == 0),
@@ -124,8 +136,9 @@ public final class Fault {
         requireCondition(
                 disk == DiskState.INTACT
                         || action == Action.RESTART
+                        || action == Action.POWER_LOSS
                         || (action == Action.KILL && durationSeconds != null),
-                key + "disk requires the action restart, or kill with duration_seconds");
+                key + "disk requires the action restart or power_loss, or kill with duration_seconds");
         requireCondition(disk != DiskState.OLD || index != null, key + "index is required for an old disk");
         requireCondition(
                 role != Victim.ZOOKEEPER || !action.isNetworkCut(),

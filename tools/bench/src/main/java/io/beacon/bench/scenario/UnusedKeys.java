@@ -61,6 +61,7 @@ final class UnusedKeys {
         checkKey("peers", fault.peerNodes.isEmpty(), "peer_nodes");
         checkKey("peer_nodes", action.isNetworkCut(), cause);
         checkKey("same_side_nodes", action.isNetworkCut(), cause);
+        checkKey("same_side_nodes", fault.role != Fault.Victim.ZONE, "the role zone");
         checkKey("cpu_fraction", action == Fault.Action.RESTRICT_CPU, cause);
     }
 
