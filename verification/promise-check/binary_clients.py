@@ -9,8 +9,10 @@ from client import Client, Environment, Trader
 from connection import BinaryConnection
 
 
-def encode_login(cancel_on_disconnect, generation, unresolved, cursors):
+def encode_login(cancel_on_disconnect, generation, unresolved, cursors, complete_cursors=False):
     block = struct.pack("<Biqi", cancel_on_disconnect, generation, next(iter(unresolved), 0), len(unresolved))
+    if complete_cursors:
+        block += struct.pack("<iiB", 0, 0, True)
     return p.encode_frame(p.LOGIN, block, p.encode_group(12, [struct.pack("<iq", *cursor) for cursor in cursors.items()]))
 
 
@@ -33,6 +35,8 @@ class BinaryTrader(Trader):
         super().__init__(*arguments)
         self.generation = self.next_request_sequence = 0
         self.cursors, self.replay_nanos = {}, None
+        # Otherwise a resume omits the pairs without a received outcome, and the gateway has to find their commands.
+        self.complete_cursors = self.random.random() < 0.5
 
     def start_connection(self):
         self.replay_nanos = self.draw_replay_nanos()
@@ -40,14 +44,15 @@ class BinaryTrader(Trader):
             self.connection.send_frame(p.encode_frame(p.REPLAY_SINCE, struct.pack("<q", self.replay_nanos)))
             login = encode_login(False, 0, (), {})
         else:
-            login = encode_login(self.cancel_on_disconnect, self.generation, self.unresolved, self.cursors)
+            login = encode_login(self.cancel_on_disconnect, self.generation, self.unresolved, self.cursors, self.complete_cursors)
         self.connection.send_frame(login, self.api_key)
 
     def send_command(self):
         command, _ = self.workload.create_command()
         request_sequence = self.next_request_sequence
         self.next_request_sequence += 1
-        self.cursors.setdefault(command.pair_id, 0)
+        if self.complete_cursors:
+            self.cursors.setdefault(command.pair_id, 0)
         self.add_unresolved(request_sequence)
         self.connection.send_frame(p.encode_command(request_sequence, command))
 

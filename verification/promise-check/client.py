@@ -16,6 +16,7 @@ MAX_ABSENCE_SECONDS = 8
 MEAN_FLOOD_INTERVAL_SECONDS = 30
 MAX_READ_PAUSE_SECONDS = 4
 MEAN_COMMANDS_PER_LADDER = 2500
+MEAN_COMMANDS_PER_VISIT = 500
 MAX_LADDER_UNRESOLVED_COUNT = 200
 REPLAY_FRACTION, MAX_REPLAY_SECONDS = 0.2, 30
 # The share of mass cancels and complete lists that are for all pairs, on the protocols that have such requests.
@@ -94,6 +95,7 @@ class Trader(Client):
         super().__init__(environment)
         self.api_key, self.cancel_on_disconnect, self.options = api_key, cancel_on_disconnect, options
         self.workload = Workload(list(self.pairs), self.random)
+        self.pairs = {pair.pair_id: pair for pair in environment.all_pairs}
         self.unresolved = {}  # Key: Unix send time, in submission order.
         # Shared with the recorder's process: the send time of the last command that was resolved without a backlog.
         self.resolved_send_time = multiprocessing.RawValue("d")
@@ -156,6 +158,8 @@ class Trader(Client):
                 self.send_command()
             if self.random.randrange(MEAN_COMMANDS_PER_LADDER) == 0:
                 self.workload.start_ladder()
+            if self.random.randrange(MEAN_COMMANDS_PER_VISIT) == 0:
+                self.visit_random_pair()
         while (self.next_send_time and self.workload.ladder_command_count
                and len(self.unresolved) < MAX_LADDER_UNRESOLVED_COUNT and not self.environment.load_end.is_set()):
             self.send_command()
@@ -163,8 +167,13 @@ class Trader(Client):
             self.send_flood()
         super().send_due_messages()
 
+    def visit_random_pair(self) -> None:
+        """On a large venue, this is usually the session's first use of that pair."""
+        self.workload.visit_pair(self.random.choice(self.environment.all_pairs).pair_id)
+
     def prepare_close(self):
         """Leaves commands in flight, for the resume to resolve."""
+        self.visit_random_pair()
         for _ in range(self.random.randrange(MAX_CLOSE_BURST_COUNT) if self.next_send_time else 0):
             self.send_command()
 

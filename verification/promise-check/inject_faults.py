@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Kills, pauses and slows the members of a cluster on this machine, within the fault model of docs/guarantees.md."""
 import argparse
+import contextlib
 import os
 import random
 import shutil
@@ -10,10 +11,14 @@ import time
 from pathlib import Path
 
 from migrate import add_admin_arguments, create_admin_client
+from zone_network import ZONE_COUNT, cut_zone, get_member_zone
 
 HOT_PAIR_ID = 1
 ACTIONS = dict(mixed=("kill", "pause", "pause", "wipe"), migration=("kill", "pause", "pause", "pause"),
-               overload=("kill", "restrict", "restrict", "restrict", "restrict"), retention=("wipe",))
+               overload=("kill", "restrict", "restrict", "restrict", "restrict"), retention=("wipe",),
+               zones=("kill", "pause", "power_loss", "wipe", "restrict", "cut", "cut_inbound", "cut_outbound", "flap", "cut_and_restart"))
+FLAP_COUNT = 6
+REPLICA_START_SECONDS = 8
 READY_TIMEOUT_SECONDS = 60
 # A restricted process runs briefly between stops that are shorter than the failure detector's timeout.
 RESTRICTED_RUN_SECONDS, RESTRICTED_STOP_SECONDS = 0.005, 0.15
@@ -49,7 +54,17 @@ class FaultInjector:
         return [f"partition-{pair['owner_partition_id']}" for pair in status["pairs"]
                 if pair["pair_id"] == HOT_PAIR_ID and pair["owner_partition_id"] >= 0] or self.select_role("partition")
 
+    def select_zone(self, members: list[str]) -> list[str]:
+        """Returns the zone of the first of `members`, or a random zone. Its journal replica is last, so a wipe hits it."""
+        zone = get_member_zone(members[0]) if members else self.random.randrange(ZONE_COUNT)
+        return [member for role in ("partition", "gateway", "feed", "coordinator", "zookeeper", "journal")
+                for member in self.list_members(role) if get_member_zone(member) == zone]
+
     def create_selections(self):
+        if self.arguments.profile == "zones":
+            return [lambda: self.select_zone(self.select_migration_parties("source")),
+                    lambda: self.select_zone(self.select_migration_parties("target")),
+                    lambda: self.select_zone(self.select_leader() + self.select_migration_parties())]
         partition_selections = [
             lambda: self.select_migration_parties("source"),
             lambda: self.select_migration_parties("target"),
@@ -84,6 +99,18 @@ class FaultInjector:
         time.sleep(seconds)
         self.signal_members(members, signal.SIGCONT)
 
+    def run_cluster_command(self, verb: str, members: list[str]) -> None:
+        subprocess.run([self.arguments.beacon, "cluster", verb, *members], check=True, stdout=subprocess.DEVNULL)
+
+    def restart_other_replica(self, zone_members: list[str]) -> subprocess.Popen:
+        """Returns the start command, which may end only after the zone's return."""
+        replica = self.random.choice([member for member in self.list_members("journal") if member not in zone_members])
+        self.run_cluster_command("stop", [replica])
+        start = subprocess.Popen([self.arguments.beacon, "cluster", "start", replica], stdout=subprocess.DEVNULL)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            start.wait(REPLICA_START_SECONDS)
+        return start
+
     def inject_fault(self, members, action):
         seconds = self.random.uniform(0.3, 4)
         print(f"{time.time():.1f} {action} {' '.join(members)} for {seconds:.1f} s", flush=True)
@@ -93,13 +120,27 @@ class FaultInjector:
             for _ in range(round(seconds / RESTRICTED_STOP_SECONDS)):
                 self.pause_members(members, RESTRICTED_STOP_SECONDS)
                 time.sleep(RESTRICTED_RUN_SECONDS)
+        elif action == "flap":
+            for _ in range(FLAP_COUNT):
+                with cut_zone(get_member_zone(members[0]), inbound=True, outbound=True):
+                    time.sleep(self.random.uniform(0, 2 * seconds / FLAP_COUNT))
+                time.sleep(self.random.uniform(0, 2 * seconds / FLAP_COUNT))
+        elif action.startswith("cut"):
+            with cut_zone(get_member_zone(members[0]), inbound=action != "cut_outbound", outbound=action != "cut_inbound"):
+                replica_start = self.restart_other_replica(members) if action == "cut_and_restart" else None
+                time.sleep(seconds)
+            if replica_start and replica_start.wait():
+                raise subprocess.CalledProcessError(replica_start.returncode, replica_start.args)
         else:
-            self.signal_members(members, signal.SIGKILL)
+            # A stopped process closes no connection, like a machine without power.
+            self.signal_members(members, signal.SIGSTOP if action == "power_loss" else signal.SIGKILL)
             time.sleep(seconds)
+            if action == "power_loss":
+                self.run_cluster_command("stop", members)
             if action == "wipe":
                 for member in {members[-1], *(member for member in members if member.startswith("feed"))}:
                     shutil.rmtree(self.arguments.data_directory / member)
-            subprocess.run([self.arguments.beacon, "cluster", "start", *members], check=True, stdout=subprocess.DEVNULL)
+            self.run_cluster_command("start", members)
         self.wait_until_ready()
 
     def wait_until_ready(self):
@@ -112,10 +153,12 @@ class FaultInjector:
                 raise TimeoutError(f"the cluster is not ready after {READY_TIMEOUT_SECONDS} s: {status and status['problems']}")
 
     def inject_faults(self):
-        deadline, selections = time.monotonic() + self.arguments.duration_seconds, []
+        deadline, selections, actions = time.monotonic() + self.arguments.duration_seconds, [], []
+        profile_actions = ACTIONS[self.arguments.profile]
         while time.monotonic() < deadline:
             selections = selections or self.random.sample(self.create_selections(), len(self.create_selections()))
-            self.inject_fault(selections.pop()(), self.random.choice(ACTIONS[self.arguments.profile]))
+            actions = actions or self.random.sample(profile_actions, len(profile_actions))
+            self.inject_fault(selections.pop()(), actions.pop())
             time.sleep(self.arguments.interval_seconds)
 
 

@@ -19,13 +19,13 @@ class AdminClient:
         self.urls, self.token = list(urls), token
         self.tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
 
-    def send_request(self, path, body=None, method=None):
+    def send_request(self, path, body=None, method=None, timeout_seconds=1):
         """Returns the leader's response, or None if no coordinator accepts the request."""
         for url in self.urls:
             request = urllib.request.Request(f"{url}/v1/{path}", None if body is None else json.dumps(body).encode(),
                                              {"Authorization": f"Bearer {self.token}"}, method=method)
             try:
-                with urllib.request.urlopen(request, timeout=1, context=self.tls_context) as response:
+                with urllib.request.urlopen(request, timeout=timeout_seconds, context=self.tls_context) as response:
                     result = json.load(response)
             except (OSError, http.client.HTTPException):
                 continue
@@ -47,10 +47,14 @@ class AdminClient:
         return self.send_request(f"pairs/{pair_id}/migrate", dict(target_partition_id=target_partition_id))
 
 
-def add_admin_arguments(parser):
+def add_access_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--admin-urls", nargs="+", required=True, metavar="URL")
     parser.add_argument("--token-file", type=Path, required=True)
     parser.add_argument("--ca-file", type=Path)
+
+
+def add_admin_arguments(parser):
+    add_access_arguments(parser)
     parser.add_argument("--partition-count", type=int, required=True, help="spares included")
     parser.add_argument("--seed", type=int, default=random.getrandbits(31))
 

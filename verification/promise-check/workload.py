@@ -1,5 +1,5 @@
 """Random commands around the default mid price of `beacon bench`. Some are meant to be rejected."""
-from collections import deque, namedtuple
+from collections import defaultdict, deque, namedtuple
 
 import protocol as p
 
@@ -8,6 +8,7 @@ MID_PRICE = 1_000_000
 LADDER_ORDER_COUNTS = range(1100, 5000)
 LADDER_PRICE_OFFSETS = range(1, 40)
 SCAN_COMMAND_COUNT = 60
+VISIT_COMMAND_COUNTS = range(1, 5)
 # A few orders have distant prices and large quantities, so that takers reach the limit of a price band of 100 ticks.
 OUTLIER_FRACTION, OUTLIER_PRICE_OFFSETS, MAX_OUTLIER_QUANTITY = 0.02, range(-400, 401), 1_000_000
 KnownOrder = namedtuple("KnownOrder", "client_order_id side order_type")
@@ -16,13 +17,16 @@ KnownOrder = namedtuple("KnownOrder", "client_order_id side order_type")
 class Workload:
     def __init__(self, pair_ids, random):
         self.pair_ids, self.random = pair_ids, random
-        self.known_orders = {pair_id: deque([KnownOrder(1, p.BUY, p.GOOD_TILL_CANCELLED)], maxlen=200)
-                             for pair_id in pair_ids}
+        self.known_orders = defaultdict(lambda: deque([KnownOrder(1, p.BUY, p.GOOD_TILL_CANCELLED)], maxlen=200))
+        self.visited_pair_ids = deque()  # The pair of each next command, before the session returns to `pair_ids`.
         self.ladder_pair_id = self.ladder_command_count = 0  # The count is that of the remaining commands.
 
     def start_ladder(self):
         self.ladder_pair_id = self.random.choice(self.pair_ids)
         self.ladder_command_count = self.random.choice(LADDER_ORDER_COUNTS) + SCAN_COMMAND_COUNT
+
+    def visit_pair(self, pair_id: int) -> None:
+        self.visited_pair_ids.extend([pair_id] * self.random.choice(VISIT_COMMAND_COUNTS))
 
     def draw_id(self):
         return self.random.getrandbits(62) + 1
@@ -33,6 +37,8 @@ class Workload:
 
     def create_command(self, needs_new_ids=False):
         """Returns a Command and the KnownOrder that it may refer to. FIX needs a new identifier for each request."""
+        if self.visited_pair_ids:
+            return self.create_random_command(self.visited_pair_ids.popleft(), needs_new_ids)
         if not self.ladder_command_count:
             return self.create_random_command(self.random.choice(self.pair_ids), needs_new_ids)
         self.ladder_command_count -= 1

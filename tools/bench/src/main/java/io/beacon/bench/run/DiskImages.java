@@ -19,7 +19,9 @@ final class DiskImages {
         ClusterFile file = processes.getFile();
         faults.stream()
                 .filter(fault -> fault.disk == Fault.DiskState.OLD)
-                .flatMap(fault -> FaultVictims.listVictims(fault, FaultVictims.getIndexedMember(fault, file.getCatalog()), file.getCatalog()).stream())
+                .flatMap(fault -> FaultVictims.listVictims(
+                        fault, FaultVictims.getIndexedMember(fault, file.getCatalog()), file.getCatalog())
+                        .stream())
                 .distinct()
                 .forEach(member -> {
                     processes.pauseMember(member);

@@ -220,14 +220,16 @@ final class FaultInjector implements AutoCloseable {
             activeFaultCount.addAndGet(nodeFaults.size());
             BooleanSupplier isOver = createEndCondition(fault, atSeconds, migration);
             String victimName = FaultVictims.formatVictimName(fault, victim, catalog);
-            timeline.runCleanup(fault.action.getLabel(), victimName, () ->
-                recordFault(new InjectedFault(
-                        fault,
-                        victimName,
-                        getPhaseLabel(point),
-                        point == FaultControlFile.AFTER_SEAL_POINT,
-                        atSeconds,
-                        FaultVictims.listAffectedPairs(fault, victim, catalog, status, migration))));
+            timeline.runCleanup(
+                    fault.action.getLabel(),
+                    victimName,
+                    () -> recordFault(new InjectedFault(
+                            fault,
+                            victimName,
+                            getPhaseLabel(point),
+                            point == FaultControlFile.AFTER_SEAL_POINT,
+                            atSeconds,
+                            FaultVictims.listAffectedPairs(fault, victim, catalog, status, migration))));
             for (ActiveFault nodeFault : nodeFaults) {
                 timeline.runCleanup(fault.action.getLabel(), victimName, () -> {
                     nodeFault.finishFault(isOver);
@@ -236,8 +238,8 @@ final class FaultInjector implements AutoCloseable {
             }
             Double replayPerSecond = fault.replayPerSecond;
             if (replayPerSecond != null && migration != null) {
-                timeline.startBackgroundTask(
-                        () -> controlReplayRate(nodeFaults.get(0).cpuShare, migration.pairId(), replayPerSecond, isOver));
+                timeline.startBackgroundTask(() ->
+                        controlReplayRate(nodeFaults.get(0).cpuShare, migration.pairId(), replayPerSecond, isOver));
             }
         } catch (RuntimeException e) {
             timeline.recordResult(

@@ -18,7 +18,8 @@ final class FaultVictims {
 
     /** Rejects a fault that names a node that the cluster lacks. */
     static void validateFaults(List<Fault> faults, Catalog catalog) {
-        if (faults.stream().anyMatch(fault -> fault.role == Fault.Victim.ZONE) && !catalog.zones().isConfigured()) {
+        if (faults.stream().anyMatch(fault -> fault.role == Fault.Victim.ZONE)
+                && !catalog.zones().isConfigured()) {
             throw new IllegalArgumentException("faults: the role zone requires cluster.zones");
         }
         faults.stream().filter(fault -> fault.index != null).forEach(fault -> getIndexedMember(fault, catalog));
@@ -28,12 +29,16 @@ final class FaultVictims {
     /** Returns the members of the selected member's zone for the role ZONE, and otherwise only that member. */
     static List<Member> listVictims(Fault fault, Member selectedMember, Catalog catalog) {
         return fault.role == Fault.Victim.ZONE
-                ? catalog.members().stream().filter(member -> catalog.zones().shareZone(member, selectedMember)).toList()
+                ? catalog.members().stream()
+                        .filter(member -> catalog.zones().shareZone(member, selectedMember))
+                        .toList()
                 : List.of(selectedMember);
     }
 
     static String formatVictimName(Fault fault, Member selectedMember, Catalog catalog) {
-        return fault.role == Fault.Victim.ZONE ? "zone-" + catalog.zones().getZone(selectedMember) : selectedMember.getName();
+        return fault.role == Fault.Victim.ZONE
+                ? "zone-" + catalog.zones().getZone(selectedMember)
+                : selectedMember.getName();
     }
 
     /** Returns the member with the fault's index, by default 0, or a member of the zone with that index. */
@@ -77,7 +82,8 @@ final class FaultVictims {
             @Nullable ClusterStatus status,
             @Nullable Suspension migration) {
         return catalog.getTradingPairs().stream()
-                .filter(pair -> fault.role == Fault.Victim.ZONE || !fault.sameSideNodes.isEmpty()
+                .filter(pair -> fault.role == Fault.Victim.ZONE
+                        || !fault.sameSideNodes.isEmpty()
                         || (migration != null && migration.pairId() == pair.pairId())
                         || switch (victim.role()) {
                             case PARTITION -> {

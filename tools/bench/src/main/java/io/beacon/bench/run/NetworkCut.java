@@ -23,7 +23,8 @@ record NetworkCut(Fault.Action action, List<Member> victimSide, List<Member> pee
                         .filter(peer ->
                                 namedPeers.isEmpty() ? fault.peers.contains(peer.role()) : namedPeers.contains(peer))
                         .filter(peer -> !victimSide.contains(peer))
-                        .filter(peer -> fault.role != Fault.Victim.ZONE || !catalog.zones().shareZone(victim, peer))
+                        .filter(peer -> fault.role != Fault.Victim.ZONE
+                                || !catalog.zones().shareZone(victim, peer))
                         .toList());
     }
 

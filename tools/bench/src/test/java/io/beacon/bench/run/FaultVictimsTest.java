@@ -19,7 +19,8 @@ class FaultVictimsTest {
             .flatMap(role -> IntStream.range(0, role == Role.PARTITION ? 5 : 3)
                     .mapToObj(index -> new Member(role, index, role.getLabel() + index, 100, false)))
             .toList();
-    private static final Catalog CATALOG = new Catalog(0, MEMBERS, TestPlans.CATALOG.getTradingPairs(), 1, List.of(), List.of())
+    private static final Catalog CATALOG = new Catalog(
+                    0, MEMBERS, TestPlans.CATALOG.getTradingPairs(), 1, List.of(), List.of())
             .withZones(Zones.createModulo(3));
 
     @Test
@@ -40,7 +41,8 @@ class FaultVictimsTest {
     void shouldCutOnlyTheLinksThatLeaveTheZone() {
         Fault fault = parseFault("{role: zone, index: 1, action: partition}");
 
-        assertThat(listVictims(fault)).isNotEmpty().allSatisfy(victim -> assertThat(NetworkCut.createCut(fault, victim, CATALOG).peerSide())
+        assertThat(listVictims(fault)).isNotEmpty().allSatisfy(victim -> assertThat(
+                        NetworkCut.createCut(fault, victim, CATALOG).peerSide())
                 .extracting(Member::getName)
                 .containsExactlyInAnyOrder("partition-0", "partition-2", "partition-3", "gateway-0", "gateway-2"));
     }
@@ -49,12 +51,17 @@ class FaultVictimsTest {
     void shouldRejectAZoneThatTheClusterLacks() {
         List<Fault> faults = List.of(parseFault("{role: zone, index: 3}"));
 
-        assertThatThrownBy(() -> FaultVictims.validateFaults(faults, CATALOG)).hasMessageContaining("no zone with the index 3");
-        assertThatThrownBy(() -> FaultVictims.validateFaults(faults, TestPlans.CATALOG)).hasMessageContaining("requires cluster.zones");
+        assertThatThrownBy(() -> FaultVictims.validateFaults(faults, CATALOG))
+                .hasMessageContaining("no zone with the index 3");
+        assertThatThrownBy(() -> FaultVictims.validateFaults(faults, TestPlans.CATALOG))
+                .hasMessageContaining("requires cluster.zones");
     }
 
     private static Fault parseFault(String yaml) {
-        return TestPlans.createPlan("{sessions: [{count: 4}], faults: [" + yaml + "]}").getScenario().faults.get(0);
+        return TestPlans.createPlan("{sessions: [{count: 4}], faults: [" + yaml + "]}")
+                .getScenario()
+                .faults
+                .get(0);
     }
 
     private static List<Member> listVictims(Fault fault) {
