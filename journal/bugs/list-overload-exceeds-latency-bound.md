@@ -10,8 +10,7 @@
   | 981e19fe (0.3.0) | 1 to 174 | 36.3 ms | 29 to 59 ms | 34 (52), 44 (51), 66 (59), 71 (54), 110 (57), 117 (54), 131 (52), 135 (51), 153 (55), 169 (54) |
   | 179126ae | 1 to 124 | 36.0 ms | 30 to 58 ms | 1 (51), 84 (58), 109 (54), 114 (53) |
 
-- **Tests:** The original test keeps its refusal assertion. Two tests run seeds 1 to 12:
-  `shouldAnswerTheListsThatOverloadAFullBookInUnder50Millis` is `@ExpectedToFail`, and
-  `shouldAnswerTheListsThatOverloadAFullBookWithinTheMeasuredMaximum` allows 58 ms.
-- **Limit:** Of those 12 seeds only seed 1 misses the bound. An added message changes each seed's schedule, so the
-  expected failure can pass without a fix. Measure at least 100 seeds before closing this bug.
+- **Tests:** The original test keeps its refusal assertion. Two more tests exist:
+  `shouldAnswerTheListsThatOverloadAFullBookInUnder50Millis` is `@ExpectedToFail` and stops at the first of 200 seeds that misses the bound, and
+  `shouldAnswerTheListsThatOverloadAFullBookWithinTheMeasuredMaximum` allows 58 ms in seeds 1 to 12.
+- **Limit:** An added message changes each seed's schedule, and with it the seeds that miss the bound.

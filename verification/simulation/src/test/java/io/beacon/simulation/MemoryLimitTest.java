@@ -127,15 +127,17 @@ class MemoryLimitTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the maximum latency is 51 ms with seed 1", withExceptions = BrokenPromiseException.class)
+    @ExpectedToFail(
+            value = "1 seed in 20 has a latency of 50 ms or more",
+            withExceptions = BrokenPromiseException.class)
     void shouldAnswerTheListsThatOverloadAFullBookInUnder50Millis() {
-        verifyListLatencyAtMost(49);
+        verifyListLatencyAtMost(49, 200);
     }
 
     /** A regression guard at the maximum in journal/bugs/list-overload-exceeds-latency-bound.md. */
     @Test
     void shouldAnswerTheListsThatOverloadAFullBookWithinTheMeasuredMaximum() {
-        verifyListLatencyAtMost(58);
+        verifyListLatencyAtMost(58, LIST_OVERLOAD_SEED_COUNT);
     }
 
     @Test
@@ -208,8 +210,8 @@ class MemoryLimitTest {
         checkPromise(latencyMillis < 5_000, "latencyMillis=" + latencyMillis);
     }
 
-    private void verifyListLatencyAtMost(long maxLatencyMillis) {
-        for (int seed = 1; seed <= LIST_OVERLOAD_SEED_COUNT; seed++) {
+    private void verifyListLatencyAtMost(long maxLatencyMillis, int seedCount) {
+        for (int seed = 1; seed <= seedCount; seed++) {
             run = new ScriptedRun(seed, createPlan());
             long latencyMillis = overloadFullBookWithLists().measureMaxLatencyMillis(500 * MILLISECOND);
             checkPromise(latencyMillis <= maxLatencyMillis, "seed=" + seed + ", latencyMillis=" + latencyMillis);
