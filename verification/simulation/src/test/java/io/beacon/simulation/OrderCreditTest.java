@@ -17,18 +17,24 @@ import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 
 /** The order credits and the restart of a partition without free pages. */
 class OrderCreditTest {
     private static final int PAIR_COUNT = 16;
     private static final int BURST_ORDER_COUNT = 500;
 
-    private final ScriptedRun run = new ScriptedRun(1, createPlan());
+    /** Marks a test that needs a first order to take 128 KiB, as it does before the upgrade is finalized. */
+    private static final String WHOLE_PAGES = "whole-pages";
+
+    private ScriptedRun run;
     private int commandCount;
 
     @BeforeEach
-    void limitMemory() {
+    void startCluster(TestInfo test) {
+        run = new ScriptedRun(1, createPlan(test.getTags().contains(WHOLE_PAGES) ? Catalog.LAYOUT_VERSION : 0));
         for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
             run.world.getHost(partition.host()).setDirectMemoryLimitBytes(6 << 20);
             run.cluster.getProcess(partition).kill();
@@ -62,6 +68,7 @@ class OrderCreditTest {
     }
 
     @Test
+    @Tag(WHOLE_PAGES)
     void shouldAcceptOrdersThatReuseTheRecordsOfAnEmptiedBook() {
         Member owner = run.cluster.findOwner(PAIR_ID);
         int firstOrderCount = fillBook(PAIR_ID);
@@ -91,6 +98,7 @@ class OrderCreditTest {
     }
 
     @Test
+    @Tag(WHOLE_PAGES)
     void shouldAcceptAnOrderOnABookWithoutPagesOnceThePolicyHasMovedAPair() {
         for (int pairId = 1; pairId < PAIR_COUNT; pairId++) {
             fillBook(pairId);
@@ -104,6 +112,7 @@ class OrderCreditTest {
     }
 
     @Test
+    @Tag(WHOLE_PAGES)
     void shouldRefuseAMigrationIntoTheTargetsReserve() {
         long limitBytes = 3 << 20;
         run.world.getHost(run.target.host()).setDirectMemoryLimitBytes(limitBytes);
@@ -118,6 +127,15 @@ class OrderCreditTest {
 
         long maxBytes = MemoryBudget.divideLimit(limitBytes).computeReserveLimitBytes(0, 0);
         assertThat(migratedBytes).isBetween(maxBytes * 9 / 10, maxBytes);
+    }
+
+    @Test
+    void shouldAcceptTheFirstOrderOfABookAfterTheOthersHaveReachedTheirLimits() {
+        for (int pairId = 1; pairId < PAIR_COUNT; pairId++) {
+            fillBook(pairId);
+        }
+
+        assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).isTrue();
     }
 
     /** Returns the pair's size, or 0 if the target has refused it. */
@@ -160,12 +178,12 @@ class OrderCreditTest {
         return run.trader.getRefusalCount() == refusalCount;
     }
 
-    private static ClusterPlan createPlan() {
+    private static ClusterPlan createPlan(long catalogVersion) {
         Catalog fixed = ClusterPlan.createFixed().catalog();
         List<PairDefinition> pairs = new ArrayList<>(fixed.pairs());
         for (int pairId = 2; pairId <= PAIR_COUNT; pairId++) {
             pairs.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0));
         }
-        return TestPlans.createPlan(new Catalog(0, fixed.members(), pairs, 1, List.of(), List.of()), "{}");
+        return TestPlans.createPlan(new Catalog(catalogVersion, fixed.members(), pairs, 1, List.of(), List.of()), "{}");
     }
 }
