@@ -41,6 +41,11 @@ record Command(
             ackEnums &= isScoped ? ENTRY_TYPE_MASK | SIDE_MASK : ENTRY_TYPE_MASK;
         }
         long ackRelatedId = ack.relatedId();
+        if (isAccepted && ack.entryType() == EntryType.QUERY_FUNDS) {
+            // The ack has the allowance in these fields. A query by position ignores its relatedId.
+            long queriedId = clientOrderId == 0 ? ackRelatedId : relatedId;
+            return new Command(ack.requestSequence(), ackPairId, ackEnums, clientOrderId, price, quantity, queriedId);
+        }
         if (isScoped && ackRelatedId == 0) {
             // A rejected entry has no orderId if the gateway submitted it before the order's ack.
             ackRelatedId = isAccepted ? ack.orderId() : relatedId;

@@ -107,6 +107,10 @@ final class ReplayChecker implements OutcomeListener {
             // This is the order's side. An accepted entry has the same effect with and without one.
             entry.putByte(OutcomeEncoder.sideEncodingOffset(), (byte) Side.NONE.value());
         }
+        if (head.outcomeType() == OutcomeType.ACCEPTED && head.entryType() == EntryType.QUERY_FUNDS) {
+            // The ack names the account in relatedId, also if the entry gave a position.
+            entry.putLong(OutcomeEncoder.clientOrderIdEncodingOffset(), 0);
+        }
         if (head.outcomeType() == OutcomeType.SESSION_SUPERSEDED && head.reason() == OutcomeReason.NONE) {
             // This head hides its entry. Any generation below the session's has the same effect, so use generation 0.
             // With the reason DISCONNECTED, the head has the generation of its entry, and any counter has the same

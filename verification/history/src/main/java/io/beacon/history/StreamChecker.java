@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** Reads one pair's stream once. It checks gaps and redeliveries, and passes outcomes to the epoch and chain checkers. */
+/** Reads one pair's stream once. It checks gaps and redeliveries, and passes outcomes to the other checkers. */
 final class StreamChecker {
     final Findings findings = new Findings();
     /** Segments that differ from the stream, for {@link SegmentDiagnosis}. */
@@ -23,6 +23,7 @@ final class StreamChecker {
     private final Map<Integer, RecordedSession> sessions;
     private final StreamExtent extent;
     private final EpochChecker epochChecker;
+    private final FundsChecker fundsChecker;
     private final Int2ObjectHashMap<ChainChecker> chainsBySessionId = new Int2ObjectHashMap<>();
     private long lastSequence;
 
@@ -39,6 +40,7 @@ final class StreamChecker {
         this.deliveries = deliveries;
         this.sessions = sessions;
         epochChecker = new EpochChecker(pairId, findings);
+        fundsChecker = new FundsChecker(pairId, findings.violations);
     }
 
     StreamChecker checkStream() {
@@ -124,6 +126,7 @@ final class StreamChecker {
             findings.addCount(Counter.TRADES, 1);
         }
         epochChecker.checkOutcome(outcome);
+        fundsChecker.checkOutcome(outcome);
         if (OutcomeTraits.isInChain(outcome)) {
             getChain(outcome.sessionId()).checkOutcome(outcome);
         } else if (outcome.entryType() == EntryType.SESSION_FENCE && outcome.outcomeType() == OutcomeType.CONTROL) {

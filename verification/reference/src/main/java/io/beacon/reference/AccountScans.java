@@ -78,12 +78,12 @@ final class AccountScans {
         requestScan(requester.accountId);
     }
 
-    void cancelDelistedOrders() {
+    void cancelAllOrders(OutcomeReason reason) {
         while (book.getOrderCount() > 0 && tryConsumeStep()) {
             Order order = Objects.requireNonNull(
                     book.findBestOrder(book.findBestOrder(Side.BUY) == null ? Side.SELL : Side.BUY));
             if (!publishPendingReports(order)) {
-                order.cancelReason = OutcomeReason.PAIR_DELISTED;
+                order.cancelReason = reason;
                 order.cancelEntryType = entryType;
                 publishPendingReports(order);
             }

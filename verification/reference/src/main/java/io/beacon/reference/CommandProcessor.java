@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class CommandProcessor {
     private final EntryDecoder entry;
     private final OrderBook book;
+    private final Allowances allowances;
+    private final FundsCommands funds;
     private final AccountScans scans;
     private final OrderExecutor executor;
     private final OutcomePublisher publisher;
@@ -31,11 +33,19 @@ final class CommandProcessor {
 
     private TradingStatus tradingStatus = TradingStatus.OPEN;
 
-    CommandProcessor(EntryDecoder entry, OrderBook book, AccountScans scans, OutcomePublisher publisher) {
+    CommandProcessor(
+            EntryDecoder entry,
+            OrderBook book,
+            Allowances allowances,
+            FundsCommands funds,
+            AccountScans scans,
+            OutcomePublisher publisher) {
         this.entry = entry;
         this.book = book;
+        this.allowances = allowances;
+        this.funds = funds;
         this.scans = scans;
-        executor = new OrderExecutor(book, scans, publisher, this::recordTrade);
+        executor = new OrderExecutor(book, allowances, scans, publisher, this::recordTrade);
         this.publisher = publisher;
     }
 
@@ -77,6 +87,10 @@ final class CommandProcessor {
         return tradingStatus == TradingStatus.DELISTED;
     }
 
+    TradingStatus getTradingStatus() {
+        return tradingStatus;
+    }
+
     void setTradingStatus(TradingStatus tradingStatus) {
         this.tradingStatus = tradingStatus;
     }
@@ -84,6 +98,7 @@ final class CommandProcessor {
     void applyCommand(long entrySequence, Session session) {
         if (scans.hasQueuedScans() && checkAccess(session) == OutcomeReason.NONE) {
             publishPrecedingReports(session.accountId, Objects.requireNonNull(limits));
+            releaseCancelledReservations(session.accountId);
         }
         OutcomeReason reason = tryCommand(entrySequence, session);
         if (reason != OutcomeReason.NONE) {
@@ -114,6 +129,23 @@ final class CommandProcessor {
         } else if (entry.entryType() == EntryType.LIST_ORDERS && entry.clientOrderId() == 0) {
             while (scans.isScanning(accountId)
                     && tryTakeStep(book.getAccountOrderCount(accountId) <= AccountScans.MAX_STEPS_PER_ENTRY)) {
+                scans.advanceScan(accountId);
+            }
+        }
+    }
+
+    /** Item 6 of the preceding reports, which is in docs/funds.md. */
+    private void releaseCancelledReservations(int accountId) {
+        Order order = book.findOrder(accountId, entry.clientOrderId());
+        Side side =
+                switch (entry.entryType()) {
+                    case NEW_ORDER -> entry.side();
+                    case REPLACE -> order == null ? Side.NONE : order.side;
+                    default -> Side.NONE;
+                };
+        if (allowances.isCheckEnabled() && (side == Side.BUY || side == Side.SELL)) {
+            while (scans.isScanning(accountId)
+                    && !allowances.coversEntry(accountId, side, entry.price(), entry.quantity())) {
                 scans.advanceScan(accountId);
             }
         }
@@ -166,9 +198,13 @@ final class CommandProcessor {
         if (tradingStatus == TradingStatus.HALTED && entryType != EntryType.LIST_ORDERS) {
             return OutcomeReason.PAIR_HALTED;
         }
-        if (tradingStatus == TradingStatus.CANCEL_ONLY
-                && (entryType == EntryType.NEW_ORDER || entryType == EntryType.REPLACE)) {
-            return OutcomeReason.PAIR_CANCEL_ONLY;
+        if (entryType == EntryType.NEW_ORDER || entryType == EntryType.REPLACE) {
+            if (tradingStatus == TradingStatus.CANCEL_ONLY || book.hasUnfundedOrders()) {
+                return OutcomeReason.PAIR_CANCEL_ONLY;
+            }
+            if (!funds.isReconciled()) {
+                return OutcomeReason.FUNDS_NOT_RECONCILED;
+            }
         }
         return switch (entryType) {
             case NEW_ORDER -> tryNewOrder(entrySequence, session, limits);
@@ -185,12 +221,14 @@ final class CommandProcessor {
         order.clientOrderId = entry.clientOrderId();
         order.price = entry.price();
         order.quantity = entry.quantity();
+        order.remainingQuoteAmount = entry.relatedId();
+        order.funded = allowances.isCheckEnabled();
         OutcomeReason reason = checkNewOrder(order, pairLimits);
         if (reason == OutcomeReason.NONE) {
             Placement placement = executor.getAckPlacement(order);
             publisher.beginOrderAck(order, placement);
             publisher.publishInChain(session);
-            executor.executeOrder(order, placement);
+            executor.executeOrder(order, placement, rules.quantityIncrement());
         }
         return reason;
     }
@@ -200,6 +238,7 @@ final class CommandProcessor {
             return OutcomeReason.INVALID_SIDE;
         }
         if (order.orderType == OrderType.NONE
+                || (order.orderType == OrderType.QUOTE_MARKET && (rulesVersion < 4 || order.side == Side.SELL))
                 || order.orderType == OrderType.SBE_UNKNOWN
                 || order.orderType == OrderType.NULL_VAL) {
             return OutcomeReason.INVALID_ORDER_TYPE;
@@ -211,12 +250,15 @@ final class CommandProcessor {
         if (order.clientOrderId <= 0) {
             return OutcomeReason.INVALID_CLIENT_ORDER_ID;
         }
-        OutcomeReason reason = pairLimits.checkPriceAndQuantity(order.orderType, order.price, order.quantity, rules);
+        OutcomeReason reason = checkAmounts(order, pairLimits);
         if (reason != OutcomeReason.NONE) {
             return reason;
         }
         if (book.findOrder(order.session.accountId, order.clientOrderId) != null) {
             return OutcomeReason.DUPLICATE_CLIENT_ORDER_ID;
+        }
+        if (!allowances.hasSufficientFunds(order, entry.price(), entry.quantity())) {
+            return OutcomeReason.INSUFFICIENT_FUNDS;
         }
         if (order.canRest()
                 && book.getAccountOrderCount(order.session.accountId) >= pairLimits.maxAccountOrderCount()) {
@@ -226,6 +268,11 @@ final class CommandProcessor {
             return OutcomeReason.BOOK_FULL;
         }
         return checkCrossing(order, order.price);
+    }
+
+    private OutcomeReason checkAmounts(Order order, PairLimits pairLimits) {
+        OutcomeReason reason = pairLimits.checkPriceAndQuantity(order, entry.price(), entry.quantity(), rules);
+        return reason == OutcomeReason.NONE ? allowances.checkNotional(order, entry.price(), entry.quantity()) : reason;
     }
 
     /** Also fixes the order's band limit. */
@@ -312,7 +359,7 @@ final class CommandProcessor {
             publisher.publishInChain(order.session);
         }
         if (!keepsPriority) {
-            executor.executeOrder(order, placement);
+            executor.executeOrder(order, placement, rules.quantityIncrement());
         }
         return OutcomeReason.NONE;
     }
@@ -324,8 +371,7 @@ final class CommandProcessor {
         if (newClientOrderId < 0 || entersFixRange) {
             return OutcomeReason.INVALID_CLIENT_ORDER_ID;
         }
-        OutcomeReason reason =
-                pairLimits.checkPriceAndQuantity(order.orderType, entry.price(), entry.quantity(), rules);
+        OutcomeReason reason = checkAmounts(order, pairLimits);
         if (reason != OutcomeReason.NONE) {
             return reason;
         }
@@ -335,6 +381,9 @@ final class CommandProcessor {
         if (newClientOrderId != order.clientOrderId
                 && book.findOrder(order.session.accountId, newClientOrderId) != null) {
             return OutcomeReason.DUPLICATE_CLIENT_ORDER_ID;
+        }
+        if (!allowances.hasSufficientFunds(order, entry.price(), entry.quantity())) {
+            return OutcomeReason.INSUFFICIENT_FUNDS;
         }
         return checkCrossing(order, entry.price());
     }

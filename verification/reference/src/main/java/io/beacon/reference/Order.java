@@ -19,6 +19,13 @@ final class Order {
     long quantity;
     long filledQuantity;
 
+    /** Whether it was placed with the funds check on. */
+    boolean funded;
+
+    long reservedAmount;
+    /** The budget of a QUOTE_MARKET order. */
+    long remainingQuoteAmount;
+
     /** The worst price at which it may trade as an incoming order. */
     long bandLimit;
     /** Increases each time that an order enters the book. */
@@ -60,6 +67,10 @@ final class Order {
 
     boolean isWithinBand(long makerPrice) {
         return side == Side.BUY ? makerPrice <= bandLimit : makerPrice >= bandLimit;
+    }
+
+    boolean isMarketOrder() {
+        return orderType == OrderType.MARKET || orderType == OrderType.QUOTE_MARKET;
     }
 
     boolean canRest() {

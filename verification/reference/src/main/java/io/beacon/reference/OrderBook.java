@@ -1,6 +1,5 @@
 package io.beacon.reference;
 
-import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
@@ -23,11 +22,17 @@ final class OrderBook {
     /** accountId to clientOrderId to order. */
     private final Int2ObjectHashMap<Long2ObjectHashMap<Order>> ordersByAccount = new Int2ObjectHashMap<>();
 
+    private final Allowances allowances;
     private long insertionCount;
+    private long unfundedOrderCount;
     private long orderCount;
     private long lastTradePrice;
     /** The quantity of all orders ever added, up to Long.MAX_VALUE. It spares the visit for a larger fill-or-kill order. */
     private long addedQuantity;
+
+    OrderBook(Allowances allowances) {
+        this.allowances = allowances;
+    }
 
     void addOrder(Order order) {
         order.insertionNumber = ++insertionCount;
@@ -36,6 +41,8 @@ final class OrderBook {
                 .addOrder(order);
         getAccountOrders(order.session.accountId).put(order.clientOrderId, order);
         orderCount++;
+        unfundedOrderCount += order.funded ? 0 : 1;
+        allowances.updateReservation(order);
         addedQuantity += Math.min(order.quantity, Long.MAX_VALUE - addedQuantity);
     }
 
@@ -48,6 +55,13 @@ final class OrderBook {
         }
         getAccountOrders(order.session.accountId).remove(order.clientOrderId);
         orderCount--;
+        unfundedOrderCount -= order.funded ? 0 : 1;
+        allowances.updateReservation(order);
+    }
+
+    /** Returns whether the funds check is on, and an order from before it still rests. */
+    boolean hasUnfundedOrders() {
+        return allowances.isCheckEnabled() && unfundedOrderCount > 0;
     }
 
     void changeClientOrderId(Order order, long clientOrderId) {
@@ -160,7 +174,7 @@ final class OrderBook {
     }
 
     private static boolean isWithinLimit(Order taker, long limitPrice, long makerPrice) {
-        if (taker.orderType == OrderType.MARKET) {
+        if (taker.isMarketOrder()) {
             return true;
         }
         return taker.side == Side.BUY ? makerPrice <= limitPrice : makerPrice >= limitPrice;

@@ -15,14 +15,21 @@ final class OrderExecutor {
     private static final int MAX_CHECKED_ORDER_COUNT = 4_096;
 
     private final OrderBook book;
+    private final Allowances allowances;
     private final AccountScans scans;
     private final OutcomePublisher publisher;
     private final TradeListener tradeListener;
 
-    OrderExecutor(OrderBook book, AccountScans scans, OutcomePublisher publisher, TradeListener tradeListener) {
+    OrderExecutor(
+            OrderBook book,
+            Allowances allowances,
+            AccountScans scans,
+            OutcomePublisher publisher,
+            TradeListener tradeListener) {
         this.tradeListener = tradeListener;
         this.scans = scans;
         this.book = book;
+        this.allowances = allowances;
         this.publisher = publisher;
     }
 
@@ -32,7 +39,7 @@ final class OrderExecutor {
     }
 
     /** Processes an order that is not in the book, after its ack. */
-    void executeOrder(Order taker, Placement ackPlacement) {
+    void executeOrder(Order taker, Placement ackPlacement, long quantityIncrement) {
         if (ackPlacement == Placement.RESTING) {
             book.addOrder(taker);
             return;
@@ -52,7 +59,17 @@ final class OrderExecutor {
                 return;
             }
             if (maker.session.accountId != taker.session.accountId) {
-                executeTrade(maker, taker);
+                long affordableQuantity = allowances.computeAffordableQuantity(taker, maker.price, quantityIncrement);
+                if (affordableQuantity == 0) {
+                    publisher.publishCancelled(
+                            taker,
+                            Placement.NONE,
+                            taker.orderType == OrderType.MARKET
+                                    ? OutcomeReason.INSUFFICIENT_FUNDS
+                                    : OutcomeReason.UNFILLED);
+                    return;
+                }
+                executeTrade(maker, taker, affordableQuantity);
                 continue;
             }
             if (taker.selfTradePrevention != SelfTradePrevention.CANCEL_TAKER) {
@@ -87,12 +104,13 @@ final class OrderExecutor {
         publisher.publishCancelled(order, Placement.RESTING, reason);
     }
 
-    private void executeTrade(Order maker, Order taker) {
-        long quantity = Math.min(maker.getRemainingQuantity(), taker.getRemainingQuantity());
+    private void executeTrade(Order maker, Order taker, long maxQuantity) {
+        long quantity = Math.min(maxQuantity, Math.min(maker.getRemainingQuantity(), taker.getRemainingQuantity()));
         book.recordTrade(maker.price);
         tradeListener.onTrade(maker.price, quantity);
         maker.filledQuantity += quantity;
         taker.filledQuantity += quantity;
+        allowances.settleTrade(maker, taker, quantity);
         if (maker.getRemainingQuantity() == 0) {
             book.removeOrder(maker);
         }

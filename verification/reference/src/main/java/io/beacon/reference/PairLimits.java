@@ -1,14 +1,13 @@
 package io.beacon.reference;
 
-import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeReason;
 
 /** The part of a PAIR_CONFIGURATION entry that affects outcomes. */
 record PairLimits(
         long maxPrice, long minQuantity, long maxQuantity, int maxAccountOrderCount, int maxRestingOrderCount) {
     /** Returns the reason of the first check that fails, or NONE. */
-    OutcomeReason checkPriceAndQuantity(OrderType orderType, long price, long quantity, TradingRules rules) {
-        boolean isPriceValid = orderType == OrderType.MARKET ? price == 0 : price >= 1 && price <= maxPrice;
+    OutcomeReason checkPriceAndQuantity(Order order, long price, long quantity, TradingRules rules) {
+        boolean isPriceValid = order.isMarketOrder() ? price == 0 : price >= 1 && price <= maxPrice;
         if (!isPriceValid) {
             return OutcomeReason.INVALID_PRICE;
         }

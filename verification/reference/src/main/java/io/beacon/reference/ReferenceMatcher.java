@@ -6,6 +6,8 @@ import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.ConfigurationEntryDecoder;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.EpochEntryDecoder;
+import io.beacon.protocol.codec.FundsRulesEntryDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RulesEntryDecoder;
@@ -17,15 +19,17 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * A direct transcription of docs/matching-rules.md for one pair, on library collections. It is the oracle for the
+ * A direct transcription of docs/matching-rules.md and docs/funds.md for one pair, on library collections. It is the oracle for the
  * production matcher and must share no code with it. Not thread safe.
  */
 public final class ReferenceMatcher {
     private final EntryDecoder entry = new EntryDecoder();
-    private final OrderBook book = new OrderBook();
+    private final Allowances allowances = new Allowances();
+    private final OrderBook book = new OrderBook(allowances);
     private final OutcomePublisher publisher = new OutcomePublisher(entry);
     private final AccountScans scans = new AccountScans(book, publisher);
-    private final CommandProcessor commands = new CommandProcessor(entry, book, scans, publisher);
+    private final FundsCommands funds = new FundsCommands(entry, allowances, scans, publisher);
+    private final CommandProcessor commands = new CommandProcessor(entry, book, allowances, funds, scans, publisher);
     private final SessionRegistry registry = new SessionRegistry(entry, publisher);
     private final Int2ObjectHashMap<Session> sessionsById = new Int2ObjectHashMap<>();
     /** In the order in which the pair first saw them. */
@@ -59,7 +63,10 @@ public final class ReferenceMatcher {
             case SESSION_FENCE -> applySessionFence();
             case SESSION_END -> applySessionEnd();
             case GATEWAY_LOST -> applyGatewayLost();
-            case EPOCH_START, SEAL -> publisher.publishControl(OutcomeReason.NONE);
+            case GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS, RECONCILE_FUNDS -> applyFundsCommand(entrySequence);
+            case FUNDS_RULES -> applyFundsRules(new FundsRulesEntryDecoder().wrap(buffer, offset));
+            case EPOCH_START -> applyEpochStart(new EpochEntryDecoder().wrap(buffer, offset));
+            case SEAL -> publisher.publishControl(OutcomeReason.NONE);
             case PAIR_CONFIGURATION -> applyConfiguration(new ConfigurationEntryDecoder().wrap(buffer, offset));
             case TRADING_STATUS ->
                 applyTradingStatus(new StatusEntryDecoder().wrap(buffer, offset).tradingStatus());
@@ -68,8 +75,7 @@ public final class ReferenceMatcher {
             case REVOKE_SESSION -> applyRevokeSession();
             case CONTINUE_SCANS -> applyContinueScans();
             case DISABLE_SESSION, ENABLE_SESSION, ACCESS_REVISION -> applyAccessEntry();
-            case GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS, RECONCILE_FUNDS, FUNDS_RULES, SBE_UNKNOWN, NULL_VAL ->
-                publisher.publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
+            case SBE_UNKNOWN, NULL_VAL -> publisher.publishControl(OutcomeReason.INVALID_ENTRY_TYPE);
         }
         if (getOutcomeSequence() > previousOutcomeSequence) {
             timestamps = timestamps.addTimestamp(entry.timestampNanos());
@@ -90,6 +96,25 @@ public final class ReferenceMatcher {
         if (admitRequest(session)) {
             commands.applyCommand(entrySequence, session);
         }
+    }
+
+    private void applyFundsCommand(long entrySequence) {
+        Session session = getOrCreateSession();
+        if (admitRequest(session)) {
+            funds.applyCommand(entrySequence, session, commands.getTradingStatus());
+        }
+    }
+
+    private void applyFundsRules(FundsRulesEntryDecoder rules) {
+        publisher.publishControl(rulesVersion < 4 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
+        if (rulesVersion >= 4) {
+            allowances.applyRules(rules);
+        }
+    }
+
+    private void applyEpochStart(EpochEntryDecoder epochStart) {
+        publisher.publishControl(OutcomeReason.NONE);
+        funds.onEpochStart(epochStart);
     }
 
     private Session getOrCreateSession() {
@@ -168,7 +193,9 @@ public final class ReferenceMatcher {
         publisher.publishControl(rulesVersion < 2 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
         if (rulesVersion >= 2) {
             if (commands.isDelisted()) {
-                scans.cancelDelistedOrders();
+                scans.cancelAllOrders(OutcomeReason.PAIR_DELISTED);
+            } else if (book.hasUnfundedOrders()) {
+                scans.cancelAllOrders(OutcomeReason.INSUFFICIENT_FUNDS);
             }
             scans.continueScans();
         }
