@@ -11,5 +11,9 @@
 - **Fix:** `InitialSnapshot` replays the log first, and rewrites `snapshot.0` only if the zxids are consecutive and the
   digests match. Otherwise the member does not start, and the operator [empties it](../../docs/runbooks.md#zookeeper-member-does-not-start).
   Emptying it automatically would let it vote without data.
-- **Limit:** A gap at the end of an epoch goes undetected if it leaves the tree unchanged, as a session's creation does.
+- **A gap at the end of the log** passed those checks, because no later digest reveals it. The member then voted in the newest epoch
+  without that epoch's writes. `InitialSnapshot` now also refuses if a snapshot's name has a higher zxid than the log.
+  Test: `shouldRefuseToStartWithoutSnapshotIfNoTransactionFollowsTheGap`.
+- **Limit:** A gap at the end of an epoch goes undetected if it leaves the tree unchanged, as a session's creation does. No record
+  differs then. ZooKeeper holds no copy of the catalog log, so no gap can change a key, a revocation or a pair.
 - **Test:** `EmbeddedZooKeeperTest.shouldRefuseToStartWithoutSnapshotIfTransactionLogHasGap`.

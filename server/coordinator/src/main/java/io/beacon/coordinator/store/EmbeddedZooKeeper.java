@@ -39,7 +39,8 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         Thread thread = new Thread(
                 () -> {
                     try {
-                        task.runServer();
+                        InitialSnapshot.restoreSnapshot(config);
+task.runServer();
                         termination.complete(null);
                     } catch (Exception e) {
                         termination.completeExceptionally(e);
@@ -76,7 +77,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         } catch (QuorumPeerConfig.ConfigException e) {
             throw new IOException("invalid ZooKeeper configuration: member=" + self.getName(), e);
         }
-        InitialSnapshot.restoreSnapshot(config);
+        
         if (config.isDistributed()) {
             QuorumPeerMain peer = new QuorumPeerMain();
             return new EmbeddedZooKeeper(config, () -> peer.runFromConfig(config), peer::close);

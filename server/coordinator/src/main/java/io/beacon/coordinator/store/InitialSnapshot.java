@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
+import java.util.stream.Stream;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog.FileTxnIterator;
@@ -22,11 +23,11 @@ import org.slf4j.LoggerFactory;
  * it can be written again if the log holds every transaction since.
  */
 final class InitialSnapshot {
-    private static final Logger LOG = LoggerFactory.getLogger(InitialSnapshot.class);
+    
 
     private InitialSnapshot() {}
 
-    /** Rewrites snapshot.0 if no snapshot is valid and the transaction log has no gap. */
+    /** Rewrites snapshot.0 if no snapshot is valid, and throws if the transaction log has a gap then. */
     static void restoreSnapshot(QuorumPeerConfig config) throws IOException {
         Path directory = config.getDataDir().toPath().resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION);
         Path snapshot = directory.resolve(Util.makeSnapshotName(0));
@@ -35,8 +36,8 @@ final class InitialSnapshot {
             return;
         }
         if (config.isDistributed() && hasLogGap(directory)) {
-            LOG.error("no snapshot is valid, and the transaction log has a gap: directory={}", directory);
-            return;
+            // ZooKeeper itself would start with an empty tree if the log is empty.
+throw new IOException("No snapshot found that is valid, and the transaction log has a gap: directory=" + directory);
         }
         // ZooKeeper's own write deletes the previous file if the disk is full.
         Path temporary = directory.resolve("initial-snapshot.tmp");
@@ -54,7 +55,8 @@ final class InitialSnapshot {
 
     /**
      * A follower does not log the transactions that it receives in the leader's snapshot. The zxids show a gap within an
-     * epoch, and the tree digests show missing writes at the end of one.
+     * epoch, and the tree digests show missing writes at the end of one. A gap at the end of the log precedes a
+     * snapshot, whose name has its zxid.
      */
     private static boolean hasLogGap(Path directory) throws IOException {
         DataTree tree = new DataTree();
@@ -71,6 +73,10 @@ final class InitialSnapshot {
                 }
             }
         }
-        return false;
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.anyMatch(
+                    file -> Util.getZxidFromName(file.getFileName().toString(), FileSnap.SNAPSHOT_FILE_PREFIX)
+                            > tree.lastProcessedZxid);
+        }
     }
 }

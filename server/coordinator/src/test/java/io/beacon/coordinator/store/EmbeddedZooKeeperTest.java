@@ -21,6 +21,7 @@ import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryForever;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,20 @@ class EmbeddedZooKeeperTest {
             }
         }
         createNode(2, "/beacon/second");
+        assertRefusalWithoutSnapshots();
+    }
+
+    @Test
+    void shouldRefuseToStartWithoutSnapshotIfNoTransactionFollowsTheGap() throws Exception {
+        startMember(0);
+        startMember(1);
+        createNode(0, "/beacon/first");
+        startMember(2);
+        waitUntilSynchronized(2);
+        assertRefusalWithoutSnapshots();
+    }
+
+    private void assertRefusalWithoutSnapshots() throws IOException {
         stopMembers();
         truncateSnapshots(2);
 
