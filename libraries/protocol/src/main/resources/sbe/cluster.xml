@@ -403,6 +403,8 @@
     <field name="availableBytes" id="31" type="int64"/>
     <!-- The same after dropping all standbys, which yield to an incoming owner. -->
     <field name="ownerAvailableBytes" id="90" type="int64"/>
+    <!-- The highest generation of journal disks that it had read from when a leader last had no restore to record. -->
+    <field name="confirmedDiskGeneration" id="120" type="int64"/>
     <group name="pairs" id="5">
       <field name="pairId" id="6" type="int32"/>
       <field name="role" id="7" type="PairRole"/>
@@ -508,6 +510,8 @@
     <field name="requiredTimestampNanos" id="8" type="int64"/>
     <!-- Whether an operator has ever accepted a loss of that group. Its replicas may not have been told yet. -->
     <field name="lossAccepted" id="20" type="BooleanType"/>
+    <!-- No takeover appends to disks of a higher generation, whose restore a leader may not have recorded yet. -->
+    <field name="maxDiskGeneration" id="21" type="int64"/>
   </sbe:message>
 
   <!-- Coordinator to partition: keep a standby. A migration's source keeps its book after the handoff.

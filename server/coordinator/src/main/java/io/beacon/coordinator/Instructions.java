@@ -34,12 +34,14 @@ public final class Instructions {
 
     private final MessageBuffer message = new MessageBuffer();
 
-    public void sendTakeOver(PartitionView partition, PairView pair, JournalLosses losses, long validityNanos) {
+    public void sendTakeOver(
+            PartitionView partition, PairView pair, JournalLosses losses, long maxDiskGeneration, long validityNanos) {
         JournalLosses.LogEntry required = losses.getNewestGroupEntry(pair);
         message.beginMessage(new TakeOverPairEncoder())
                 .pairId(pair.getId())
                 .lossAccepted(
                         losses.hasAcceptance(pair.definition.journalGroup()) ? BooleanType.TRUE : BooleanType.FALSE)
+                .maxDiskGeneration(maxDiskGeneration)
                 .requiredLogId(required.logId())
                 .requiredSequence(required.entry().sequence())
                 .requiredTimestampNanos(required.entry().timestampNanos())

@@ -92,7 +92,7 @@ public final class Leader {
             return;
         }
         newestEntries.removeAcceptedEntries();
-        ownership.reconcileOwners(pair -> !newestEntries.isAwaitingVerification(pair));
+        ownership.reconcileOwners(pair -> !newestEntries.isAwaitingVerification(pair), Long.MAX_VALUE);
         migrations.reconcileMigrations();
         tradingStatuses.advanceChanges();
         pairSettings.advanceChanges();

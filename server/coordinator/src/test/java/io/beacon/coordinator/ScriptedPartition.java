@@ -180,6 +180,7 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
                 .busyNanos(busyNanos)
                 .availableBytes(getAvailableBytes())
                 .ownerAvailableBytes(getOwnerAvailableBytes())
+                .confirmedDiskGeneration(0)
                 .pairsCount(copies.size());
         for (var entry : copies.entrySet()) {
             ScriptedCluster.PairLog log = cluster.getLog(entry.getKey());

@@ -49,7 +49,12 @@ final class CoordinatorRequests {
                         DisconnectedGateways.decodePayload(buffer, offset, length));
             case CommittedEntryDecoder.TEMPLATE_ID -> {
                 CommittedEntryDecoder entry = Messages.wrapMessage(new CommittedEntryDecoder(), buffer, offset);
-                requireEntry(entry.pairId(), entry.pairId(), new EntryMark(entry.sequence(), entry.timestampNanos()));
+                // Only a leader sends it, so it also ends the limit of an acting leader's order.
+                requireDisks(
+                        entry.pairId(),
+                        entry.pairId(),
+                        new EntryMark(entry.sequence(), entry.timestampNanos()),
+                        Long.MAX_VALUE);
             }
             case FollowPairDecoder.TEMPLATE_ID ->
                 followPair(Messages.wrapMessage(new FollowPairDecoder(), buffer, offset));
@@ -95,10 +100,11 @@ final class CoordinatorRequests {
         }
         PairLifecycle pair = pairs.findOrAddPair(request.pairId());
         if (pair != null) {
-            requireEntry(
+            requireDisks(
                     request.pairId(),
                     request.requiredLogId(),
-                    new EntryMark(request.requiredSequence(), request.requiredTimestampNanos()));
+                    new EntryMark(request.requiredSequence(), request.requiredTimestampNanos()),
+                    request.maxDiskGeneration());
             PairDefinition definition = request.lossAccepted() == BooleanType.TRUE
                     ? context.getCatalog().findPair(request.pairId())
                     : null;
@@ -114,12 +120,13 @@ final class CoordinatorRequests {
     }
 
     /** Applies to the journal group of pairId. */
-    private void requireEntry(int pairId, int logId, EntryMark entry) {
+    private void requireDisks(int pairId, int logId, EntryMark entry, long maxDiskGeneration) {
         PairDefinition definition = context.getCatalog().findPair(pairId);
         if (definition == null) {
             return;
         }
         JournalClient journal = context.getJournal(definition);
+        journal.setMaxDiskGeneration(maxDiskGeneration);
         Runnable onAccepted = () -> journal.setRequiredEntry(RequiredEntry.NONE);
         journal.setRequiredEntry(new RequiredEntry(
                 logId, entry.sequence(), () -> context.getLosses().reportLoss(logId, entry, "a takeover", onAccepted)));

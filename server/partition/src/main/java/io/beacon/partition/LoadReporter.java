@@ -26,6 +26,7 @@ final class LoadReporter {
     private long loopBusyNanos;
     private long matcherBusyNanos;
     private long reportedBusyNanos;
+    private long confirmedDiskGeneration;
 
     LoadReporter(PartitionContext context, PairTable pairs, PageAccounting pages, MatcherStage matcher) {
         this.context = context;
@@ -45,6 +46,11 @@ final class LoadReporter {
         }
     }
 
+    /** Call when the leader confirms this partition's catalog, which it does only after it has recorded any restore. */
+    void confirmDiskGeneration() {
+        confirmedDiskGeneration = Math.max(confirmedDiskGeneration, context.getDiskGeneration());
+    }
+
     void broadcastLoad() {
         PartitionLoadEncoder.PairsEncoder rows = context.beginMessage(encoder)
                 .partitionId(context.getPartitionId())
@@ -53,6 +59,7 @@ final class LoadReporter {
                 .busyNanos(updateBusyNanos())
                 .availableBytes(Math.max(0, pages.getAvailableBytes()))
                 .ownerAvailableBytes(pages.getOwnerAvailableBytes())
+                .confirmedDiskGeneration(confirmedDiskGeneration)
                 .pairsCount(pairs.getPairs().size());
         for (PairLifecycle lifecycle : pairs.getPairs()) {
             HostedPair pair = lifecycle.getState();

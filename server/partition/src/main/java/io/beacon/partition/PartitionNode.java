@@ -163,6 +163,11 @@ public final class PartitionNode {
         }
 
         @Override
+        public void onLeaderHeartbeat() {
+            loadReporter.confirmDiskGeneration();
+        }
+
+        @Override
         public void onHeartbeat() {
             reportToCoordinators();
         }

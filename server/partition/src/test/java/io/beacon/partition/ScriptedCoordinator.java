@@ -127,6 +127,7 @@ final class ScriptedCoordinator implements ConnectionHandler {
                 .requiredLogId(PAIR_ID)
                 .requiredSequence(requiredSequence)
                 .expiryMonotonicNanos(Long.MAX_VALUE)
+                .maxDiskGeneration(Long.MAX_VALUE)
                 .observedEpoch(observedEpoch);
         connections[partitionId].send(message.getBuffer(), message.getLength());
     }

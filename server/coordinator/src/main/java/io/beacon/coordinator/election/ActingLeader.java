@@ -78,8 +78,11 @@ public final class ActingLeader {
                     new Placements(context, store, Map.of(), store, Map.of()));
         }
         Map<Integer, Boolean> inUseByGroup = new HashMap<>();
-        ownership.reconcileOwners(pair -> pair.lastOwner != null
-                || inUseByGroup.computeIfAbsent(pair.definition.journalGroup(), this::isGroupInUse));
+        // An owner on restored disks would accept revoked keys until a leader has suspended the logins.
+        ownership.reconcileOwners(
+                pair -> pair.lastOwner != null
+                        || inUseByGroup.computeIfAbsent(pair.definition.journalGroup(), this::isGroupInUse),
+                context.view.confirmedDiskGeneration);
     }
 
     /**

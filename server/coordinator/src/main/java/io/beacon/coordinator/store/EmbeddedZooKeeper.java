@@ -40,7 +40,7 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
                 () -> {
                     try {
                         InitialSnapshot.restoreSnapshot(config);
-task.runServer();
+                        task.runServer();
                         termination.complete(null);
                     } catch (Exception e) {
                         termination.completeExceptionally(e);
@@ -77,7 +77,7 @@ task.runServer();
         } catch (QuorumPeerConfig.ConfigException e) {
             throw new IOException("invalid ZooKeeper configuration: member=" + self.getName(), e);
         }
-        
+
         if (config.isDistributed()) {
             QuorumPeerMain peer = new QuorumPeerMain();
             return new EmbeddedZooKeeper(config, () -> peer.runFromConfig(config), peer::close);

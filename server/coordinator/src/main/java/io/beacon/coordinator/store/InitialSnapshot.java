@@ -14,8 +14,6 @@ import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.apache.zookeeper.txn.TxnHeader;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * ZooKeeper syncs its log but not its own snapshots, and does not start without a valid one. Until a second snapshot
@@ -23,7 +21,6 @@ import org.slf4j.LoggerFactory;
  * it can be written again if the log holds every transaction since.
  */
 final class InitialSnapshot {
-    
 
     private InitialSnapshot() {}
 
@@ -37,7 +34,8 @@ final class InitialSnapshot {
         }
         if (config.isDistributed() && hasLogGap(directory)) {
             // ZooKeeper itself would start with an empty tree if the log is empty.
-throw new IOException("No snapshot found that is valid, and the transaction log has a gap: directory=" + directory);
+            throw new IOException(
+                    "No snapshot found that is valid, and the transaction log has a gap: directory=" + directory);
         }
         // ZooKeeper's own write deletes the previous file if the disk is full.
         Path temporary = directory.resolve("initial-snapshot.tmp");

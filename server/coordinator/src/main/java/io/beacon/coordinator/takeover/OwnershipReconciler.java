@@ -89,6 +89,7 @@ public final class OwnershipReconciler {
 
     private @Nullable PlacementPlan lastResortPlan;
     private @Nullable MemoryReservations roundReservations;
+    private long maxDiskGeneration;
 
     public OwnershipReconciler(CoordinatorContext context, ControlState control, Placements placements) {
         this.context = context;
@@ -108,7 +109,9 @@ public final class OwnershipReconciler {
         return recoveries.containsKey(pair);
     }
 
-    public void reconcileOwners(Predicate<PairView> filter) {
+    /** No ordered takeover appends to journal disks whose generation exceeds maxDiskGeneration. */
+    public void reconcileOwners(Predicate<PairView> filter, long maxDiskGeneration) {
+        this.maxDiskGeneration = maxDiskGeneration;
         stalls.updateQuorums();
         optionalTakeovers.refundMovesOfFailedOwners();
         clusterStart.updateProgress();
@@ -349,7 +352,7 @@ public final class OwnershipReconciler {
         }
         // The validity counts from the target's last report, which may be one timeout old.
         long maxDelayNanos = context.failures.getTimeoutNanos() + target.pingResponses.getMeanResponseTimeNanos();
-        context.instructions.sendTakeOver(target, pair, context.losses, 2 * maxDelayNanos);
+        context.instructions.sendTakeOver(target, pair, context.losses, maxDiskGeneration, 2 * maxDelayNanos);
     }
 
     private String describeCause(PairView pair, @Nullable PairCopy stalledOwner) {

@@ -32,6 +32,9 @@ public final class ClusterView {
     /** The connection of each partition process's ProbeResponder. */
     public final Map<Long, Connection> respondersByIncarnation = new HashMap<>();
 
+    /** The highest generation of journal disks that a partition has used under a leader. */
+    public long confirmedDiskGeneration;
+
     private final PolicySettings settings;
     private final RunClock clock;
     private final Int2ObjectHashMap<NodeView> nodesByKey = new Int2ObjectHashMap<>();

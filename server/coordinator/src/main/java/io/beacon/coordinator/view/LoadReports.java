@@ -53,6 +53,7 @@ public final class LoadReports {
             PartitionLosses.recordLoss(view, partition);
         }
         partition.incarnation = report.incarnation();
+        view.confirmedDiskGeneration = Math.max(view.confirmedDiskGeneration, report.confirmedDiskGeneration());
         partition.availableBytes = Math.max(0, report.availableBytes());
         long ownerAvailableBytes = report.ownerAvailableBytes();
         partition.ownerAvailableBytes = Math.max(0, ownerAvailableBytes);

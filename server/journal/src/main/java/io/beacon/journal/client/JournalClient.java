@@ -198,7 +198,17 @@ public final class JournalClient implements EntrySource {
 
     /** Returns whether a connected replica has reported, in response to a read, a restore or an accepted loss of the group. */
     public boolean mayHaveDiscardedEntries() {
-        return readers.hasRaisedGeneration();
+        return getDiskGeneration() > 0;
+    }
+
+    /** Returns the highest disk generation that a connected replica has reported in response to a read. */
+    public long getDiskGeneration() {
+        return readers.getDiskGeneration();
+    }
+
+    /** A takeover waits while the group's disks have a generation above maxDiskGeneration. */
+    public void setMaxDiskGeneration(long maxDiskGeneration) {
+        writers.maxDiskGeneration = maxDiskGeneration;
     }
 
     /** The listener runs whenever a connection to a replica opens. */

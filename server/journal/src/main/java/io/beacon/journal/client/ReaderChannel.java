@@ -135,8 +135,11 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
         reconnectListeners.add(listener);
     }
 
-    boolean hasRaisedGeneration() {
-        return Arrays.stream(reportedGenerations).flatMapToLong(Arrays::stream).anyMatch(generation -> generation > 0);
+    long getDiskGeneration() {
+        return Arrays.stream(reportedGenerations)
+                .flatMapToLong(Arrays::stream)
+                .max()
+                .orElse(0);
     }
 
     void removeReader(int readerId) {

@@ -164,6 +164,9 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
             long incarnationVector,
             long maxDiskGeneration,
             long requiredLogSequence) {
+        if (maxDiskGeneration > channel.maxDiskGeneration) {
+            return;
+        }
         listener.onDiskGeneration(maxDiskGeneration);
         grants[replicaIndex] = new Grant(end, incarnationVector, requiredLogSequence);
         for (int index = 0; index < grants.length; index++) {

@@ -115,6 +115,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     private int encodedLength;
 
     RequiredEntry requiredEntry = RequiredEntry.NONE;
+    long maxDiskGeneration = Long.MAX_VALUE;
 
     /** What the writers of pairs record in EPOCH_START. */
     HistoryBreak historyBreak = HistoryBreak.NONE;

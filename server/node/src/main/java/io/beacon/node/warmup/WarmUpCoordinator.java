@@ -49,6 +49,7 @@ final class WarmUpCoordinator implements ConnectionHandler {
                         .observedSequence(0)
                         .observedTimestampNanos(0)
                         .expiryMonotonicNanos(Long.MAX_VALUE)
+                        .maxDiskGeneration(0)
                         .pairId(pairId)
                         .observedEpoch(Epochs.NONE);
                 connection.send(message.getBuffer(), message.getLength());

@@ -130,6 +130,14 @@ public final class PartitionContext {
         return journals.get(pair.journalGroup());
     }
 
+    /** Returns the highest disk generation of any journal group that this partition reads from. */
+    public long getDiskGeneration() {
+        return journals.stream()
+                .mapToLong(JournalClient::getDiskGeneration)
+                .max()
+                .orElse(0);
+    }
+
     public AccessRules getAccessRules() {
         return accessRules;
     }
