@@ -9,6 +9,11 @@
   </parent>
   <artifactId>beacon-coordinator</artifactId>
   <description>Placement, failure detection, migration policy and the admin API.</description>
+  <properties>
+    <!-- One test JVM for every eight cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.beacon</groupId>

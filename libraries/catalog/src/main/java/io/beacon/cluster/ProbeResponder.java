@@ -1,5 +1,7 @@
 package io.beacon.cluster;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CoordinatorAddressDecoder;
@@ -12,13 +14,21 @@ import org.agrona.DirectBuffer;
 
 /**
  * Answers the coordinators' probes of a partition's process. It needs an environment that does nothing else, so that a
- * response shows that the process runs however long a round of the partition's event loop takes.
+ * response shows that the process runs however long a round of the partition's event loop takes. After a pause of the process, it
+ * responds without a request, so that the probes start before the gateways notice a delay.
  */
 public final class ProbeResponder implements ConnectionHandler {
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(8);
+    private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(5);
+
+    private final Environment environment;
     private final MessageBuffer response = new MessageBuffer();
     private final CoordinatorLinks links;
+    private final Runnable tickTask = this::onTick;
+    private long lastTickNanos;
 
     public ProbeResponder(Environment environment, int partitionId, long incarnation) {
+        this.environment = environment;
         response.beginMessage(new ProbeResponseEncoder())
                 .partitionId(partitionId)
                 .incarnation(incarnation);
@@ -27,6 +37,16 @@ public final class ProbeResponder implements ConnectionHandler {
 
     public void start(Catalog catalog) {
         links.addCoordinators(catalog);
+        onTick();
+    }
+
+    private void onTick() {
+        long nowNanos = environment.getMonotonicNanos();
+        if (nowNanos - lastTickNanos >= TICK_NANOS + MIN_PAUSE_NANOS) {
+            links.broadcastFrame(response.getBuffer(), response.getLength(), response.getLength());
+        }
+        lastTickNanos = nowNanos;
+        environment.schedule(TICK_NANOS, tickTask);
     }
 
     @Override

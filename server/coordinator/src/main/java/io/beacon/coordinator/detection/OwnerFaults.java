@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
@@ -43,7 +44,12 @@ public final class OwnerFaults {
         if (isReplaceable(owner.partition, owner.pair) && hasWaitingCommands(owner.pair)) {
             return new Fault("the gateways get no response, so it is slow, stopped or isolated", true);
         }
-        return isSlow(owner) && hasWaitingCommands(owner.pair) ? new Fault("it is slow", true) : null;
+        if (!isSlow(owner) || !hasWaitingCommands(owner.pair)) {
+            return null;
+        }
+        // A takeover that replaces a migration uses that migration's move.
+        boolean charged = context.migrations.findActiveRecord(owner.pair.getId()) != null;
+        return new Fault("it is slow", !charged && !owner.partition.process.isStarved());
     }
 
     private boolean hasWaitingCommands(PairView pair) {
@@ -100,13 +106,31 @@ public final class OwnerFaults {
         return 2 * successor.pingResponses.getMeanResponseTimeNanos() <= owner.process.getLastPauseNanos();
     }
 
-    /** Like the policy's migrations, the replacement of a slow owner is optional. One that has begun comes first. */
+    /** Each step of a migration waits for the slow owner, so only an operator's, or one that transfers the book, comes first. */
     private boolean isSlow(PairCopy owner) {
         return owner.partition.verdict == Verdict.SLOW
                 && control.policyEnabled
-                && context.migrations.getActiveRecords().stream()
-                        .noneMatch(migration -> migration.sourcePartitionId() == owner.partition.getId())
+                && !hasRequiredMigration(owner.pair)
                 && context.view.partitions.stream().anyMatch(other -> canSucceed(other, owner.partition, owner.pair));
+    }
+
+    private boolean hasRequiredMigration(PairView pair) {
+        MigrationRecord migration = context.migrations.findActiveRecord(pair.getId());
+        return migration != null
+                && (!migration.automatic()
+                        || pair.copies.stream()
+                                .noneMatch(copy -> copy.partition.getId() == migration.targetPartitionId()
+                                        && hasBook(copy)
+                                        && estimateReplayMillis(copy) <= TAKEOVER_MILLIS));
+    }
+
+    private static boolean hasBook(PairCopy copy) {
+        return copy.role != PairRole.LOADING && copy.appliedSequence > 0;
+    }
+
+    private long estimateReplayMillis(PairCopy copy) {
+        long lagEntryCount = copy.pair.newestEntry.sequence() - copy.appliedSequence;
+        return lagEntryCount * 1_000 / context.settings.replayEntriesPerSecond();
     }
 
     private boolean isHealthy(PartitionView partition, PairView pair) {
@@ -118,11 +142,10 @@ public final class OwnerFaults {
     }
 
     private boolean isWorthTakeover(@Nullable PairCopy copy, PartitionView owner) {
-        if (copy == null || copy.role == PairRole.LOADING || copy.appliedSequence == 0) {
+        if (copy == null || !hasBook(copy)) {
             return false;
         }
-        long lagEntryCount = copy.pair.newestEntry.sequence() - copy.appliedSequence;
-        long costMillis = lagEntryCount * 1_000 / context.settings.replayEntriesPerSecond()
+        long costMillis = estimateReplayMillis(copy)
                 + (context.migrations.findActiveRecord(copy.pair.getId()) == null ? 0 : MIGRATION_MILLIS);
         return context.clock.hasElapsed(owner.verdictNanos, costMillis - TAKEOVER_MILLIS);
     }

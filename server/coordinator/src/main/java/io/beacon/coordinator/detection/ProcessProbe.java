@@ -17,6 +17,7 @@ public final class ProcessProbe {
 
     private static final long MIN_PAUSE_NANOS = 2 * TICK_NANOS;
     private static final int THROTTLED_PAUSE_COUNT = 3;
+    private static final int STARVED_PAUSE_COUNT = 12;
 
     private final RunClock clock;
     private final MessageBuffer ping = new MessageBuffer();
@@ -47,9 +48,17 @@ public final class ProcessProbe {
         ping.beginMessage(new PingEncoder());
     }
 
-    public void recordResponse() {
+    /** Returns true for a response without a request, which reports a pause and starts a measurement. */
+    public boolean recordResponse() {
+        boolean pauseReported = !pingOutstanding && pauseCount == 0 && waitNanos < MIN_PAUSE_NANOS;
+        if (pauseReported) {
+            pauseCount = 1;
+            lastPauseNanos = 2 * MIN_PAUSE_NANOS;
+            runningNanos = 0;
+        }
         responseNanos = clock.getNanos();
         pingOutstanding = false;
+        return pauseReported;
     }
 
     /**
@@ -69,7 +78,7 @@ public final class ProcessProbe {
         long pauseNanos =
                 measuring && waitNanos >= MIN_PAUSE_NANOS ? waitNanos + Math.min(unprobedNanos, waitNanos) : 0;
         if (pauseNanos > 0) {
-            pauseCount = Math.min(pauseCount + 1, THROTTLED_PAUSE_COUNT);
+            pauseCount = Math.min(pauseCount + 1, STARVED_PAUSE_COUNT);
             lastPauseNanos = pauseNanos;
             runningNanos = 0;
         } else {
@@ -89,11 +98,12 @@ public final class ProcessProbe {
 
     /** Returns whether a pause, or a series of pauses, is in progress. Its measurement outlasts the suspicion. */
     boolean isMeasuringPause() {
-        return measuring && (pauseCount > 0 || waitNanos > 0);
+        return pauseCount > 0 || (measuring && waitNanos > 0);
     }
 
     void stopMeasuring() {
         measuring = false;
+        waitNanos = 0;
         stallNanos = 0;
         pauseCount = 0;
     }
@@ -105,7 +115,13 @@ public final class ProcessProbe {
 
     /** Returns whether the process is paused for most of the time. */
     boolean isThrottled() {
-        return pauseCount >= THROTTLED_PAUSE_COUNT;
+        boolean pausedAgain = measuring && waitNanos >= Math.max(MIN_PAUSE_NANOS, runningNanos);
+        return pauseCount + (pausedAgain ? 1 : 0) >= THROTTLED_PAUSE_COUNT;
+    }
+
+    /** Returns whether the series of pauses is too long for chance on a contended machine. */
+    public boolean isStarved() {
+        return pauseCount >= STARVED_PAUSE_COUNT;
     }
 
     long getLastPauseNanos() {

@@ -39,9 +39,10 @@ final class PairSelector {
             if (!state.equals(statesByPartitionId.put(partition.getId(), state))) {
                 partition.copies.forEach(copy -> view.pendingPairs.addPair(copy.pair));
             }
-            hasDoubtfulVerdict |= partition.verdict == Verdict.SLOW || partition.verdict == Verdict.PAUSED;
+            hasDoubtfulVerdict |= (partition.verdict == Verdict.SLOW || partition.verdict == Verdict.PAUSED)
+                    && (hasMove || partition.process.isStarved());
         }
-        if (hasDoubtfulVerdict && hasMove) {
+        if (hasDoubtfulVerdict) {
             view.nodes.forEach(this::addWaitingPairs);
         }
         return view.pendingPairs.takeBusiestFirst();

@@ -228,8 +228,11 @@ public final class NodeConnections {
         private void onProbeResponse(Connection connection, ProbeResponseDecoder response) {
             boolean first = context.view.respondersByIncarnation.put(response.incarnation(), connection) != connection;
             PartitionView partition = context.view.findPartition(response.partitionId());
-            if (!first && partition != null && partition.incarnation == response.incarnation()) {
-                partition.process.recordResponse();
+            if (!first
+                    && partition != null
+                    && partition.incarnation == response.incarnation()
+                    && partition.process.recordResponse()) {
+                onChange.run();
             }
         }
 
