@@ -16,6 +16,10 @@ final class AddedPairGate {
     private final OwnerConfirmations registry;
     private final PairChannel registryChannel;
     private final List<PairChannel> blockedChannels = new ArrayList<>();
+
+    /** The blocked channels that had an owner before the request. */
+    private List<PairChannel> requestedChannels = List.of();
+
     private long requestId = NO_REQUEST_ID;
     private OwnerConfirmations.@Nullable Response response;
 
@@ -27,9 +31,6 @@ final class AddedPairGate {
     void addChannel(PairChannel channel) {
         channel.setBlocked(true);
         blockedChannels.add(channel);
-        if (requestId == NO_REQUEST_ID) {
-            requestId = registry.requestConfirmation();
-        }
     }
 
     /** Runs when a channel finds an owner, and at each tick. The registry's owner knows each pair that has one. */
@@ -37,6 +38,8 @@ final class AddedPairGate {
         if (requestId == NO_REQUEST_ID
                 && !blockedChannels.isEmpty()
                 && blockedChannels.stream().anyMatch(PairChannel::hasOwner)) {
+            requestedChannels =
+                    blockedChannels.stream().filter(PairChannel::hasOwner).toList();
             requestId = registry.requestConfirmation();
         }
     }
@@ -50,11 +53,10 @@ final class AddedPairGate {
             response = registry.findResponse(requestId);
         }
         if (response != null && registryChannel.getCursor() >= response.lastSequence()) {
-            for (PairChannel channel : blockedChannels) {
-                channel.setBlocked(channel.getPairId() > response.maxPairId());
-            }
+            requestedChannels.forEach(channel -> channel.setBlocked(false));
             blockedChannels.removeIf(channel -> !channel.isBlocked());
             discardResponse();
+            requestConfirmation();
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.PairSubscription;
+import io.beacon.gateway.SessionPair.RecordState;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -115,7 +116,10 @@ final class AdmissionQueue {
     /** Returns true if the entry was forwarded at once. */
     boolean addEntry(SessionPair sessionPair, Slot slot) {
         Lane lane = getLane(slot);
-        if (lane.sessions.isEmpty() && hasCredit(lane) && !(hasWaitingSessions() && sessionPair.hasQueuedCommands())) {
+        if (sessionPair.recordState == RecordState.RECORDED
+                && lane.sessions.isEmpty()
+                && hasCredit(lane)
+                && !(hasWaitingSessions() && sessionPair.hasQueuedCommands())) {
             forwardCommand(lane, slot);
             return true;
         }
@@ -172,16 +176,34 @@ final class AdmissionQueue {
         RefusalReason reason = isPairAvailable() ? RefusalReason.OVERLOADED : RefusalReason.PAIR_UNAVAILABLE;
         for (int remainingCount = lane.sessions.size(); remainingCount > 0; remainingCount--) {
             SessionPair sessionPair = removeFirstSession(lane);
-            SlotQueue queue = sessionPair.refusableCommands;
-            for (Slot order = queue.peekFirst();
-                    order != null && order.arrivalNanos <= latestArrivalNanos;
-                    order = queue.peekFirst()) {
+            if (refuseOrders(sessionPair, latestArrivalNanos, reason)) {
                 recordRefusal();
-                orders.queuedCount--;
-                sessionPair.session.refuseCommand(queue.removeFirst(), reason);
             }
             scheduleSession(sessionPair);
         }
+    }
+
+    /** Refuses the session's queued orders that arrived at latestArrivalNanos or earlier. Returns whether there was one. */
+    boolean refuseOrders(SessionPair sessionPair, long latestArrivalNanos, RefusalReason reason) {
+        boolean refused = false;
+        SlotQueue queue = sessionPair.refusableCommands;
+        for (Slot order = queue.peekFirst();
+                order != null && order.arrivalNanos <= latestArrivalNanos;
+                order = queue.peekFirst()) {
+            refused = true;
+            orders.queuedCount--;
+            sessionPair.session.refuseCommand(queue.removeFirst(), reason);
+        }
+        return refused;
+    }
+
+    /** The wait for the registry does not count toward maxQueueDelayMillis. */
+    void onPairRecorded(SessionPair sessionPair) {
+        sessionPair.recordState = RecordState.RECORDED;
+        for (Slot order = sessionPair.refusableCommands.peekFirst(); order != null; order = order.next) {
+            order.arrivalNanos = resources.clock().getNanos();
+        }
+        scheduleSession(sessionPair);
     }
 
     private boolean isPairAvailable() {
@@ -243,8 +265,15 @@ final class AdmissionQueue {
         }
         SessionPair sessionPair = removeFirstSession(lane);
         if (sessionPair.hasQueuedCommands() && sessionPair.peekOldestCommand().refusable == lane.refusable) {
-            lane.queuedCount--;
-            forwardCommand(lane, sessionPair.removeOldestCommand());
+            if (sessionPair.recordState == RecordState.RECORDED) {
+                lane.queuedCount--;
+                forwardCommand(lane, sessionPair.removeOldestCommand());
+            } else if (sessionPair.recordState == RecordState.UNRECORDED) {
+                // Not on arrival: an order that an unavailable pair refuses must not make later logins wait for that
+                // pair.
+                sessionPair.recordState = RecordState.REQUESTED;
+                sessionPair.session.getUsedPairs().requestRecord(sessionPair);
+            }
         }
         scheduleSession(sessionPair);
         return true;
@@ -257,7 +286,7 @@ final class AdmissionQueue {
     }
 
     private void scheduleSession(SessionPair sessionPair) {
-        if (sessionPair.hasQueuedCommands()) {
+        if (sessionPair.hasQueuedCommands() && sessionPair.recordState != RecordState.REQUESTED) {
             Lane lane = getLane(sessionPair.peekOldestCommand());
             if (sessionPair.setScheduled(lane.refusable, true)) {
                 lane.sessions.addLast(sessionPair);

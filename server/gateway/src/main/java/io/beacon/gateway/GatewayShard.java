@@ -69,7 +69,7 @@ public final class GatewayShard {
                 new TrafficReporter(clock));
         router = new Router(resources, gateway.createPartitionConnector(environment), catalog);
         resources.feedLinks().attachPartitionLinks(router.getPartitionLinks());
-        sessionManager = new SessionManager(resources, router, apiKeys);
+        sessionManager = new SessionManager(resources, router, apiKeys, catalog);
         binaryAdapter = new BinaryAdapter(sessionManager);
         accessConfirmation = new AccessConfirmation(environment, router.getPartitionLinks(), this::getCatalog);
         peerGateways = new PeerGateways(environment, router, resources.sessionTable(), self, catalog);
@@ -158,6 +158,9 @@ public final class GatewayShard {
         boolean workRemains = sessionManager.getLoginScheduler().pollLogins();
         sessionManager.getBudget().checkHeapUsage();
         router.pollChannels();
+        while (sessionManager.getPairRecorder().submitRequests()) {
+            router.pollChannels();
+        }
         resources.clock().endRound();
         return workRemains;
     }

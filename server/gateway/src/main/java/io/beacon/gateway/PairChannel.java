@@ -14,6 +14,7 @@ import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.runtime.metrics.LatencyStage;
 import java.util.ArrayList;
 import java.util.List;
@@ -177,6 +178,16 @@ final class PairChannel implements PairSubscription.Listener {
         router.scheduleFlush(this);
     }
 
+    void onPairRecorded(SessionPair sessionPair) {
+        queue.onPairRecorded(sessionPair);
+        router.scheduleExpiry(this);
+        router.scheduleFlush(this);
+    }
+
+    void expireUnrecordedOrders(SessionPair sessionPair, long latestArrivalNanos) {
+        queue.refuseOrders(sessionPair, latestArrivalNanos, RefusalReason.PAIR_UNAVAILABLE);
+    }
+
     void removeQueuedCommands(SessionPair sessionPair) {
         queue.removeCommands(sessionPair);
     }
@@ -267,6 +278,7 @@ final class PairChannel implements PairSubscription.Listener {
                 case ACCEPTED, REJECTED -> onAck(partitionId, epoch);
                 case CONTROL -> onControlOutcome();
                 case SESSION_SUPERSEDED -> onSessionSuperseded();
+                case USED_PAIRS -> onUsedPairs();
                 default -> onOrderReport(partitionId, epoch);
             }
         }
@@ -305,6 +317,7 @@ final class PairChannel implements PairSubscription.Listener {
     private void onControlOutcome() {
         EntryType entryType = outcome.entryType();
         boolean sentByGateway = entryType == EntryType.SESSION_LOGIN
+                || entryType == EntryType.SESSION_USE
                 || entryType == EntryType.SESSION_FENCE
                 || entryType == EntryType.SESSION_END;
         Slot slot = sentByGateway ? removeAnsweredEntry() : null;
@@ -312,6 +325,13 @@ final class PairChannel implements PairSubscription.Listener {
             SessionPair sessionPair = slot.getSessionPair();
             resources.slotPool().releaseSlot(slot);
             sessionPair.session.onControlOutcome(sessionPair, outcome);
+        }
+    }
+
+    private void onUsedPairs() {
+        Session session = resources.sessionTable().findSession(outcome.sessionId());
+        if (session != null) {
+            session.onUsedPairs(outcome);
         }
     }
 
@@ -368,9 +388,8 @@ final class PairChannel implements PairSubscription.Listener {
             return false;
         }
         if (pairId == Records.SESSION_REGISTRY_PAIR_ID) {
-            long nonce = slot.record.getLong(EntryDecoder.clientOrderIdEncodingOffset(), LITTLE_ENDIAN);
             // A client can send the same nonce to two gateways, which must not share a generation.
-            return nonce == outcome.clientOrderId() && outcome.gatewayId() == resources.gatewayId();
+            return RegistryEntries.isAnsweredBy(slot, outcome) && outcome.gatewayId() == resources.gatewayId();
         }
         return slot.requestSequence == outcome.requestSequence();
     }

@@ -15,6 +15,7 @@ import io.beacon.protocol.codec.RefusalReason;
 import java.util.Deque;
 import java.util.LinkedList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -54,6 +55,12 @@ public final class Session {
     private final ReorderBuffer reorderBuffer;
     private final RateLimiter rateLimiter;
     private final Int2ObjectHashMap<SessionPair> pairsById = new Int2ObjectHashMap<>(8, 0.65f, false);
+
+    /** Not in pairsById, so that no command of the client can reach the registry. */
+    private @Nullable SessionPair registryPair;
+
+    /** Null for a login below the feature level of {@link io.beacon.cluster.Feature#LOGIN_POSITIONS}. */
+    private @Nullable UsedPairs usedPairs;
 
     private State state = State.AWAITING_LOGIN;
     private @Nullable SessionLogin login;
@@ -118,7 +125,19 @@ public final class Session {
     }
 
     boolean usesPair(int pairId) {
+        if (pairId == Records.SESSION_REGISTRY_PAIR_ID) {
+            return login != null || (usedPairs != null && usedPairs.isWaitingForRegistry());
+        }
         return pairsById.containsKey(pairId);
+    }
+
+    UsedPairs startRecordingPairs() {
+        usedPairs = new UsedPairs(manager, this);
+        return usedPairs;
+    }
+
+    UsedPairs getUsedPairs() {
+        return Objects.requireNonNull(usedPairs);
     }
 
     List<SessionPair> copyPairs() {
@@ -134,6 +153,7 @@ public final class Session {
         return slotCount * Slot.SIZE_BYTES
                 + pairCount * SessionPair.SIZE_BYTES
                 + (long) deferredTasks.size() * DeferredTask.SIZE_BYTES
+                + (usedPairs == null ? 0 : usedPairs.getHeapBytes())
                 + transport.getQueuedBytes();
     }
 
@@ -318,11 +338,14 @@ public final class Session {
             login = null;
         }
         reorderBuffer.discardResults();
+        if (registryPair != null) {
+            registryPair.channel.removeQueuedCommands(registryPair);
+        }
         long endRequestSequence = RequestSequences.createRequestSequence(generation, RequestSequences.MAX_COUNTER);
         for (SessionPair sessionPair : pairsById.values()) {
             sessionPair.channel.removeQueuedCommands(sessionPair);
             int pairId = sessionPair.channel.getPairId();
-            if (cancelOnDisconnect && sessionPair.forwarded && pairId != Records.SESSION_REGISTRY_PAIR_ID) {
+            if (cancelOnDisconnect && sessionPair.forwarded) {
                 CommandFields fields =
                         manager.getControlFields().reset(EntryType.SESSION_END, endRequestSequence, pairId);
                 sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
@@ -396,7 +419,6 @@ public final class Session {
     void assignGeneration(int newGeneration) {
         generation = newGeneration;
         nextRequestSequence = RequestSequences.createRequestSequence(generation, 1);
-        removeUnusedPair(Records.SESSION_REGISTRY_PAIR_ID);
         recordLoginProgress();
         resources.sessionTable().registerLogin(this);
     }
@@ -405,12 +427,20 @@ public final class Session {
         state = State.ACTIVE;
         login = null;
         if (pairsById.capacity() > 4 * Math.max(8, pairsById.size())) {
-            pairsById.compact(); // A login without state has fenced every pair.
+            pairsById.compact(); // The login has fenced every pair.
         }
     }
 
-    void submitControlEntry(PairChannel channel, CommandFields fields) {
-        SessionPair sessionPair = addPair(channel);
+    void submitRegistryEntry(CommandFields fields) {
+        if (registryPair == null) {
+            registryPair = new SessionPair(this, manager.getRouter().getRegistryChannel(), true);
+        }
+        registryPair.channel.submitEntry(registryPair, createSlot(registryPair, fields), false);
+    }
+
+    /** A fence needs no record. Its SessionPair outlives it only with a chain, which every complete set of pairs includes. */
+    void submitFence(PairChannel channel, CommandFields fields) {
+        SessionPair sessionPair = addPair(channel, true);
         channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
     }
 
@@ -420,6 +450,10 @@ public final class Session {
     }
 
     void onControlOutcome(SessionPair sessionPair, OutcomeDecoder outcome) {
+        if (outcome.entryType() == EntryType.SESSION_USE && !isClosed()) {
+            getUsedPairs().onUseOutcome(outcome);
+            return;
+        }
         if (login == null) {
             return;
         }
@@ -428,6 +462,12 @@ public final class Session {
         } else {
             sessionPair.attached = true;
             login.onFenceOutcome(sessionPair, outcome);
+        }
+    }
+
+    void onUsedPairs(OutcomeDecoder block) {
+        if (login != null && RequestSequences.getGeneration(block.requestSequence()) == generation) {
+            login.onUsedPairs(block);
         }
     }
 
@@ -522,11 +562,11 @@ public final class Session {
             return sessionPair;
         }
         PairChannel channel = manager.getRouter().findTradingChannel(pairId);
-        return channel == null ? null : addPair(channel);
+        return channel == null ? null : addPair(channel, usedPairs == null || usedPairs.containsPair(pairId));
     }
 
-    private SessionPair addPair(PairChannel channel) {
-        SessionPair sessionPair = new SessionPair(this, channel);
+    private SessionPair addPair(PairChannel channel, boolean recorded) {
+        SessionPair sessionPair = new SessionPair(this, channel, recorded);
         pairsById.put(channel.getPairId(), sessionPair);
         manager.getBudget().recordGrowth(SessionPair.SIZE_BYTES);
         return sessionPair;

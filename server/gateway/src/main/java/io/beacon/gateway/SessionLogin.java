@@ -1,6 +1,9 @@
 package io.beacon.gateway;
 
+import static io.beacon.protocol.PairBitmaps.NO_HISTORY_ID;
+
 import io.beacon.cluster.Feature;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
@@ -10,6 +13,7 @@ import io.beacon.protocol.codec.OutcomeReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
@@ -37,7 +41,17 @@ final class SessionLogin {
     private final List<MissedOutcomes.Range> missedRanges = new ArrayList<>();
     private final SlotQueue deferredReports = new SlotQueue();
     private final IntHashSet pendingFencePairIds = new IntHashSet();
-    private boolean everyPairFenced;
+    private @Nullable UsedPairs usedPairs;
+
+    /** The history in which usedPairs is complete. */
+    private long recordedHistoryId;
+
+    private long missingBlockCount;
+
+    /** The history for which the pending fences make usedPairs complete, or NO_HISTORY_ID. */
+    private int completedHistoryId = NO_HISTORY_ID;
+
+    private boolean everyUsedPairFenced;
     /** Whether an unresolved command is on none of the pairs that the client names. */
     private boolean searchingCommand;
 
@@ -89,8 +103,11 @@ final class SessionLogin {
         RegistryEntries.setLoginNonce(fields, session.getTransport().selectLoginNonce(nonce), request);
         if (manager.getRouter().isEnabled(Feature.LOGIN_POSITIONS)) {
             RegistryEntries.setConnectionPosition(fields, connectionPosition, request);
+            RegistryEntries.setFirstHistoryId(
+                    fields, manager.getRegistryHistory().getFirstHistoryId(session.getSessionId()));
+            usedPairs = session.startRecordingPairs();
         }
-        session.submitControlEntry(registry, fields);
+        session.submitRegistryEntry(fields);
     }
 
     void onRegistryOutcome(OutcomeDecoder outcome) {
@@ -110,37 +127,59 @@ final class SessionLogin {
                     "previousGeneration=" + request.previousGeneration() + " is not below generation=" + generation);
         } else {
             session.assignGeneration(generation);
+            recordedHistoryId = RegistryEntries.getHistoryId(outcome);
+            awaitBlocks(RegistryEntries.getBlockCount(outcome));
+        }
+    }
+
+    void onUsedPairs(OutcomeDecoder block) {
+        session.getUsedPairs().addBlock(block);
+        awaitBlocks(missingBlockCount - 1);
+    }
+
+    private void awaitBlocks(long blockCount) {
+        missingBlockCount = blockCount;
+        if (missingBlockCount == 0) {
             manager.getLoginScheduler().scheduleFences(this);
         }
     }
 
     /**
      * A client that held the preceding generation names the pairs on which the session has entries. Otherwise another
-     * login may have used any pair. Before a command is refused, this method runs again for the pairs that are not named.
+     * login may have used more. Before a command is refused, this method runs again for the pairs that are not named.
      */
     void sendFences() {
         Router router = manager.getRouter();
-        boolean everyPair = searchingCommand || request.previousGeneration() != session.getGeneration() - 1;
-        boolean needsEveryPair = everyPair || session.getTransport().needsEveryPair();
+        boolean everyUsedPair = searchingCommand || request.previousGeneration() != session.getGeneration() - 1;
+        int historyId = manager.getRegistryHistory().historyId();
+        boolean everyPair = everyUsedPair && recordedHistoryId != historyId;
+        boolean needsEveryPair = everyUsedPair || session.getTransport().needsEveryPair();
         if (router.isCatalogOutdated() || (needsEveryPair && !session.hasEveryPair())) {
             session.runWithEveryPair(() -> manager.getLoginScheduler().scheduleFences(this));
             return;
         }
-        everyPairFenced = everyPair;
-        List<PairChannel> channels = everyPair
-                ? router.getTradingChannels().stream()
-                        .filter(channel -> !searchingCommand || !cursorsByPairId.containsKey(channel.getPairId()))
-                        .toList()
-                : request.cursors().stream()
-                        .map(cursor -> router.getTradingChannel(cursor.pairId()))
-                        .toList();
+        everyUsedPairFenced = everyUsedPair;
+        completedHistoryId = everyPair ? historyId : NO_HISTORY_ID;
+        IntStream pairIds = searchingCommand
+                ? IntStream.empty()
+                : request.cursors().stream().mapToInt(PairCursor::pairId);
+        if (everyUsedPair) {
+            IntStream usedPairIds = everyPair
+                    ? router.getTradingPairs().stream().mapToInt(PairDefinition::pairId)
+                    : session.getUsedPairs()
+                            .streamPairIds()
+                            .filter(router::hasTradingPair)
+                            .sorted();
+            pairIds = IntStream.concat(pairIds, usedPairIds.filter(pairId -> !cursorsByPairId.containsKey(pairId)));
+        }
+        List<PairChannel> channels = pairIds.mapToObj(router::getTradingChannel).toList();
         if (!manager.getLoginScheduler().tryReserveFences(this, channels)) {
             return;
         }
         long requestSequence = RequestSequences.createRequestSequence(session.getGeneration(), 0);
         for (PairChannel channel : channels) {
             pendingFencePairIds.add(channel.getPairId());
-            session.submitControlEntry(
+            session.submitFence(
                     channel,
                     manager.getControlFields().reset(EntryType.SESSION_FENCE, requestSequence, channel.getPairId()));
         }
@@ -237,7 +276,7 @@ final class SessionLogin {
             session.runWithEveryPair(() -> manager.getLoginScheduler().scheduleReplay(this));
         } else if (result == ResumeReplay.Result.NEEDS_UNNAMED_PAIRS && !searchingCommand) {
             searchingCommand = true;
-            if (everyPairFenced) {
+            if (everyUsedPairFenced) {
                 startReplay();
             } else {
                 manager.getLoginScheduler().scheduleFences(this);
@@ -261,6 +300,11 @@ final class SessionLogin {
     }
 
     private void startReplay() {
+        if (usedPairs != null && completedHistoryId != NO_HISTORY_ID) {
+            usedPairs.completeSet(
+                    session.copyPairs().stream().mapToInt(pair -> pair.channel.getPairId()), completedHistoryId);
+            completedHistoryId = NO_HISTORY_ID;
+        }
         session.getTransport().onPairsFenced();
         LoginScheduler scheduler = manager.getLoginScheduler();
         if (replay == null) {

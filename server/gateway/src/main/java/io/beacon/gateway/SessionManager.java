@@ -13,15 +13,18 @@ final class SessionManager {
     private final Router router;
     private final AccessControl accessControl;
     private final LoginScheduler loginScheduler;
+    private final PairRecorder pairRecorder;
     private final IsolationDetector isolation;
     private final RegistryPositions registryPositions;
 
     private final CommandFields controlFields = new CommandFields();
     private final SessionSweep sweep;
     private final BufferBudget budget;
+    private RegistryHistory registryHistory;
     private boolean hasOtherGateway;
 
-    SessionManager(ShardResources resources, Router router, ApiKeys apiKeys) {
+    SessionManager(ShardResources resources, Router router, ApiKeys apiKeys, Catalog catalog) {
+        registryHistory = RegistryHistory.readCatalog(catalog);
         this.resources = resources;
 
         isolation = new IsolationDetector(router.getPartitionLinks(), router.getTickClock());
@@ -30,6 +33,7 @@ final class SessionManager {
         budget = new BufferBudget(resources, router);
         sweep = new SessionSweep(resources.environment(), budget::onSweep);
         accessControl = new AccessControl(apiKeys);
+        pairRecorder = new PairRecorder(resources, router.getRegistryChannel());
         loginScheduler = new LoginScheduler(resources.environment(), resources.settings(), router);
         router.getPartitionLinks().setAccessListener(this::applyAccessLists);
     }
@@ -62,6 +66,14 @@ final class SessionManager {
         return accessControl;
     }
 
+    PairRecorder getPairRecorder() {
+        return pairRecorder;
+    }
+
+    RegistryHistory getRegistryHistory() {
+        return registryHistory;
+    }
+
     LoginScheduler getLoginScheduler() {
         return loginScheduler;
     }
@@ -72,6 +84,7 @@ final class SessionManager {
     }
 
     void updateCatalog(Catalog catalog) {
+        registryHistory = RegistryHistory.readCatalog(catalog);
         hasOtherGateway = catalog.getMembers(Role.GATEWAY).size() > 1;
         applyAccessLists();
     }

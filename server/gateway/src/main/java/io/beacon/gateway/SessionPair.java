@@ -14,6 +14,16 @@ final class SessionPair {
     /** The heap memory of this object or of a login's cursor, for buffer limits. */
     static final int SIZE_BYTES = 192;
 
+    /** See {@link UsedPairs}. */
+    enum RecordState {
+        UNRECORDED,
+        /** The queued commands wait for the registry, and no lane of the {@link AdmissionQueue} schedules them. */
+        REQUESTED,
+        RECORDED
+    }
+
+    RecordState recordState;
+
     final Session session;
     final PairChannel channel;
     final SlotQueue refusableCommands = new SlotQueue();
@@ -39,7 +49,8 @@ final class SessionPair {
     /** The OPEN_ORDER reports that acknowledged lists have yet to yield. */
     private int pendingListReportCount;
 
-    SessionPair(Session session, PairChannel channel) {
+    SessionPair(Session session, PairChannel channel, boolean recorded) {
+        recordState = recorded ? RecordState.RECORDED : RecordState.UNRECORDED;
         this.session = session;
         this.channel = channel;
     }

@@ -3,7 +3,8 @@ package io.beacon.gateway;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.protocol.Records;
-import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -69,7 +70,7 @@ final class Slot {
     /** Returns whether no client waits for this entry, and it is not a SESSION_END. */
     boolean isOrphaned() {
         return getSessionPair().session.isClosed()
-                && RequestSequences.getCounter(requestSequence) != RequestSequences.MAX_COUNTER;
+                && record.getByte(EntryDecoder.entryTypeEncodingOffset()) != EntryType.SESSION_END.value();
     }
 
     /**

@@ -198,6 +198,8 @@ class AdmissionTest {
     @Test
     void shouldDisconnectAboveUnresolvedLimitAndResolveOnResume() {
         startCluster(Map.of("max_unresolved_count", 2));
+        cluster.recordUsedPair(3, 1);
+        client = TestClient.createLoggedIn(cluster, 3, 0);
         client.sendOrders(1, 3);
         assertThat(client.waitForClose()).containsExactly("DISCONNECT TOO_MANY_UNRESOLVED retryable");
 

@@ -262,6 +262,8 @@ class LoginTest {
     void shouldBoundFencesInLoginStorm() {
         List<TestClient> clients = new ArrayList<>();
         for (int sessionId = 1; sessionId <= 300; sessionId++) {
+            cluster.recordUsedPair(sessionId, 1);
+            cluster.recordUsedPair(sessionId, 2);
             TestClient.createLoggedIn(cluster, sessionId, 1);
             TestClient stateless = new TestClient(cluster, sessionId);
             stateless.connect(0);

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResumeTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
@@ -81,7 +80,6 @@ class ResumeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a refusal needs a fence on every pair", withExceptions = BrokenPromiseException.class)
     void shouldRefuseACommandWhileAnUnusedPairIsUnavailable() {
         cluster.getPair(2).committing = false;
         cluster.gatewayProcesses[0].kill();
@@ -99,9 +97,6 @@ class ResumeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "LoginAccepted needs the cursor of every pair",
-            withExceptions = BrokenPromiseException.class)
     void shouldAcceptALoginWithoutStateWhileAnUnusedPairIsUnavailable() {
         cluster.getPair(2).committing = false;
         client.close();
@@ -146,14 +141,16 @@ class ResumeTest {
 
     @Test
     void shouldCloseLoginAndFreeItsCreditsWhenOnlyPairReportsSupersession() {
+        cluster.recordUsedPair(3, 1);
+        TestClient earlier = TestClient.createLoggedIn(cluster, 3, 0);
         cluster.world.getNetwork().cut("gateway-0", "partition-0");
-        TestClient.createLoggedIn(cluster, 1, 1);
+        TestClient.createLoggedIn(cluster, 3, 1);
 
-        client.sendOrders(1, 3);
+        earlier.sendOrders(1, 3);
 
-        assertThat(client.waitForClose()).containsExactly("DISCONNECT SUPERSEDED");
+        assertThat(earlier.waitForClose()).containsExactly("DISCONNECT SUPERSEDED");
         assertThat(pair.countEntries(EntryType.NEW_ORDER)).isEqualTo(3);
-        assertThat(pair.getChain(1)).isEmpty();
+        assertThat(pair.getChain(3)).isEmpty();
     }
 
     @Test
@@ -224,7 +221,7 @@ class ResumeTest {
         counterparty.waitForResults();
 
         assertThat(stateless.takeEvents()).containsExactly("LOGIN 2", "FILL 1");
-        assertThat(cluster.getPair(2).countEntries(EntryType.SESSION_FENCE)).isEqualTo(1);
+        assertThat(cluster.getPair(2).countEntries(EntryType.SESSION_FENCE)).isZero();
     }
 
     @Test

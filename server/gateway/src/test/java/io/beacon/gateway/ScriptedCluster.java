@@ -15,7 +15,10 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CatalogUpdateEncoder;
+import io.beacon.protocol.codec.EntryEncoder;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
@@ -30,6 +33,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Two real gateways with scripted partitions, feeds and a coordinator that only sends catalogs. Partition N starts as
@@ -42,6 +46,8 @@ final class ScriptedCluster {
 
     final SimulatedWorld world;
     KeyState keyState = KeyState.EMPTY;
+    KeyState catalogKeys = KeyState.EMPTY;
+    int featureLevel = Feature.NEWEST_LEVEL;
     final ApiKeys apiKeys = new ApiKeys(new ClusterSecrets("test cluster secret".getBytes(UTF_8)), () -> keyState);
     final List<ScriptedPartition> partitions = new ArrayList<>();
     final List<ScriptedFeed> feeds = new ArrayList<>();
@@ -104,6 +110,18 @@ final class ScriptedCluster {
     /** The session's accountId equals its sessionId. */
     String createKey(int sessionId) {
         return apiKeys.createKey(new ApiKeys.Identity(sessionId, sessionId, false));
+    }
+
+    /** Makes the registry start with pairId among the session's used pairs. Requires that the session has not logged in. */
+    void recordUsedPair(int sessionId, int pairId) {
+        byte[] entry = new byte[Records.ENTRY_LENGTH];
+        new EntryEncoder()
+                .wrap(new UnsafeBuffer(entry), 0)
+                .entryType(EntryType.SESSION_USE)
+                .sessionId(sessionId)
+                .accountId(sessionId)
+                .clientOrderId(1L << pairId);
+        getPair(Records.SESSION_REGISTRY_PAIR_ID).uncommittedEntries.add(entry);
     }
 
     void addPair(int pairId, int ownerPartitionId) {
@@ -210,7 +228,8 @@ final class ScriptedCluster {
                         2,
                         List.copyOf(revokedSessionIds),
                         List.copyOf(disabledAccountIds))
-                .withMinFeatureLevel(Feature.NEWEST_LEVEL);
+                .withKeys(catalogKeys)
+                .withMinFeatureLevel(featureLevel);
     }
 
     private final class Coordinator implements ConnectionHandler {

@@ -25,6 +25,9 @@ final class ScriptedPair {
     /** While false, the owner rejects subscriptions without naming a route. */
     boolean active = true;
 
+    /** Whether the catalog of the registry's owner has this pair. */
+    boolean knownToRegistry = true;
+
     boolean committing = true;
     boolean publishing = true;
     int creditLimit = Records.MAX_CREDIT_LIMIT;

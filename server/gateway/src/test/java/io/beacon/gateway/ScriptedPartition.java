@@ -191,14 +191,17 @@ final class ScriptedPartition {
         private void onConfirmOwner(Connection connection, ConfirmOwnerDecoder request) {
             ScriptedPair pair = pairs.get(request.pairId());
             if (isOwner(pair) && pair.committing) {
+                List<Integer> knownPairIds = pairs.keySet().stream()
+                        .filter(pairId -> pairs.get(pairId).knownToRegistry)
+                        .toList();
                 message.beginMessage(new OwnerConfirmedEncoder())
                         .pairId(pair.pairId)
                         .requestId(request.requestId())
                         .lastSequence(pair.outcomes.size())
                         .timestampNanos(0)
                         .catalogVersion(0)
-                        .pairCount(pairs.size())
-                        .maxPairId(Collections.max(pairs.keySet()));
+                        .pairCount(knownPairIds.size())
+                        .maxPairId(Collections.max(knownPairIds));
                 connection.send(message.getBuffer(), message.getLength());
             }
         }

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A request reaches a node after a pair has opened, and before any announcement of that pair. */
 class DelayedAnnouncementTest {
     private final SimulatedVenue venue = new SimulatedVenue(1);
+    private String resumeFields = "'previous_generation':1,'cursors':{'BTC-USD':0,'WIDE-USD':0}";
 
     @Test
     void shouldListTheAddedPair() {
@@ -125,6 +126,18 @@ class DelayedAnnouncementTest {
     }
 
     private void loseResults(String command) {
+        JsonClient earlierClient = venue.logIn(1); // Records both pairs, which would take a further round trip.
+        earlierClient.sendText("{'type':'mass_cancel','request_id':1,'pair_count':2}");
+        long firstSequence = earlierClient
+                .expectMessage("{'type':'accepted','request_id':1}")
+                .get("sequence")
+                .asLong();
+        long secondSequence = earlierClient
+                .expectMessage("{'type':'accepted','request_id':2}")
+                .get("sequence")
+                .asLong();
+        resumeFields =
+                "'previous_generation':2,'cursors':{'BTC-USD':" + firstSequence + ",'WIDE-USD':" + secondSequence + "}";
         JsonClient client = venue.logIn(1);
         addPairWithDelayTo("gateway-0");
         client.sendText(command);
@@ -135,9 +148,9 @@ class DelayedAnnouncementTest {
 
     private JsonClient resumeSession(int gatewayIndex, int unresolvedCount, String loginFields) {
         JsonClient client = venue.connectClient(Role.GATEWAY, gatewayIndex);
-        client.sendText("{'type':'login','api_key':'" + venue.createKey(1) + "','previous_generation':1,"
+        client.sendText("{'type':'login','api_key':'" + venue.createKey(1) + "'," + resumeFields + ","
                 + "'first_unresolved_request_id':1,'unresolved_count':" + unresolvedCount + loginFields
-                + ",'cursors':{'BTC-USD':0,'WIDE-USD':0}}");
+                + "}");
         venue.runForMillis(1000);
         return client;
     }

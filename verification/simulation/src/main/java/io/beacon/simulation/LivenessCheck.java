@@ -72,7 +72,7 @@ final class LivenessCheck {
     private long fenceCount;
     private long lastFaultChangeNanos;
 
-    /** Waits for a ready cluster, and logs the probes in. */
+    /** Waits for a ready cluster, and lets each probe use its pair once, which needs the session registry. */
     LivenessCheck(Simulation simulation) {
         this.simulation = simulation;
         cluster = simulation.cluster;
@@ -85,11 +85,14 @@ final class LivenessCheck {
                     .getPairIds()
                     .forEach(pairId -> probes.add(new Probe(simulation.workload, gateway, pairId)));
         }
-        simulation.waitUntil("the logins of the liveness check", () -> probes.stream()
-                .filter(probe -> !probe.isLoggedIn())
-                .map(Probe::toString)
-                .findFirst()
-                .orElse(null));
+        simulation.waitUntil("the first acks of the liveness check", () -> {
+            probes.forEach(Probe::sendNextCommand);
+            return probes.stream()
+                    .filter(probe -> !probe.isRoundComplete())
+                    .map(Probe::toString)
+                    .findFirst()
+                    .orElse(null);
+        });
         cluster.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             if (Messages.getTemplateId(buffer, offset) == JournalFenceDecoder.TEMPLATE_ID
                     && sender.getHost().getName().startsWith(Role.PARTITION.getLabel())) {
@@ -166,11 +169,11 @@ final class LivenessCheck {
         return maxWaitNanos;
     }
 
-    /** A login or a resume can need every pair. */
     private List<Member> listOverloadedMembers(Probe probe, Requirements requirements) {
         return delayNanosByMember.keySet().stream()
                 .filter(member -> catalog.pairs().stream()
-                        .filter(pair -> pair.pairId() == probe.pairId || !probe.isLoggedIn())
+                        .filter(pair ->
+                                pair.pairId() == probe.pairId || (!pair.isTradingPair() && probe.needsRegistry()))
                         .anyMatch(pair -> computeUtilization(member, pair.pairId(), requirements) > 1))
                 .toList();
     }
@@ -230,7 +233,7 @@ final class LivenessCheck {
                 probe.sendNextCommand();
                 if (!probe.isRoundComplete()
                         && requirements.canTrade(probe.gateway, probe.pairId)
-                        && (probe.isLoggedIn() || requirements.canLogIn(probe.gateway))) {
+                        && (!probe.needsRegistry() || requirements.canLogIn(probe.gateway))) {
                     if (probe.isResuming() && !requirements.canResume(probe.gateway, probe.pairId)) {
                         probe.restartWithNewKey();
                     }

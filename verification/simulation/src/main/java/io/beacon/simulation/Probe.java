@@ -44,6 +44,10 @@ final class Probe {
         return trader.session.isLoggedIn();
     }
 
+    boolean needsRegistry() {
+        return !isLoggedIn() || trader.getAckCount() == 0;
+    }
+
     boolean isResuming() {
         return !isLoggedIn() && trader.getConnectionLossCount() > 0;
     }

@@ -48,9 +48,8 @@ final class Requirements {
     }
 
     boolean canResume(Member gateway, int pairId) {
-        return catalog.pairs().stream().allMatch(pair -> canTrade(gateway, pair.pairId()))
-                && catalog.getFeeds(pairId).stream()
-                        .anyMatch(feed -> faults.areConnected(gateway, feed) && reachesQuorum(feed, pairId));
+        return catalog.getFeeds(pairId).stream()
+                .anyMatch(feed -> faults.areConnected(gateway, feed) && reachesQuorum(feed, pairId));
     }
 
     /** Returns whether the pair's owner reaches replica, and has no quorum among the replicas that pass isFaster. */

@@ -233,7 +233,9 @@ final class SafetyMonitor implements FrameObserver {
         outcomeCheck.accept(outcome, pairId);
         pair.outcomes.put(outcome.sequence(), outcomeBytes.clone());
         pair.lastOutcomeSequence = Math.max(pair.lastOutcomeSequence, outcome.sequence());
-        if (outcome.outcomeType() != OutcomeType.CONTROL && outcome.outcomeType() != OutcomeType.SESSION_SUPERSEDED) {
+        if (outcome.outcomeType() != OutcomeType.CONTROL
+                && outcome.outcomeType() != OutcomeType.SESSION_SUPERSEDED
+                && outcome.outcomeType() != OutcomeType.USED_PAIRS) {
             pair.chainEndsBySessionId.put(
                     outcome.sessionId(), Math.max(getChainEnd(pairId, outcome.sessionId()), outcome.sequence()));
         }

@@ -18,7 +18,6 @@ import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bursts fill the books of one partition in turn. */
 class FullPartitionTest {
@@ -43,7 +42,6 @@ class FullPartitionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a login's fence cannot be refused", withExceptions = BrokenPromiseException.class)
     void shouldKeepEveryPairWhenManyNewKeysLogIn() {
         checkLoginsOnFullPartition(2_000);
     }
@@ -56,7 +54,7 @@ class FullPartitionTest {
         logInNewKeys(keyCount, owner);
     }
 
-    /** A key's second login without state fences every pair, which adds the session to its table. */
+    /** A fence of each key's second login would add the session to the pair's table. */
     private void logInNewKeys(int keyCount, Member expectedOwner) {
         for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
             int sessionId = nextSessionId++;

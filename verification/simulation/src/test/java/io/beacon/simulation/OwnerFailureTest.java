@@ -243,7 +243,9 @@ class OwnerFailureTest {
         for (int sessionId = 10; sessionId < 16; sessionId++) {
             run.simulation.workload.startTrader(new ApiKeys.Identity(sessionId, sessionId, false));
         }
-        run.world.runFor(uptimeNanos);
+        run.world.runFor(49 * MILLISECOND);
+        sendCommandsFor(MILLISECOND); // A session's first command on a pair also needs the registry.
+        run.world.runFor(uptimeNanos - 50 * MILLISECOND);
     }
 
     private void slowDown(List<Member> members) {

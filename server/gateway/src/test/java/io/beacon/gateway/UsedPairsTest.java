@@ -1,0 +1,153 @@
+package io.beacon.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.KeyState;
+import io.beacon.protocol.codec.EntryType;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class UsedPairsTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final ScriptedPair registry = cluster.getPair(0);
+    private final TestClient client = TestClient.createLoggedIn(cluster, 1, 0);
+
+    @Test
+    void shouldRecordAPairOnceForAllLogins() {
+        client.sendOrders(1, 3);
+        client.waitForResults();
+        TestClient restarted = TestClient.createLoggedIn(cluster, 1, 1);
+        registry.committing = false;
+
+        restarted.sendCancel(1, 1);
+
+        assertThat(restarted.waitForResults()).startsWith("ACCEPTED 1");
+        assertThat(registry.countEntries(EntryType.SESSION_USE)).isEqualTo(1);
+    }
+
+    @Test
+    void shouldRecordThePairsOfABurstTogether() {
+        IntStream.rangeClosed(3, 600).forEach(pairId -> cluster.addPair(pairId, 1));
+        cluster.publishCatalog();
+        IntStream.rangeClosed(3, 600).forEach(cluster::activatePair);
+        cluster.runForMillis(100);
+
+        IntStream.rangeClosed(1, 600).forEach(pairId -> client.sendCancel(pairId, 1));
+
+        assertThat(client.waitForResults()).hasSize(600);
+        assertThat(registry.countEntries(EntryType.SESSION_USE)).isLessThan(60);
+        assertThat(TestClient.createLoggedIn(cluster, 1, 1).cursors).isEqualTo(client.cursors);
+    }
+
+    @Test
+    void shouldForwardNothingBeforeThePairIsRecorded() {
+        registry.committing = false;
+        client.sendOrders(1, 1);
+        client.sendCancel(1, 1);
+        cluster.runForMillis(200);
+        assertThat(cluster.getPair(1).getChain(1)).isEmpty();
+
+        cluster.takeOverPair(0, ScriptedCluster.SPARE_PARTITION_ID);
+
+        assertThat(client.waitForResults()).startsWith("ACCEPTED 1", "ACCEPTED 2");
+    }
+
+    @Test
+    void shouldRefuseOnlyOrdersOnUnrecordedPairsWithoutTheRegistry() {
+        client.sendOrders(1, 1);
+        client.waitForResults();
+        cluster.partitions.get(0).process.kill();
+
+        client.sendOrders(2, 1);
+        client.sendOrders(1, 1);
+
+        assertThat(client.waitForResults()).containsExactly("PAIR_UNAVAILABLE 2 retryable", "ACCEPTED 3");
+    }
+
+    @Test
+    void shouldNotRecordThePairOfARefusedOrder() {
+        cluster.partitions.get(2).process.kill();
+        cluster.runForMillis(10);
+        client.sendOrders(2, 1);
+        assertThat(client.waitForResults()).containsExactly("PAIR_UNAVAILABLE 1 retryable");
+
+        assertThat(TestClient.createLoggedIn(cluster, 1, 1).generation).isEqualTo(2);
+    }
+
+    @Test
+    void shouldNotRecordAPairForASupersededLogin() {
+        cluster.world.getNetwork().cut("gateway-0", "partition-0");
+        TestClient.createLoggedIn(cluster, 1, 1);
+        client.sendCancel(1, 1);
+        cluster.runForMillis(20);
+
+        cluster.world.getNetwork().healAll();
+
+        assertThat(client.waitForClose()).containsExactly("DISCONNECT SUPERSEDED");
+        assertThat(cluster.getPair(1).countEntries(EntryType.CANCEL)).isZero();
+        cluster.runForMillis(1000);
+        cluster.assertNoBufferedRecords();
+    }
+
+    @Test
+    void shouldFenceEveryPairOnceAfterARestore() {
+        client.sendOrders(1, 1);
+        client.waitForResults();
+        recordRestore();
+
+        for (int loginIndex = 0; loginIndex < 2; loginIndex++) {
+            assertThat(TestClient.createLoggedIn(cluster, 1, 1).cursors).isEqualTo(client.cursors);
+            assertThat(cluster.getPair(2).countEntries(EntryType.SESSION_FENCE)).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void shouldFindThePairsOfALoginFromBeforeTheUpgrade() {
+        cluster.featureLevel = 1;
+        cluster.gatewayProcesses[0].kill();
+        cluster.startGateway(0);
+        cluster.runForMillis(100);
+        TestClient earlier = TestClient.createLoggedIn(cluster, 1, 0);
+        earlier.sendOrders(1, 1);
+        assertThat(earlier.waitForResults()).containsExactly("ACCEPTED 1");
+        assertThat(registry.countEntries(EntryType.SESSION_USE)).isZero();
+
+        for (int loginIndex = 0; loginIndex < 2; loginIndex++) {
+            assertThat(TestClient.createLoggedIn(cluster, 1, 1).cursors).isEqualTo(earlier.cursors);
+            assertThat(cluster.getPair(2).countEntries(EntryType.SESSION_FENCE)).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void shouldNotCompleteASetWhosePairsWereLostWithTheirOwner() {
+        recordRestore();
+        cluster.featureLevel = 1;
+        cluster.gatewayProcesses[0].kill();
+        cluster.startGateway(0);
+        cluster.runForMillis(100);
+        TestClient earlier = TestClient.createLoggedIn(cluster, 1, 0);
+        earlier.sendOrders(1, 1);
+        earlier.waitForResults();
+        cluster.getPair(1).committing = false;
+        TestClient interrupted = new TestClient(cluster, 1);
+        interrupted.connect(1);
+        interrupted.sendLogin();
+        cluster.runForMillis(20);
+        registry.committing = false;
+        cluster.getPair(1).committing = true;
+        interrupted.waitForLogin();
+        interrupted.close();
+        cluster.runForMillis(20);
+
+        cluster.takeOverPair(0, ScriptedCluster.SPARE_PARTITION_ID);
+        cluster.runForMillis(20);
+
+        assertThat(TestClient.createLoggedIn(cluster, 1, 1).cursors).isEqualTo(earlier.cursors);
+    }
+
+    private void recordRestore() {
+        cluster.catalogKeys =
+                KeyState.EMPTY.withLostRange(new KeyState.LostRange(new KeyState.SessionIdRange(10, 20), 5));
+        cluster.publishCatalog();
+    }
+}
