@@ -21,7 +21,7 @@ entries. A copy must stop when the promise changes, or it would truncate the new
 - **A takeover reports its start only when `EPOCH_START` has committed.** Reporting it at the fence quorum saves one sync,
   but if the only holder of the adopted log then dies, the writer can neither commit nor retract its sequence numbers.
 - **One rejection fences a writer after 100 ms.** It could continue on two replicas, but without redundancy and unnoticed.
-- **A learner waits for both peers**, as designed. No rule that waits less was found.
+- **A learner waits for both peers**, as designed. [A restart mark](restart-mark.md) later allowed one exception.
 
 ## What the simulation found
 

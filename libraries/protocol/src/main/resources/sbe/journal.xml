@@ -193,6 +193,9 @@
         <field name="archiveIntact" id="11" type="BooleanType"/>
     <field name="firstPairId" id="12" type="int32"/>
     <field name="lastPairId" id="13" type="int32"/>
+        <field name="voting" id="17" type="BooleanType"/>
+        <!-- The highest writeNumber in the learner's earlier JournalCompare messages. -->
+        <field name="learnerWriteNumber" id="18" type="int64"/>
     <field name="diskGenerations" id="20" type="GenerationArray"/>
     <group name="pairs" id="3" dimensionType="largeGroupSizeEncoding">
       <field name="pairId" id="4" type="int32"/>
@@ -218,6 +221,8 @@
     <field name="maxLogCount" id="2" type="int32"/>
     <field name="reachedByThirdReplica" id="3" type="BooleanType"/>
     <field name="slowResponseMillis" id="4" type="int32"/>
+        <!-- Increases with each incarnation and each synced batch of a voter, and is 0 from a learner. -->
+        <field name="writeNumber" id="5" type="int64"/>
     <field name="diskGenerations" id="20" type="GenerationArray"/>
   </sbe:message>
 

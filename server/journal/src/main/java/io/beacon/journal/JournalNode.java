@@ -15,6 +15,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CommittedEntryDecoder;
 import io.beacon.protocol.codec.LossAcceptedDecoder;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.disk.BootRecord;
 import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.metrics.MetricSink;
 import java.util.Objects;
@@ -37,6 +38,7 @@ public final class JournalNode {
     private @Nullable BackgroundJobs loadJobs;
     private @Nullable Replica replica;
     private @Nullable CommitWitness witness;
+    private BootRecord markRecord = BootRecord.NONE;
 
     public JournalNode(Environment environment, Catalog catalog, Member member, JournalSettings settings) {
         settings.requireDirectMemory(environment.getDirectMemoryLimitBytes());
@@ -54,6 +56,11 @@ public final class JournalNode {
     /** Sets where the replica keeps its {@link CommitWitness}. Call it before {@link #start}. */
     public void setWitnessDisk(Disk disk) {
         witness = new CommitWitness(environment, disk, new LossReporter(environment, catalog, member));
+    }
+
+    /** Sets where the replica keeps its restart mark. Call it before {@link #start}. */
+    public void setMarkRecord(BootRecord record) {
+        markRecord = record;
     }
 
     /** Loads the files in the background, then listens and recovers from the peers. */
@@ -118,7 +125,8 @@ public final class JournalNode {
         };
         loadJobs = new BackgroundJobs(environment, "journal-load", settings, () -> true);
         loadJobs.startJob(loadJob, () -> true, () -> {
-            replica = new Replica(environment, group, settings, files, Objects.requireNonNull(loaded.get()), commits);
+            replica = new Replica(
+                    environment, group, settings, files, Objects.requireNonNull(loaded.get()), commits, markRecord);
         });
     }
 

@@ -33,6 +33,7 @@ final class FaultScenario {
     private final List<Reader> readers = new ArrayList<>();
     private final List<Runnable> faults = new ArrayList<>();
     private final SimulatedDisk.Image[] oldImages = new SimulatedDisk.Image[3];
+    private final SimulatedGroup.MachineImage[] machineImages = new SimulatedGroup.MachineImage[3];
     private final SimulatedClient readerClient;
     /** The replica that has lost data and has not recovered since. */
     private int badReplica = NO_REPLICA;
@@ -41,8 +42,9 @@ final class FaultScenario {
 
     private boolean faultsStopped;
 
-    FaultScenario(long seed) {
-        group = new SimulatedGroup(seed, JournalSettings.createSmall());
+    /** withMarks adds restart marks, long outages of one replica, and restored memory images of stopped replicas. */
+    FaultScenario(long seed, boolean withMarks) {
+        group = new SimulatedGroup(seed, JournalSettings.createSmall(), withMarks);
         world = group.world;
         network = world.getNetwork();
         random = world.getRandom();
@@ -72,6 +74,9 @@ final class FaultScenario {
                 () -> network.resetRandomConnection(100 * MILLISECOND),
                 this::disturbClient);
         allFaults.stream().filter(fault -> random.nextBoolean()).forEach(faults::add);
+        if (withMarks) {
+            faults.addAll(List.of(this::restartDuringOutage, this::restartDuringOutage, this::restartDuringOutage));
+        }
     }
 
     CommitOracle runScenario() {
@@ -173,6 +178,25 @@ final class FaultScenario {
             group.getDisk(replicaIndex).wipe();
         }
         group.startReplica(replicaIndex);
+    }
+
+    /** The outage lasts until the next one, or for 3 s. */
+    private void restartDuringOutage() {
+        int absentIndex = pickReplica();
+        network.healAll();
+        network.isolate(SimulatedGroup.getHostName(absentIndex));
+        world.schedule(3000 * MILLISECOND, network::healAll);
+        boolean restoresImage = random.nextBoolean();
+        world.runFor(restoresImage ? 0 : random.nextLong(800 * MILLISECOND));
+        int replicaIndex = restoresImage ? stopBadReplica() : (absentIndex + random.nextInt(1, 3)) % 3;
+        if (restoresImage && machineImages[replicaIndex] != null) {
+            machineImages[replicaIndex].restoreAndStart();
+        } else {
+            group.killReplica(replicaIndex);
+            machineImages[replicaIndex] = group.new MachineImage(replicaIndex);
+            group.startReplica(replicaIndex);
+        }
+        world.runFor(random.nextLong(400 * MILLISECOND));
     }
 
     private void flipBit() {

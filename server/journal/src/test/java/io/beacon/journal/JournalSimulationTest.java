@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@link FaultScenario}. -Djournal.firstSeed and -Djournal.seedCount select other seeds. */
 class JournalSimulationTest {
@@ -15,13 +16,14 @@ class JournalSimulationTest {
     private final LongAdder epochCount = new LongAdder();
     private final LongAdder sealCount = new LongAdder();
 
-    @Test
-    void shouldKeepCommittedEntriesAndRecoverUnderRandomFaults() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepCommittedEntriesAndRecoverUnderRandomFaults(boolean withMarks) {
         long firstSeed = Long.getLong("journal.firstSeed", 1);
         long seedCount = Long.getLong("journal.seedCount", 200);
         List<AssertionError> failures = LongStream.range(firstSeed, firstSeed + seedCount)
                 .parallel()
-                .mapToObj(this::runSeed)
+                .mapToObj(seed -> runSeed(seed, withMarks))
                 .filter(Objects::nonNull)
                 .toList();
         if (!failures.isEmpty()) {
@@ -36,9 +38,9 @@ class JournalSimulationTest {
         assertThat(epochCount.sum()).isGreaterThanOrEqualTo(seedCount);
     }
 
-    private AssertionError runSeed(long seed) {
+    private AssertionError runSeed(long seed, boolean withMarks) {
         try {
-            CommitOracle oracle = new FaultScenario(seed).runScenario();
+            CommitOracle oracle = new FaultScenario(seed, withMarks).runScenario();
             entryCount.add(oracle.getLastSequence(0));
             epochCount.add(oracle.countEntries(0, EntryType.EPOCH_START));
             sealCount.add(oracle.countEntries(0, EntryType.SEAL));

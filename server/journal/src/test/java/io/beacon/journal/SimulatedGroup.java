@@ -32,11 +32,38 @@ final class SimulatedGroup {
     final Catalog catalog;
     final CommitOracle oracle = new CommitOracle();
     private final JournalSettings settings;
+    private final boolean keepsMarks;
     private final JournalNode[] nodes = new JournalNode[3];
     private final SimulatedProcess[] processes = new SimulatedProcess[3];
     private long entryCount;
 
+    /** A copy of a stopped machine's disk and memory. */
+    final class MachineImage {
+        private final int replicaIndex;
+        private final SimulatedDisk.Image disk;
+        private final byte[] mark;
+
+        MachineImage(int replicaIndex) {
+            this.replicaIndex = replicaIndex;
+            disk = getDisk(replicaIndex).copyImage();
+            mark = getHost(replicaIndex).getBootRecord().readContent();
+        }
+
+        void restoreAndStart() {
+            killReplica(replicaIndex);
+            getDisk(replicaIndex).restoreImage(disk);
+            getHost(replicaIndex).getBootRecord().writeContent(mark);
+            startReplica(replicaIndex);
+        }
+    }
+
+    /** The hosts have no tmpfs, so each restart needs both peers. */
     SimulatedGroup(long seed, JournalSettings settings) {
+        this(seed, settings, false);
+    }
+
+    SimulatedGroup(long seed, JournalSettings settings, boolean keepsMarks) {
+        this.keepsMarks = keepsMarks;
         this.settings = settings;
         world = new SimulatedWorld(seed);
         List<Member> members = IntStream.range(0, 3)
@@ -87,6 +114,9 @@ final class SimulatedGroup {
         int replicaIndex = member.index();
         processes[replicaIndex] = world.startProcess(member.host(), environment -> {
             nodes[replicaIndex] = new JournalNode(environment, replicaCatalog, member, settings);
+            if (keepsMarks) {
+                nodes[replicaIndex].setMarkRecord(world.getHost(member.host()).getBootRecord());
+            }
             nodes[replicaIndex].start();
         });
     }

@@ -5,7 +5,9 @@ import io.beacon.cluster.Role;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.journal.archive.ArchiveDirectories;
+import io.beacon.runtime.disk.BootRecord;
 import io.beacon.runtime.disk.FileDisk;
+import io.beacon.runtime.disk.TmpfsRecord;
 import io.beacon.runtime.metrics.Metric;
 import io.beacon.runtime.metrics.MetricSink;
 import io.beacon.runtime.metrics.MetricSource;
@@ -50,10 +52,15 @@ final class JournalRole implements NodeRole {
                 }
             }
         });
+        BootRecord markRecord = TmpfsRecord.openRecord(
+                Path.of("/dev/shm/beacon-" + System.getProperty("user.name")),
+                context.getCatalog().clusterId() + "-" + context.getMember().getName() + "-"
+                        + context.getMember().getInternalAddress());
         context.startEnvironment("journal", environment -> {
             JournalNode node = new JournalNode(environment, context.getCatalog(), context.getMember(), journalSettings);
             node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
             node.setWitnessDisk(witnessDisk);
+            node.setMarkRecord(markRecord);
             node.start();
         });
         context.startEnvironment(

@@ -1,5 +1,6 @@
 package io.beacon.simulatedruntime;
 
+import io.beacon.runtime.disk.BootRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,20 @@ public final class SimulatedHost {
     private final String name;
     private final SimulatedDisk disk;
     private final List<SimulatedProcess> processes = new ArrayList<>();
+    private final BootRecord bootRecord = new BootRecord() {
+        private byte[] storedContent = new byte[0];
+
+        @Override
+        public byte[] readContent() {
+            return storedContent;
+        }
+
+        @Override
+        public void writeContent(byte[] content) {
+            storedContent = content;
+        }
+    };
+
     private long clockSkewNanos;
     private long directMemoryLimitBytes = 16L << 30;
     private boolean powered = true;
@@ -40,6 +55,10 @@ public final class SimulatedHost {
         return disk;
     }
 
+    public BootRecord getBootRecord() {
+        return bootRecord;
+    }
+
     /** Steps the wall clock to skewNanos ahead of true time. The monotonic clock is unaffected. */
     public void setClockSkewNanos(long skewNanos) {
         clockSkewNanos = skewNanos;
@@ -55,6 +74,7 @@ public final class SimulatedHost {
             process.kill();
         }
         disk.loseUnsyncedData();
+        bootRecord.writeContent(new byte[0]);
     }
 
     /**

@@ -217,6 +217,7 @@ final class SimulatedCluster {
             case JOURNAL -> {
                 JournalNode node = new JournalNode(environment, catalog, member, plan.journal());
                 journals.put(member, node);
+                node.setMarkRecord(world.getHost(member.host()).getBootRecord());
                 node.start();
             }
             case PARTITION -> {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
@@ -103,30 +104,85 @@ class OldJournalDisksIT {
         }
     }
 
+    @Test
+    void shouldVoteWithOnePeerOnlyOnTheCurrentDiskAndMemory() throws Exception {
+        try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
+            cluster.start();
+            String apiKey = cluster.admin.createKey(7, false).key();
+            Member replica = cluster.file.getMember("journal-1");
+            Path dataDirectory = cluster.file.getDataDirectory();
+            Path replicaDirectory = dataDirectory.resolve(replica.getName());
+            Path mark = Path.of(
+                    "/dev/shm/beacon-" + System.getProperty("user.name"),
+                    Files.readString(dataDirectory.resolve("cluster-id")).strip() + "-journal-1-"
+                            + replica.getInternalAddress());
+            cluster.processes.killMember(cluster.file.getMember("journal-2"));
+            placeOrder(cluster, apiKey, 1);
+            cluster.processes.killMember(replica);
+            byte[] oldMark = Files.readAllBytes(mark);
+            copyDirectory(replicaDirectory, directory.resolve("copy"));
+
+            cluster.processes.startMembers(List.of(replica));
+            placeOrder(cluster, apiKey, 1_001);
+
+            for (boolean restoresMemory : List.of(false, true)) {
+                cluster.processes.killMember(replica);
+                waitUntilReasonContains(cluster, "waiting for journal-2", false);
+                IoUtil.delete(replicaDirectory.toFile(), false);
+                copyDirectory(directory.resolve("copy"), replicaDirectory);
+                if (restoresMemory) {
+                    Files.write(mark, oldMark);
+                }
+                cluster.processes.startMembers(List.of(replica));
+                waitUntilReasonContains(cluster, "waiting for journal-2", true);
+                Thread.sleep(1_500);
+                assertThat(cluster.admin.getNotReadyReason()).contains("waiting for journal-2");
+            }
+            cluster.start();
+            assertThat(TestCommands.runCommand(cluster.file, "export", "book", "BTC-USD")
+                            .output())
+                    .contains("1001");
+        }
+    }
+
+    private static void waitUntilReasonContains(TestCluster cluster, String text, boolean expected) {
+        cluster.processes.awaitReady(
+                () -> {
+                    String reason = String.valueOf(cluster.admin.getNotReadyReason());
+                    return reason.contains(text) == expected ? null : reason;
+                },
+                TIMEOUT);
+    }
+
+    private static void copyDirectory(Path source, Path target) throws Exception {
+        assertThat(new ProcessBuilder("cp", "-a", source.toString(), target.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    private static void placeOrder(TestCluster cluster, String apiKey, long clientOrderId) throws Exception {
+        try (BeaconClient client =
+                BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), apiKey, report -> {})) {
+            assertThat(client.placeOrder(
+                                    client.getPair("BTC-USD"), Order.createLimitOrder(clientOrderId, Side.BUY, 100, 1))
+                            .join()
+                            .isAccepted())
+                    .isTrue();
+        }
+    }
+
     /** journal-1 misses the order. */
     private void tradeAfterCopyingDisks(TestCluster cluster) throws Exception {
         cluster.start();
         String apiKey = cluster.admin.createKey(7, false).key();
         cluster.processes.stop();
-        assertThat(new ProcessBuilder(
-                                "cp",
-                                "-a",
-                                cluster.file.getDataDirectory().toString(),
-                                directory.resolve("copy").toString())
-                        .start()
-                        .waitFor())
-                .isZero();
+        copyDirectory(cluster.file.getDataDirectory(), directory.resolve("copy"));
         cluster.start();
         cluster.processes.killMember(cluster.file.getMember("journal-1"));
         Path witness = cluster.file.getDataDirectory().resolve("witnesses/journal-0/last-commit");
         byte[] earlierRecord = Files.readAllBytes(witness);
-        try (BeaconClient client =
-                BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), apiKey, report -> {})) {
-            assertThat(client.placeOrder(client.getPair("BTC-USD"), Order.createLimitOrder(1_001, Side.BUY, 100, 1))
-                            .join()
-                            .isAccepted())
-                    .isTrue();
-        }
+        placeOrder(cluster, apiKey, 1_001);
         while (Arrays.equals(earlierRecord, Files.readAllBytes(witness))) {
             Thread.sleep(10);
         }

@@ -71,7 +71,7 @@ public final class PeerRelay {
         return (int) (requestId >> INDEX_BITS) & INDEX_MASK;
     }
 
-    private static int getOriginIndex(long requestId) {
+    public static int getOriginIndex(long requestId) {
         return (int) requestId & INDEX_MASK;
     }
 

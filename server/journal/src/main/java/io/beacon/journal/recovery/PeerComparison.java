@@ -57,6 +57,7 @@ public final class PeerComparison {
         private long requestSentNanos = RunClock.NEVER;
         private int slowResponseMillis;
         private boolean reachedByThirdReplica;
+        private boolean respondedOnLink;
 
         /** When each writer was first reported as connected to this peer, but not to this replica. */
         private Map<Integer, Long> missingNanosByPartitionId = Map.of();
@@ -67,12 +68,17 @@ public final class PeerComparison {
             incoming = new PeerLiveness(clock);
         }
 
+        boolean isResponding() {
+            return respondedOnLink && outgoing.getWaitNanos() < RESPONSE_TIMEOUT_NANOS;
+        }
+
         boolean isSilent() {
             return incoming.getSilenceNanos() >= CONTACT_TIMEOUT_NANOS;
         }
     }
 
     private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MIN_SLOW_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -88,6 +94,7 @@ public final class PeerComparison {
     private final ReplicaLinks links;
     private final CatchUp catchUp;
     private final DiskHistory history;
+    private final RestartMark mark;
     private final BooleanSupplier isRecovered;
     private final List<Peer> peers;
     private final LoadedEntries loadedEntries;
@@ -111,7 +118,9 @@ public final class PeerComparison {
             ReplicaLinks links,
             CatchUp catchUp,
             DiskHistory history,
+            RestartMark mark,
             BooleanSupplier isRecovered) {
+        this.mark = mark;
         this.history = history;
         this.clock = clock;
         this.replies = replies;
@@ -170,10 +179,17 @@ public final class PeerComparison {
 
     public void onLinkChange(int peerIndex) {
         peers.get(peerIndex).outgoing.cancelRequest();
+        peers.get(peerIndex).respondedOnLink = false;
         sendRequest(peerIndex);
+        selectSponsor();
+    }
+
+    private void selectSponsor() {
+        mark.selectSponsor(peers.get(0).isResponding(), peers.get(1).isResponding());
     }
 
     public void onTimer() {
+        selectSponsor();
         if (isRecovered.getAsBoolean()) {
             loadedEntries.announceLogs();
         }
@@ -193,6 +209,7 @@ public final class PeerComparison {
         for (Peer peer : peers) {
             if (peer.member.index() == request.memberIndex()) {
                 peer.incoming.recordResponse();
+                mark.recordPeerWriteNumber(request.memberIndex(), request.writeNumber());
                 peer.slowResponseMillis = request.slowResponseMillis();
                 peer.reachedByThirdReplica = request.reachedByThirdReplica() == BooleanType.TRUE;
             }
@@ -228,6 +245,7 @@ public final class PeerComparison {
         long nowNanos = clock.getNanos();
         Peer peer = peers.get(peerIndex);
         peer.outgoing.recordResponse();
+        peer.respondedOnLink = true;
         boolean complete = response.complete() == BooleanType.TRUE;
         Map<Integer, Long> missingNanos = new TreeMap<>();
         for (JournalComparisonDecoder.WritersDecoder writer : response.writers()) {
@@ -316,6 +334,7 @@ public final class PeerComparison {
                 : 0;
         JournalCompareEncoder request = message.beginMessage(new JournalCompareEncoder())
                 .memberIndex(self.index())
+                .writeNumber(mark.getWriteNumber())
                 .slowResponseMillis((int) TimeUnit.NANOSECONDS.toMillis(slowNanos))
                 .maxLogCount(isRecovered.getAsBoolean() ? Math.max(0, MAX_LAG_COUNT - lagsByPairId.size()) : 0)
                 .reachedByThirdReplica(reached ? BooleanType.TRUE : BooleanType.FALSE);

@@ -4,6 +4,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.journal.LogPosition;
 import io.beacon.journal.ReplicaLinks;
+import io.beacon.journal.client.PeerRelay;
 import io.beacon.journal.recovery.LostReplicaDeclaration.Result;
 import io.beacon.journal.replica.DurableReplies;
 import io.beacon.journal.replica.GroupMembers;
@@ -54,6 +55,9 @@ public final class Recovery {
     private static final class Peer {
         private final Member member;
         private boolean lost;
+        /** Whether the replica recovers without this peer, because of its restart mark. */
+        private boolean omitted;
+
         private boolean requestOutstanding;
 
         /** Repetitions keep it, and only the first answer counts, so a relay can neither replay nor reorder answers. */
@@ -67,13 +71,16 @@ public final class Recovery {
         }
 
         boolean isAwaited() {
-            return answer == null && !lost;
+            return answer == null && !lost && !omitted;
         }
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
     private static final int SKIP_RETRY_TICKS = 20;
+
+    /** A running peer answers within this many ticks of the sponsor, and is then not omitted. */
+    private static final int OMISSION_DELAY_TICKS = 2;
 
     private final GroupMembers group;
     private final Member self;
@@ -88,6 +95,13 @@ public final class Recovery {
     private final DeclarationCheck declarationCheck;
     private final List<Peer> peers;
     private final MessageBuffer message = new MessageBuffer();
+    private final RestartMark mark;
+    /** Null once it is used or void. */
+    private RestartMark.@Nullable Proof proof;
+    /** The loaded vector, with the incarnation that this process has registered. Any other incarnation voids the proof. */
+    private long provenVector;
+
+    private int sponsoredTickCount;
     private Phase phase = Phase.QUERYING;
     private long incarnation;
 
@@ -119,7 +133,11 @@ public final class Recovery {
             CatchUp catchUp,
             DiskHistory history,
             KnownCommits commits,
+            RestartMark mark,
             int pageLogCount) {
+        this.mark = mark;
+        proof = mark.getProof();
+        provenVector = storage.getState().getIncarnationVector();
         this.commits = commits;
         declarationCheck = new DeclarationCheck(commits, storage.getState());
         this.history = history;
@@ -186,6 +204,7 @@ public final class Recovery {
 
     private void recoverWithout(Peer peer, boolean acceptDataLoss) {
         LOG.warn("{} recovers without {}, which was declared lost", self.getName(), peer.member.getName());
+        proof = null;
         peer.lost = true;
         peer.answer = null;
         lossAccepted |= acceptDataLoss;
@@ -215,6 +234,7 @@ public final class Recovery {
     public boolean admitVector(long incarnationVector) {
         if (isRecovered() && isSuperseded(incarnationVector)) {
             phase = Phase.SUPERSEDED;
+            mark.onVotingStopped();
             catchUp.cancelCopies();
             replies.runWhenDurable(this::restartRecovery);
         }
@@ -235,6 +255,7 @@ public final class Recovery {
         if (phase == Phase.AWAITING_STORAGE) {
             skipHistory();
         }
+        omitSilentPeer();
         for (int peerIndex = 0; peerIndex < peers.size() && isCollecting(); peerIndex++) {
             if (peers.get(peerIndex).requestOutstanding && !links.isConnected(peerIndex)) {
                 sendRequest(peerIndex, true);
@@ -245,7 +266,9 @@ public final class Recovery {
 
     /** Answers a peer's request, whose vector and generations the caller has merged. */
     public void answerPeer(Connection connection, JournalRecoverDecoder request, boolean archiveIntact) {
-        RecoveryPage.encodePage(message, request, storage, archiveIntact, pageLogCount);
+        long learnerWriteNumber = mark.getPeerWriteNumber(PeerRelay.getOriginIndex(request.requestId()));
+        RecoveryPage.encodePage(
+                message, request, storage, isRecovered(), learnerWriteNumber, archiveIntact, pageLogCount);
         replies.sendWhenDurable(connection, message);
     }
 
@@ -265,6 +288,7 @@ public final class Recovery {
         peer.requestOutstanding = false;
         // The answer counts only if the peer had registered the new incarnation when it took its state.
         if (isCollecting()
+                && !peer.omitted
                 && answer.firstPairId() == firstPairId
                 && IncarnationVectors.getIncarnation(answer.requestVector(), replicaIndex) >= incarnation) {
             peer.answer = RecoveryPage.decodePage(answer);
@@ -275,6 +299,46 @@ public final class Recovery {
         }
     }
 
+    private void omitSilentPeer() {
+        if (proof == null || !isCollecting() || !isProofConfirmed()) {
+            return;
+        }
+        Peer peer = peers.get(1 - proof.sponsorIndex());
+        if (peer.isAwaited() && ++sponsoredTickCount >= OMISSION_DELAY_TICKS) {
+            LOG.info(
+                    "{} recovers without {}, because its restart mark matches its disk",
+                    self.getName(),
+                    peer.member.getName());
+            peer.omitted = true;
+            advancePhase();
+        }
+    }
+
+    /** Only a voter is sure to know this replica's last incarnation. */
+    private boolean isProofConfirmed() {
+        if (proof == null) {
+            return false;
+        }
+        RecoveryPage answer = peers.get(proof.sponsorIndex()).answer;
+        return answer != null
+                && answer.voting()
+                && answer.learnerWriteNumber() <= proof.writeNumber()
+                && storage.getState().getIncarnationVector() == provenVector;
+    }
+
+    private boolean hasOmittedPeer() {
+        return peers.stream().anyMatch(peer -> peer.omitted);
+    }
+
+    private void recoverFromBothPeers() {
+        LOG.warn("the restart mark of {} is void, so it waits for both peers", self.getName());
+        proof = null;
+        peers.forEach(peer -> peer.omitted = false);
+        cancelCopies();
+        phase = Phase.QUERYING;
+        requestPage(Integer.MIN_VALUE);
+    }
+
     private boolean isSuperseded(long incarnationVector) {
         return IncarnationVectors.getIncarnation(incarnationVector, replicaIndex) > incarnation;
     }
@@ -283,6 +347,8 @@ public final class Recovery {
         LOG.warn("another process of {} has a higher number than incarnation={}", self.getName(), incarnation);
         phase = Phase.QUERYING;
         history.setConfirmed(false);
+        proof = null;
+        peers.forEach(peer -> peer.omitted = false);
         lossAccepted = false;
         peers.forEach(peer -> peer.lost = false);
         requestPage(Integer.MIN_VALUE);
@@ -378,6 +444,10 @@ public final class Recovery {
         if (peers.stream().anyMatch(Peer::isAwaited) || !isCollecting()) {
             return;
         }
+        if (hasOmittedPeer() && !isProofConfirmed()) {
+            recoverFromBothPeers();
+            return;
+        }
         history.setConfirmed(true);
         blocked = findSecondIncompleteReplica() != null || needsSkippedHistory();
         if (blocked) {
@@ -436,6 +506,9 @@ public final class Recovery {
             lossAccepted = false;
         }
         long vector = IncarnationVectors.incrementIncarnation(storage.getState().getIncarnationVector(), replicaIndex);
+        if (storage.getState().getIncarnationVector() == provenVector) {
+            provenVector = vector;
+        }
         storage.mergeVector(vector);
         incarnation = IncarnationVectors.getIncarnation(vector, replicaIndex);
         phase = Phase.REGISTERING;
@@ -472,6 +545,8 @@ public final class Recovery {
         }
         if (lastPairId < Integer.MAX_VALUE) {
             requestPage(lastPairId + 1);
+        } else if (hasOmittedPeer() && commits.findMissingEntry(storage.getState()) != null) {
+            recoverFromBothPeers();
         } else if (!declarationCheck.finishCheck(listLostPeers())) {
             peers.forEach(peer -> peer.lost = false);
             requestPage(Integer.MIN_VALUE);
@@ -484,6 +559,7 @@ public final class Recovery {
                     return;
                 }
                 phase = Phase.RECOVERED;
+                mark.onVotingStarted(incarnation);
                 routes.clearRecoveryRelays();
                 LOG.info("{} votes from now on: incarnation={}", self.getName(), incarnation);
             }));

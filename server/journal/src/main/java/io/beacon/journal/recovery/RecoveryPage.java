@@ -21,6 +21,8 @@ import java.util.TreeMap;
  */
 record RecoveryPage(
         DiskGenerations generations,
+        boolean voting,
+        long learnerWriteNumber,
         boolean incomplete,
         boolean archiveIntact,
         int lastPairId,
@@ -31,6 +33,8 @@ record RecoveryPage(
             MessageBuffer message,
             JournalRecoverDecoder request,
             JournalStorage storage,
+            boolean voting,
+            long learnerWriteNumber,
             boolean archiveIntact,
             int maxLogCount) {
         List<PairLog> logs = storage.getState().listLogs(request.firstPairId(), maxLogCount);
@@ -39,6 +43,8 @@ record RecoveryPage(
         JournalRecoveryStateEncoder.PairsEncoder pairs = response.requestId(request.requestId())
                 .requestVector(request.incarnationVector())
                 .incarnationVector(storage.getState().getIncarnationVector())
+                .voting(voting ? BooleanType.TRUE : BooleanType.FALSE)
+                .learnerWriteNumber(learnerWriteNumber)
                 .incomplete(storage.isIncomplete() ? BooleanType.TRUE : BooleanType.FALSE)
                 .archiveIntact(archiveIntact ? BooleanType.TRUE : BooleanType.FALSE)
                 .firstPairId(request.firstPairId())
@@ -72,6 +78,8 @@ record RecoveryPage(
         }
         return new RecoveryPage(
                 DiskGenerations.createFrom(response::diskGenerations),
+                response.voting() == BooleanType.TRUE,
+                response.learnerWriteNumber(),
                 response.incomplete() == BooleanType.TRUE,
                 response.archiveIntact() == BooleanType.TRUE,
                 response.lastPairId(),

@@ -14,6 +14,7 @@ import io.beacon.journal.recovery.DiskHistory;
 import io.beacon.journal.recovery.KnownCommits;
 import io.beacon.journal.recovery.PeerComparison;
 import io.beacon.journal.recovery.Recovery;
+import io.beacon.journal.recovery.RestartMark;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.JournalStorage;
 import io.beacon.journal.storage.PairLog;
@@ -47,6 +48,7 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.RunClock;
+import io.beacon.runtime.disk.BootRecord;
 import io.beacon.runtime.metrics.MetricSink;
 import java.util.List;
 import java.util.Objects;
@@ -71,6 +73,7 @@ public final class Replica {
     private final ReplicaRelay relay;
     private final CatchUp catchUp;
     private final DiskHistory history;
+    private final RestartMark mark;
     private final Recovery recovery;
     private final Acceptor acceptor;
     private final ReadServer readServer;
@@ -90,18 +93,20 @@ public final class Replica {
             JournalSettings settings,
             JournalFiles files,
             StorageLoader.Result loaded,
-            KnownCommits commits) {
+            KnownCommits commits,
+            BootRecord bootRecord) {
         this.group = group;
         Member self = group.self();
         List<Member> peerMembers = group.listPeers();
-        storage = new JournalStorage(environment, files, settings, loaded, replies::releaseSealedReplies);
+        storage = new JournalStorage(environment, files, settings, loaded, this::onBatchDurable);
+        mark = new RestartMark(bootRecord, storage);
         peers = new ReplicaLinks(environment, group::listPeers, new PeerListener());
         routes = new PeerRoutes(self, peerMembers, peers, environment.getRandom());
         relay = new ReplicaRelay(peerMembers, peers);
         catchUp = new CatchUp(environment, storage, routes, settings);
         history = new DiskHistory(self, storage, replies, environment);
         recovery = new Recovery(
-                group, storage, replies, peers, routes, catchUp, history, commits, settings.readEntryCount());
+                group, storage, replies, peers, routes, catchUp, history, commits, mark, settings.readEntryCount());
         acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered, environment.getHeapLimitBytes());
         readServer = new ReadServer(
                 environment, storage, settings, files, history, recovery::isRecovered, this::onDamagedArchive);
@@ -109,7 +114,7 @@ public final class Replica {
                 environment, files, settings, storage, group::listMembers, peers, this::onArchiveReplaced);
         RunClock clock = new RunClock(environment, 2 * TIMER_NANOS);
         comparison = new PeerComparison(
-                clock, replies, self, peerMembers, storage, peers, catchUp, history, recovery::isRecovered);
+                clock, replies, self, peerMembers, storage, peers, catchUp, history, mark, recovery::isRecovered);
         backups = new BackupServer(
                 clock,
                 environment.createWorker("journal-backup"),
@@ -169,6 +174,7 @@ public final class Replica {
         if (storage.canWriteBatch() && (storage.needsBatch() || replies.hasOpenReplies())) {
             replies.sealReplies(storage.getState().getIncarnationVector());
             if (storage.needsBatch()) {
+                mark.onBatchSealed();
                 storage.writeBatch();
             } else {
                 replies.releaseSealedReplies();
@@ -176,6 +182,11 @@ public final class Replica {
         }
         readServer.serveWaitingReads();
         return storage.canWriteBatch() && replies.hasOpenReplies();
+    }
+
+    private void onBatchDurable() {
+        mark.onBatchDurable();
+        replies.releaseSealedReplies();
     }
 
     private void onTimer() {
@@ -287,6 +298,7 @@ public final class Replica {
         public void onClose(Connection connection) {
             readServer.onConnectionClosed(connection);
             comparison.onConnectionClosed(connection);
+            routes.onConnectionClosed(connection);
         }
 
         @Override

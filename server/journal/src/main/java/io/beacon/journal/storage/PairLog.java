@@ -29,6 +29,7 @@ public final class PairLog {
     private Promise promise = Promise.NONE;
     private long committedSequence;
     private long lastSequence;
+    private long fingerprint;
     private long archivedEpoch = Epochs.NONE;
 
     /** Null while every entry is archived. */
@@ -57,6 +58,7 @@ public final class PairLog {
     void setPromise(Promise promise) {
         this.promise = promise;
         markChanged();
+        updateFingerprint();
     }
 
     /** Includes this log in the next comparison with each peer, and notifies the change listener. */
@@ -163,6 +165,7 @@ public final class PairLog {
         markChanged();
         epochHistory.removeFrom(firstSequence);
         epochHistory.scanEntries(firstSequence, source, offset, entryCount);
+        updateFingerprint();
     }
 
     /** Replaces the log with one whose entries end at sequence and are all in the archive, or in a gap of it. */
@@ -174,6 +177,19 @@ public final class PairLog {
         lastSequence = sequence;
         committedSequence = sequence;
         assignedSequence = sequence;
+        updateFingerprint();
+    }
+
+    /** The last entry identifies the whole log. A log that was only read has the fingerprint 0, whether or not it is stored. */
+    private void updateFingerprint() {
+        long previous = fingerprint;
+        fingerprint = lastSequence == 0 && promise.equals(Promise.NONE)
+                ? 0
+                : ReplicaState.hashValues(
+                        ReplicaState.hashValues(pairId, promise.epoch(), promise.ownerId()),
+                        lastSequence,
+                        getLastEpoch());
+        state.addToFingerprint(fingerprint - previous);
     }
 
     /** Assigns the entries that were committed since the last call to an archive file. */

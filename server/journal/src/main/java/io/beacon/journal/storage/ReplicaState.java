@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Everything that a replica persists: its incarnation vector, the disk generations and each pair's promise and log. */
 public final class ReplicaState {
     private static final int SMALL_CHUNK_SHIFT = 3;
+    private static final long GOLDEN_RATIO_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final RecordQueue.ChunkPool pool;
     private final RecordQueue.ChunkPool smallPool;
@@ -32,6 +33,7 @@ public final class ReplicaState {
     private final ChangedLogs unarchivedChanges = startTracking();
     private @Nullable PairLog lastCommittedPair;
     private long memoryEntryCount;
+    private long logsFingerprint;
     private long incarnationVector;
     private DiskGenerations diskGenerations = DiskGenerations.INITIAL;
 
@@ -132,6 +134,28 @@ public final class ReplicaState {
 
     public int getLogCount() {
         return logs.size();
+    }
+
+    /** Returns a hash of what replies depend on: the vector, the generations, and every promise and log. Commits are not part of it. */
+    public long getFingerprint() {
+        return hashValues(
+                hashValues(diskGenerations.first(), diskGenerations.second(), diskGenerations.third()),
+                incarnationVector,
+                logsFingerprint);
+    }
+
+    void addToFingerprint(long difference) {
+        logsFingerprint += difference;
+    }
+
+    static long hashValues(long first, long second, long third) {
+        return mixBits(mixBits(mixBits(first) + second) + third);
+    }
+
+    private static long mixBits(long value) {
+        long mixed = (value ^ (value >>> Integer.SIZE)) * GOLDEN_RATIO_MULTIPLIER;
+        mixed = (mixed ^ (mixed >>> Integer.SIZE)) * GOLDEN_RATIO_MULTIPLIER;
+        return mixed ^ (mixed >>> Integer.SIZE);
     }
 
     public boolean hasEntries() {
