@@ -64,6 +64,17 @@ class FundsViolationTest extends ViolationTestBase {
     }
 
     @Test
+    void shouldPassReplaceThatKeepsItsPriority() {
+        byte[] order = venue.createOrder(BUYER_SESSION_ID, Side.BUY, 10, 30);
+        long clientOrderId = submitEntry(BUYER_SESSION_ID, order).clientOrderId();
+        byte[] replace = venue.createCommand(BUYER_SESSION_ID, EntryType.REPLACE);
+        ModelVenue.editEntry(replace).clientOrderId(clientOrderId).price(10).quantity(20);
+        submitEntry(BUYER_SESSION_ID, replace);
+
+        assertThat(queryAllowance(BUYER_ACCOUNT_ID)).containsExactly(38L, 7_800L, 0L, 200L);
+    }
+
+    @Test
     void shouldReportTradeThatCreatesFunds() {
         editOutcome(takerFillSequence, fill -> fill.price(49));
 

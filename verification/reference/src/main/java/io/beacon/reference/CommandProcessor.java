@@ -346,6 +346,7 @@ final class CommandProcessor {
         }
         order.price = entry.price();
         order.quantity = entry.quantity();
+        allowances.updateReservation(order);
         Placement placement = keepsPriority ? Placement.RESTING : executor.getAckPlacement(order);
         publisher
                 .beginOrderAck(order, placement)
