@@ -13,6 +13,9 @@ final class Block {
     /** A block of this size still fits a frame of a client connection. */
     static final int MAX_OUTCOME_COUNT = 2048;
 
+    /** The heap of a block's objects, and of its entries in the index and the cache. */
+    static final int OVERHEAD_BYTES = 320;
+
     final UnsafeBuffer outcomes;
     int pairId;
     int partitionId;
@@ -38,6 +41,10 @@ final class Block {
     /** Returns the sequence after the last outcome. */
     long getEndSequence() {
         return firstSequence + outcomeCount;
+    }
+
+    int getSizeBytes() {
+        return OVERHEAD_BYTES + outcomes.capacity();
     }
 
     int getOffset(long sequence) {

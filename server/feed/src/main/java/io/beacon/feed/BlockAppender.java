@@ -11,6 +11,7 @@ final class BlockAppender {
     private final int pairId;
     private final StreamIndex index;
     private @Nullable Block openBlock;
+    private boolean filledLastBlock;
 
     BlockAppender(OutcomeStore store, int pairId) {
         this.store = store;
@@ -32,6 +33,7 @@ final class BlockAppender {
             Block block = getWritableBlock(partitionId, epoch, sequence);
             long missingEnd = newest ? endSequence : Math.min(endSequence, index.getMissingEnd(sequence));
             int count = (int) Math.min(missingEnd - sequence, store.getBlockCapacity() - block.outcomeCount);
+            store.growBlock(block, filledLastBlock ? store.getBlockCapacity() : block.outcomeCount + count);
             int sourceOffset = offset + (int) (sequence - firstSequence) * OUTCOME_LENGTH;
             block.outcomes.putBytes(block.getOffset(sequence), buffer, sourceOffset, count * OUTCOME_LENGTH);
             block.outcomeCount += count;
@@ -41,11 +43,13 @@ final class BlockAppender {
                 flushBlock();
             }
         }
+        store.limitOpenBlocks();
     }
 
     /** Ends the incomplete block, if any, and queues it for the disk. */
     void flushBlock() {
         if (openBlock != null) {
+            filledLastBlock = openBlock.outcomeCount == store.getBlockCapacity();
             store.closeBlock(this, openBlock);
             openBlock = null;
         }

@@ -123,8 +123,6 @@ public final class FeedNode {
             gateways = new RecoveryServer(environment, streams);
             subscribers = new SubscriberServer(environment, streams, apiKeys, settings.maxSubscriberCount());
             environment.addPoller(this::poll);
-            environment.scheduleRepeating(
-                    TimeUnit.MILLISECONDS.toNanos(settings.flushIntervalMillis()), streams::flushBlocks);
             environment.listen(
                     member.getInternalAddress(),
                     ConnectionKind.INTERNAL,

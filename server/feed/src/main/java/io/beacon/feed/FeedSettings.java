@@ -1,5 +1,7 @@
 package io.beacon.feed;
 
+import io.beacon.protocol.Records;
+
 import static io.beacon.cluster.SettingChecks.requireAtLeast;
 import static io.beacon.cluster.SettingChecks.requirePositive;
 import static io.beacon.cluster.SettingChecks.requireRange;
@@ -8,7 +10,7 @@ import static io.beacon.cluster.SettingChecks.requireRange;
  * The settings of a {@link FeedNode}.
  *
  * @param blockOutcomeCount outcomes per block, the unit of compression, checksums and caching; at most 2,048
- * @param flushIntervalMillis interval at which incomplete blocks are written
+ * @param flushIntervalMillis age at which an incomplete block is written
  * @param cacheBlockCount written or loaded blocks that stay in memory
  * @param maxPendingBlockCount blocks that may wait for the disk; later ones are not written
  * @param segmentBytes size at which a segment file is closed; at most 1 GiB
@@ -49,6 +51,11 @@ public record FeedSettings(
 
     public static FeedSettings createDefault() {
         return new FeedSettings(512, 1000, 1024, 2048, 128 << 20, 64, 1L << 30, 512 << 10, 4, 1 << 20, 8192);
+    }
+
+    /** Returns the memory of blockCount full blocks. Smaller blocks count toward each limit by their size. */
+    long computeBlockBytes(int blockCount) {
+        return (long) blockCount * (Block.OVERHEAD_BYTES + blockOutcomeCount * Records.OUTCOME_LENGTH);
     }
 
     /** Returns these settings with the heap budgets multiplied by scale, which is at most 1. A flush of all open blocks still fits. */

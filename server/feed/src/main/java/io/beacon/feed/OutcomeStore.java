@@ -1,5 +1,9 @@
 package io.beacon.feed;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.concurrent.TimeUnit;
+
 import io.beacon.protocol.EntryMark;
 import io.beacon.runtime.Environment;
 import java.io.IOException;
@@ -27,18 +31,23 @@ final class OutcomeStore {
     static final int MAX_PENDING_READ_COUNT = 64;
     static final int MAX_OPEN_BLOCK_COUNT = 1024;
 
+    /** Each flush interval has this many ticks, so that the blocks of many pairs are not written in one burst. */
+    private static final int FLUSH_TICK_COUNT = 10;
+
     private final FeedSettings settings;
     private final SegmentLog log;
     private final Int2ObjectHashMap<StreamIndex> indexesByPairId = new Int2ObjectHashMap<>();
     /** The evictable blocks, least recently used first. */
     private final LinkedHashSet<Block> cachedBlocks = new LinkedHashSet<>();
 
-    /** The appenders with an incomplete block, oldest block first. */
-    private final Set<BlockAppender> openAppenders = new LinkedHashSet<>();
+    /** The appenders with an incomplete block, oldest block first, and the flush tick in which each opened it. */
+    private final Map<BlockAppender, Long> openAppenders = new LinkedHashMap<>();
 
-    private final ArrayDeque<Block> freeBlocks = new ArrayDeque<>();
+    private final BlockPool pool;
     private final Set<BlockLocation> pendingReads = new HashSet<>();
-    private int allocatedBlockCount;
+    private long flushTickCount;
+    private long openBytes;
+    private long cachedBytes;
 
     /** The ticks since a read last completed, while any was pending. */
     private int readWaitTickCount;
@@ -46,6 +55,9 @@ final class OutcomeStore {
     OutcomeStore(Environment environment, FeedSettings settings) {
         this.settings = settings;
         log = new SegmentLog(environment, settings, new LogEvents());
+        pool = new BlockPool(settings.blockOutcomeCount());
+        environment.scheduleRepeating(
+                TimeUnit.MILLISECONDS.toNanos(settings.flushIntervalMillis()) / FLUSH_TICK_COUNT, this::flushOldBlocks);
         environment.scheduleRepeating(
                 LiveSource.TICK_NANOS,
                 () -> readWaitTickCount =
@@ -66,28 +78,38 @@ final class OutcomeStore {
 
     /** Returns an empty block that readers can find. appender fills it, then passes it to closeBlock. */
     Block openBlock(BlockAppender appender, int pairId, int partitionId, long epoch, long firstSequence) {
-        if (openAppenders.size() == MAX_OPEN_BLOCK_COUNT) {
-            openAppenders.iterator().next().flushBlock();
-        }
-        openAppenders.add(appender);
-        Block block = acquireBlock();
+        openAppenders.put(appender, flushTickCount);
+        Block block = pool.acquireBlock(0);
+        openBytes += block.getSizeBytes();
         block.pairId = pairId;
         block.partitionId = partitionId;
         block.epoch = epoch;
         block.firstSequence = firstSequence;
-        block.outcomeCount = 0;
         getIndex(pairId).addBlock(block);
         return block;
     }
 
     void closeBlock(BlockAppender appender, Block block) {
         openAppenders.remove(appender);
+        openBytes -= block.getSizeBytes();
         log.writeBlock(block);
     }
 
-    /** Returns how many blocks have been allocated. They are reused, so it is the most that were in use at once. */
-    int getAllocatedBlockCount() {
-        return allocatedBlockCount;
+    /** Makes an open block large enough for outcomeCount outcomes. */
+    void growBlock(Block block, int outcomeCount) {
+        openBytes += pool.ensureCapacity(block, outcomeCount);
+    }
+
+    /** Flushes the oldest open blocks while they exceed their memory limit. */
+    void limitOpenBlocks() {
+        while (openBytes > settings.computeBlockBytes(MAX_OPEN_BLOCK_COUNT)) {
+            openAppenders.keySet().iterator().next().flushBlock();
+        }
+    }
+
+    /** See {@link BlockPool#getPeakBytes}. */
+    long getPeakBlockBytes() {
+        return pool.getPeakBytes();
     }
 
     /** Returns the block in memory that holds sequence, or null. It is valid until the next trimCache. */
@@ -114,7 +136,7 @@ final class OutcomeStore {
         BlockLocation location = first;
         for (int i = 0; i < blockCount && location != null && pendingReads.size() < MAX_PENDING_READ_COUNT; i++) {
             if (index.findBlock(location.firstSequence()) == null && pendingReads.add(location)) {
-                Block block = acquireBlock();
+                Block block = pool.acquireBlock(location.outcomeCount());
                 BlockLocation requested = location;
                 log.readBlock(requested, block, failure -> onBlockRead(index, requested, block, failure));
             }
@@ -131,7 +153,7 @@ final class OutcomeStore {
             onRead.accept(EntryMark.NONE, false);
             return;
         }
-        Block block = acquireBlock();
+        Block block = pool.acquireBlock(location.outcomeCount());
         log.readBlock(location, block, failure -> {
             onBlockRead(index, location, block, failure);
             if (failure == null) {
@@ -146,7 +168,11 @@ final class OutcomeStore {
     /** Durably discards all outcomes of a pair, which must have no open block, then runs onDiscarded. */
     void discardOutcomes(int pairId, Runnable onDiscarded) {
         log.discardBlocks(pairId, () -> {
-            cachedBlocks.removeIf(block -> block.pairId == pairId);
+            for (Block block : getIndex(pairId).listBlocks()) {
+                if (cachedBlocks.remove(block)) {
+                    evictBlock(block);
+                }
+            }
             getIndex(pairId).clear();
             onDiscarded.run();
         });
@@ -154,24 +180,41 @@ final class OutcomeStore {
 
     /** Evicts the least recently used blocks that are not pinned. Pinned blocks may exceed cacheBlockCount. */
     void trimCache(Predicate<Block> isPinned) {
-        if (cachedBlocks.size() <= settings.cacheBlockCount()) {
+        long excessBytes = cachedBytes - settings.computeBlockBytes(settings.cacheBlockCount());
+        if (excessBytes <= 0) {
             return;
         }
-        int excessCount = cachedBlocks.size() - settings.cacheBlockCount();
         // Only the oldest blocks are candidates, so pinned ones never displace a block that has just been loaded.
-        for (Iterator<Block> oldest = cachedBlocks.iterator(); excessCount > 0; excessCount--) {
+        for (Iterator<Block> oldest = cachedBlocks.iterator(); excessBytes > 0; ) {
             Block block = oldest.next();
+            excessBytes -= block.getSizeBytes();
             if (!isPinned.test(block)) {
                 oldest.remove();
-                getIndex(block.pairId).removeBlock(block);
-                freeBlocks.push(block);
+                evictBlock(block);
             }
         }
     }
 
-    private Block acquireBlock() {
-        allocatedBlockCount += freeBlocks.isEmpty() ? 1 : 0;
-        return freeBlocks.isEmpty() ? new Block(settings.blockOutcomeCount()) : freeBlocks.pop();
+    private void cacheBlock(Block block) {
+        cachedBlocks.add(block);
+        cachedBytes += block.getSizeBytes();
+    }
+
+    private void evictBlock(Block block) {
+        cachedBytes -= block.getSizeBytes();
+        getIndex(block.pairId).removeBlock(block);
+        pool.releaseBlock(block);
+    }
+
+    private void flushOldBlocks() {
+        flushTickCount++;
+        while (!openAppenders.isEmpty()) {
+            Map.Entry<BlockAppender, Long> oldest = openAppenders.entrySet().iterator().next();
+            if (flushTickCount - oldest.getValue() < FLUSH_TICK_COUNT) {
+                return;
+            }
+            oldest.getKey().flushBlock();
+        }
     }
 
     private void onBlockRead(StreamIndex index, BlockLocation location, Block block, @Nullable IOException failure) {
@@ -181,10 +224,10 @@ final class OutcomeStore {
         boolean indexed = location.equals(index.findLocation(location.firstSequence()));
         if (indexed && failure == null) {
             index.addBlock(block);
-            cachedBlocks.add(block);
+            cacheBlock(block);
             return;
         }
-        freeBlocks.push(block);
+        pool.releaseBlock(block);
         if (indexed && failure != null) {
             LOG.warn("discarding stored outcomes: pairId={}: {}", location.pairId(), failure.getMessage());
             index.removeRun(location.firstSequence());
@@ -199,7 +242,7 @@ final class OutcomeStore {
 
         @Override
         public void onBlockReleased(Block block) {
-            cachedBlocks.add(block);
+            cacheBlock(block);
         }
 
         @Override

@@ -186,10 +186,6 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         currentTickCount = source != null && source.isCurrent() ? currentTickCount + 1 : 0;
     }
 
-    void flushBlock() {
-        appender.flushBlock();
-    }
-
     void onRelayBatch(StreamBatch batch) {
         if (source != null) {
             Block block = index.findBlock(batch.cursor());

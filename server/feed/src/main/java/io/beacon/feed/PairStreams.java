@@ -105,10 +105,6 @@ final class PairStreams {
         return streamsByPairId.get(pairId);
     }
 
-    void flushBlocks() {
-        streamsByPairId.values().forEach(PairStream::flushBlock);
-    }
-
     @Nullable
     String findNotReadyReason(Predicate<PairDefinition> pairFilter) {
         return streamsByPairId.values().stream()

@@ -51,6 +51,8 @@ final class SegmentLog {
     private final ArrayDeque<WriteBatch> freeBatches = new ArrayDeque<>();
     private final ArrayDeque<Long> segmentNumbers = new ArrayDeque<>();
     private final Long2LongHashMap indexBytesBySegment = new Long2LongHashMap(0);
+    private final long maxQueuedBytes;
+    private long queuedBytes;
     private long indexBytes;
     private @Nullable SegmentWriter writer;
     private boolean suspended;
@@ -61,6 +63,7 @@ final class SegmentLog {
         this.environment = environment;
         this.settings = settings;
         this.listener = listener;
+        maxQueuedBytes = settings.computeBlockBytes(settings.maxPendingBlockCount());
         encodeWorker = environment.createWorker("feed-encoder");
         writeWorker = environment.createWorker("feed-writer");
         readWorker = environment.createWorker("feed-reader");
@@ -86,26 +89,27 @@ final class SegmentLog {
 
     /** Returns whether optional writes should wait, so that there is space for live outcomes. */
     boolean isBacklogged() {
-        return suspended || queuedBlocks.size() >= settings.maxPendingBlockCount() / 2;
+        return suspended || queuedBytes >= maxQueuedBytes / 2;
     }
 
     void writeBlock(Block block) {
-        if (!overflowed && queuedBlocks.size() >= settings.maxPendingBlockCount()) {
+        if (!overflowed && queuedBytes >= maxQueuedBytes) {
             LOG.warn("disk is behind, skipping writes: pendingBlockCount={}", queuedBlocks.size());
             overflowed = true;
         }
         // Skipping until the queue is half empty leaves one gap per pair instead of many.
-        overflowed &= queuedBlocks.size() > settings.maxPendingBlockCount() / 2;
+        overflowed &= queuedBytes > maxQueuedBytes / 2;
         if (suspended || overflowed) {
             listener.onBlockReleased(block);
         } else {
             queuedBlocks.add(block);
+            queuedBytes += block.getSizeBytes();
         }
     }
 
     /** Hands the queued blocks to the workers: full batches at once, and the rest after a delay, which saves wake-ups. */
     void submitBatches() {
-        submitBlocks(Math.max(1, Math.min(MAX_BATCH_BLOCK_COUNT, settings.maxPendingBlockCount() / 8)));
+        submitBlocks(Math.min(settings.computeBlockBytes(MAX_BATCH_BLOCK_COUNT), maxQueuedBytes / 8));
         if (!queuedBlocks.isEmpty() && !submissionScheduled) {
             submissionScheduled = true;
             environment.schedule(BATCH_DELAY_NANOS, () -> {
@@ -115,11 +119,13 @@ final class SegmentLog {
         }
     }
 
-    private void submitBlocks(int minBlockCount) {
+    private void submitBlocks(long minBytes) {
         SegmentWriter segmentWriter = writer;
-        while (segmentWriter != null && queuedBlocks.size() >= minBlockCount && !freeBatches.isEmpty()) {
+        while (segmentWriter != null && queuedBytes >= minBytes && !freeBatches.isEmpty()) {
             WriteBatch batch = freeBatches.pop();
-            while (!queuedBlocks.isEmpty() && batch.blocks.size() < MAX_BATCH_BLOCK_COUNT) {
+            long remainingBytes = Math.max(0, queuedBytes - settings.computeBlockBytes(MAX_BATCH_BLOCK_COUNT));
+            while (queuedBytes > remainingBytes) {
+                queuedBytes -= queuedBlocks.getFirst().getSizeBytes();
                 batch.blocks.add(queuedBlocks.removeFirst());
             }
             encodeWorker.submit(
@@ -141,6 +147,7 @@ final class SegmentLog {
     void discardBlocks(int pairId, Runnable onDiscarded) {
         queuedBlocks.stream().filter(block -> block.pairId == pairId).forEach(listener::onBlockReleased);
         queuedBlocks.removeIf(block -> block.pairId == pairId);
+        queuedBytes = queuedBlocks.stream().mapToLong(Block::getSizeBytes).sum();
         SegmentWriter segmentWriter = Objects.requireNonNull(writer);
         // The marker follows the submitted batches through both workers.
         encodeWorker.submit(

@@ -1,5 +1,7 @@
 package io.beacon.feed;
 
+import java.util.List;
+
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,10 @@ final class StreamIndex {
         Long blockStart = blocks.higherKey(sequence);
         Long runStart = runs.higherKey(sequence);
         return Math.min(blockStart == null ? Long.MAX_VALUE : blockStart, runStart == null ? Long.MAX_VALUE : runStart);
+    }
+
+    List<Block> listBlocks() {
+        return List.copyOf(blocks.values());
     }
 
     void addBlock(Block block) {

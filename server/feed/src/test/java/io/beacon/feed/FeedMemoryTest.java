@@ -25,20 +25,39 @@ class FeedMemoryTest {
     void shouldBoundBlocksOfManyPairsWhileDiskIsStalled() {
         FeedSettings settings = new FeedSettings(16, 1000, 64, 64, 1 << 20, 64, 0, 1 << 16, 4, 1024, 64);
         int pairCount = 10_000;
-        UnsafeBuffer outcome = new UnsafeBuffer(new byte[OUTCOME_LENGTH]);
+        UnsafeBuffer outcome = new UnsafeBuffer(new byte[8 * OUTCOME_LENGTH]);
 
         openStore(settings).execute(() -> {
             for (int pairId = 0; pairId < pairCount; pairId++) {
-                new BlockAppender(store, pairId).appendOutcomes(0, 1, 1, outcome, 0, 1);
+                new BlockAppender(store, pairId).appendOutcomes(0, 1, 1, outcome, 0, 8);
                 store.trimCache(block -> false);
             }
         });
 
-        assertThat(store.getAllocatedBlockCount())
-                .isLessThanOrEqualTo(OutcomeStore.MAX_OPEN_BLOCK_COUNT
+        assertThat(store.getPeakBlockBytes())
+                .isLessThanOrEqualTo(settings.computeBlockBytes(OutcomeStore.MAX_OPEN_BLOCK_COUNT
                         + settings.cacheBlockCount()
                         + settings.maxPendingBlockCount()
-                        + 1);
+                        + 1));
+    }
+
+    @Test
+    void shouldStoreOneOutcomeOfEveryPairInLittleMemory() {
+        int pairCount = 10_000;
+        UnsafeBuffer outcome = new UnsafeBuffer(new byte[OUTCOME_LENGTH]);
+        SimulatedProcess process = openStore(FeedSettings.createDefault());
+        process.execute(() -> {
+            process.getEnvironment().scheduleRepeating(1_000_000, store.getLog()::submitBatches);
+            for (int pairId = 0; pairId < pairCount; pairId++) {
+                new BlockAppender(store, pairId).appendOutcomes(0, 1, 1, outcome, 0, 1);
+            }
+        });
+
+        world.runFor(SECONDS.toNanos(2));
+
+        assertThat(IntStream.range(0, pairCount).filter(pairId -> store.getIndex(pairId).findLocation(1) != null).count())
+                .isEqualTo(pairCount);
+        assertThat(store.getPeakBlockBytes()).isLessThan(pairCount * 512L);
     }
 
     @Test
