@@ -47,6 +47,9 @@ public final class PairSubscription {
          */
         default void onCursorLost() {}
 
+        /** {@link #isActive} is becoming false. The listener must not call the subscription. */
+        default void onInactive() {}
+
         /** The owner lacks the memory for {@link #requestRegeneration}. */
         default void onRegenerationRejected() {}
 
@@ -300,12 +303,6 @@ public final class PairSubscription {
         }
     }
 
-    void onOwnerHeartbeat(int partitionId) {
-        if (state == State.ACTIVE) {
-            listener.onOutcomes(partitionId, epoch, links.getOutcomeDecoder().getOutcomes(), 0, 0);
-        }
-    }
-
     void onRejection(SubscriptionRejectedDecoder rejection) {
         if (rejection.subscriptionId() == REGENERATION_REQUEST_ID && state == State.RECOVERING) {
             listener.onRegenerationRejected();
@@ -392,6 +389,9 @@ public final class PairSubscription {
     }
 
     private void endAttempt(State nextState) {
+        if (state == State.ACTIVE) {
+            listener.onInactive();
+        }
         state = nextState;
         connection = null;
         commandStreamOpen = false;

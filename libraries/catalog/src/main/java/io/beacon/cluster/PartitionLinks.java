@@ -43,6 +43,11 @@ import org.jspecify.annotations.Nullable;
  * partitions stay open, so a cutover needs no connection set-up. Used on the environment's thread.
  */
 public final class PartitionLinks {
+    public interface OwnerHeartbeatListener {
+        /** Every active subscription to the partition is complete, except those of the stalled journal groups and pairs. */
+        void onOwnerHeartbeat(int partitionId, IntHashSet stalledGroups, IntHashSet stalledPairIds);
+    }
+
     /** The owner of a pair in the highest epoch that any partition has named. */
     record Route(int partitionId, long epoch) {}
 
@@ -71,7 +76,7 @@ public final class PartitionLinks {
     private final OutcomeBatchDecoder outcomeBatchDecoder = new OutcomeBatchDecoder();
     private final SubscriptionRejectedDecoder rejectionDecoder = new SubscriptionRejectedDecoder();
     private final OutcomeCodec.Decoder outcomeDecoder = new OutcomeCodec.Decoder();
-    private Catalog catalog = Catalog.EMPTY;
+    private OwnerHeartbeatListener ownerHeartbeatListener = (partitionId, stalledGroups, stalledPairIds) -> {};
     private int lastSubscriptionId;
 
     private int gatewayLossMillis = Integer.MAX_VALUE;
@@ -148,7 +153,6 @@ public final class PartitionLinks {
 
     /** Connects to each partition that is new or has a new address, and disconnects from the removed ones. */
     public void updateCatalog(Catalog catalog) {
-        this.catalog = catalog;
         if (catalog.version() >= accessLists.catalogVersion()) {
             accessLists = AccessLists.copyFromCatalog(catalog);
         }
@@ -195,6 +199,10 @@ public final class PartitionLinks {
     /** Returns whether a partition has reported progress with the replay for the pair's takeover since the last call. */
     public boolean takeTakeoverProgress(int pairId) {
         return replayedPairIds.remove(pairId);
+    }
+
+    public void setOwnerHeartbeatListener(OwnerHeartbeatListener listener) {
+        ownerHeartbeatListener = listener;
     }
 
     public void addFrameListener(FrameListener listener) {
@@ -393,13 +401,7 @@ public final class PartitionLinks {
             heartbeat.stalledGroups().forEach(row -> stalledGroups.add(row.journalGroup()));
             IntHashSet stalledPairIds = new IntHashSet();
             heartbeat.stalledPairs().forEach(row -> stalledPairIds.add(row.pairId()));
-            for (PairSubscription subscription : getRoutedSubscriptions()) {
-                PairDefinition pair = stalledGroups.isEmpty() ? null : catalog.findPair(subscription.getPairId());
-                if (!stalledPairIds.contains(subscription.getPairId())
-                        && (pair == null || !stalledGroups.contains(pair.journalGroup()))) {
-                    subscription.onOwnerHeartbeat(partitionId);
-                }
-            }
+            ownerHeartbeatListener.onOwnerHeartbeat(partitionId, stalledGroups, stalledPairIds);
         }
 
         private void requestCommitStatus() {

@@ -12,7 +12,6 @@ import io.beacon.runtime.metrics.Metric;
 import io.beacon.runtime.metrics.MetricSink;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -110,6 +109,7 @@ public final class FeedNode {
             RelaySender relay = new RelaySender(environment);
             RunClock clock = new RunClock(environment, 2 * RelaySender.HEARTBEAT_NANOS);
             environment.scheduleRepeating(RelaySender.HEARTBEAT_NANOS, clock::getNanos);
+            PeerCopier copier = new PeerCopier(environment, clock, store, resources);
             StreamServices shared = new StreamServices(
                     environment,
                     clock,
@@ -117,6 +117,9 @@ public final class FeedNode {
                     resources,
                     regenerator,
                     chainRegenerator,
+                    copier,
+                    new Backfiller(environment, store, copier, regenerator),
+                    new StreamMonitor(environment, clock, this::onPause),
                     relay,
                     this::disconnectReaders);
             streams = new PairStreams(environment, catalogSource.get(), member, shared);
@@ -128,6 +131,10 @@ public final class FeedNode {
                     ConnectionKind.INTERNAL,
                     () -> new RecoveryConnection(gateways, relay));
             environment.listen(member.getClientAddress(), ConnectionKind.CLIENT, subscribers::createHandler);
+        }
+
+        private void onPause() {
+            streams.onPause();
         }
 
         private void disconnectReaders(int pairId) {

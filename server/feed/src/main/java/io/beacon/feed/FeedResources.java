@@ -12,8 +12,8 @@ import io.beacon.replay.ReplayResources;
 import io.beacon.runtime.Environment;
 import io.beacon.snapshot.CheckpointClient;
 import java.util.function.Supplier;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The journal links and the replays of one thread of a feed process. */
@@ -26,8 +26,8 @@ public final class FeedResources {
 
     final LossReporter losses;
     final ReplayResources replays;
-    /** The journal groups for which a {@link JournalFollower} is checking a stored entry. Each has one check at a time. */
-    final IntHashSet groupsWithEntryCheck = new IntHashSet();
+    /** For each journal group, the {@link JournalFollower}s whose replays have not reached the end of their streams yet. */
+    final Int2IntCounterMap startingFollowerCounts = new Int2IntCounterMap(0);
 
     private final Environment environment;
     private final Supplier<Catalog> catalogSource;

@@ -1,10 +1,10 @@
 package io.beacon.feed;
 
-import io.beacon.protocol.Records;
-
 import static io.beacon.cluster.SettingChecks.requireAtLeast;
 import static io.beacon.cluster.SettingChecks.requirePositive;
 import static io.beacon.cluster.SettingChecks.requireRange;
+
+import io.beacon.protocol.Records;
 
 /**
  * The settings of a {@link FeedNode}.

@@ -11,7 +11,7 @@ import org.agrona.ExpandableArrayBuffer;
  * Answers ReadGatewayOutcomes with one batch. The batch covers many blocks, so that a gateway gains on a busy pair
  * although it makes one request per round trip.
  */
-final class GatewayScan extends RecoveryRead {
+class GatewayScan extends RecoveryRead {
     private static final int MAX_SCANNED_COUNT = 1 << 18;
     private static final int MAX_BATCH_LENGTH = 512 << 10;
 
@@ -24,9 +24,26 @@ final class GatewayScan extends RecoveryRead {
     private long epoch;
 
     GatewayScan(RecoveryConnection gateway, ReadGatewayOutcomesDecoder request) {
-        super(gateway, request.pairId(), request.requestId(), request.cursor());
-        gatewayId = request.gatewayId();
+        this(gateway, request.pairId(), request.requestId(), request.cursor(), request.gatewayId());
+    }
+
+    GatewayScan(RecoveryConnection gateway, int pairId, int requestId, long firstCursor, int gatewayId) {
+        super(gateway, pairId, requestId, firstCursor);
+        this.gatewayId = gatewayId;
         nextSequence = cursor + 1;
+    }
+
+    final long getNextSequence() {
+        return nextSequence;
+    }
+
+    /** Returns the last sequence that the batch may cover. */
+    long getMaxSequence() {
+        return cursor + MAX_SCANNED_COUNT;
+    }
+
+    final void sendSelectedOutcomes(PairStream stream) {
+        sendBatch(stream, partitionId, epoch, nextSequence - 1, selected, selectedLength / OUTCOME_LENGTH);
     }
 
     @Override
@@ -44,12 +61,12 @@ final class GatewayScan extends RecoveryRead {
         if (selectedLength == 0 || block.hasEmitter(partitionId, epoch)) {
             selectOutcomes(block);
             if (nextSequence <= stream.getLastSequence()
-                    && nextSequence - cursor < MAX_SCANNED_COUNT
+                    && nextSequence <= getMaxSequence()
                     && selectedLength < MAX_BATCH_LENGTH) {
                 return Progress.RUNNING;
             }
         }
-        sendBatch(stream, partitionId, epoch, nextSequence - 1, selected, selectedLength / OUTCOME_LENGTH);
+        sendSelectedOutcomes(stream);
         return Progress.FINISHED;
     }
 
@@ -71,7 +88,8 @@ final class GatewayScan extends RecoveryRead {
     private void selectOutcomes(Block block) {
         partitionId = block.partitionId;
         epoch = block.epoch;
-        for (; nextSequence < block.getEndSequence(); nextSequence++) {
+        long endSequence = Math.min(block.getEndSequence(), getMaxSequence() + 1);
+        for (; nextSequence < endSequence; nextSequence++) {
             int offset = block.getOffset(nextSequence);
             if (gatewayId == Records.NO_GATEWAY_ID
                     || outcome.wrap(block.outcomes, offset).gatewayId() == gatewayId) {

@@ -36,6 +36,9 @@ final class JournalFollower implements OutcomeSink {
 
     private static final int CHECK_STALL_TIMEOUT_MILLIS = 1000;
 
+    /** A starved owner is silent too, and thousands of simultaneous replays would then starve its journal. */
+    private static final int MAX_STARTING_COUNT = 8;
+
     private final PairDefinition pair;
     private final RunClock clock;
     private final FeedResources resources;
@@ -49,7 +52,7 @@ final class JournalFollower implements OutcomeSink {
     private @Nullable JournalReplayer replayer;
     private boolean hasLaterEntry;
     private boolean needsEntryCheck;
-    private boolean holdsCheckPermit;
+    private boolean holdsPermit;
     private long replayedSequence;
     private long firstAmbiguousSequence;
     private long checkedSequence = -1;
@@ -99,7 +102,7 @@ final class JournalFollower implements OutcomeSink {
     void close() {
         probe.close();
         poller.cancel();
-        releaseCheckPermit();
+        releasePermit();
         if (replay != null) {
             replay.close();
         }
@@ -161,7 +164,7 @@ final class JournalFollower implements OutcomeSink {
         if (replay == null
                 && (hasLaterEntry || needsEntryCheck)
                 && !isReplayDeferred.getAsBoolean()
-                && (hasLaterEntry || tryAcquireCheckPermit())) {
+                && tryAcquirePermit()) {
             startReplay();
         }
         if (replayer == null || hasFailed()) {
@@ -173,7 +176,9 @@ final class JournalFollower implements OutcomeSink {
             finishEntryCheck();
             return true;
         }
-        if (holdsCheckPermit) {
+        if (replayer.getAppliedSequence() >= startSequence) {
+            releasePermit();
+        } else if (holdsPermit) {
             releasePermitIfStalled(replayer.getAppliedSequence());
         }
         replayer.submitEntries(Long.MAX_VALUE, JournalReplayer.MAX_WORK_BUDGET);
@@ -182,7 +187,7 @@ final class JournalFollower implements OutcomeSink {
 
     private void finishEntryCheck() {
         needsEntryCheck = false;
-        releaseCheckPermit();
+        releasePermit();
         if (!hasLaterEntry && replay != null) {
             replay.close();
             replay = null;
@@ -190,9 +195,13 @@ final class JournalFollower implements OutcomeSink {
         }
     }
 
-    private boolean tryAcquireCheckPermit() {
-        holdsCheckPermit = resources.groupsWithEntryCheck.add(pair.journalGroup());
-        return holdsCheckPermit;
+    private boolean tryAcquirePermit() {
+        holdsPermit =
+                resources.startingFollowerCounts.get(pair.journalGroup()) < (hasLaterEntry ? MAX_STARTING_COUNT : 1);
+        if (holdsPermit) {
+            resources.startingFollowerCounts.incrementAndGet(pair.journalGroup());
+        }
+        return holdsPermit;
     }
 
     /** One pair's entries may be unreadable indefinitely. Its check then continues without delaying those of other pairs. */
@@ -201,14 +210,14 @@ final class JournalFollower implements OutcomeSink {
             checkedSequence = appliedSequence;
             checkProgressNanos = clock.getNanos();
         } else if (clock.hasElapsed(checkProgressNanos, CHECK_STALL_TIMEOUT_MILLIS)) {
-            releaseCheckPermit();
+            releasePermit();
         }
     }
 
-    private void releaseCheckPermit() {
-        if (holdsCheckPermit) {
-            holdsCheckPermit = false;
-            resources.groupsWithEntryCheck.remove(pair.journalGroup());
+    private void releasePermit() {
+        if (holdsPermit) {
+            holdsPermit = false;
+            resources.startingFollowerCounts.decrementAndGet(pair.journalGroup());
         }
     }
 }

@@ -10,7 +10,9 @@ import io.beacon.protocol.Records;
 import io.beacon.runtime.PeerLiveness;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,9 @@ final class LiveSource implements PairSubscription.Listener {
 
         /** See {@link PairSubscription.Listener#onCursorLost}. */
         void onCursorLost();
+
+        /** {@link #isCovered} has changed, or the source has stopped being stale. */
+        void onContactChange();
     }
 
     static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -35,14 +40,15 @@ final class LiveSource implements PairSubscription.Listener {
     /** Two of the owner's heartbeat intervals. */
     private static final long OWNER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final long RELAY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+    /** After this silence of the owner, a source is monitored individually and no longer relayed. */
+    static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
     static final long MAX_STALENESS_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
     private final PairDefinition pair;
     private final StreamServices services;
     private final PartitionLinks links;
     private final Listener listener;
-    private final PeerLiveness owner;
     /** The progress reports of a partition that replays the journal to become the owner. */
     private final PeerLiveness successor;
 
@@ -55,8 +61,15 @@ final class LiveSource implements PairSubscription.Listener {
     private EntryCompleteness completeness = EntryCompleteness.UNKNOWN;
     private boolean cursorRejected;
     private boolean hasHeardOwner;
-    private long deliveryNanos;
-    private long stalenessNanos;
+    private int currentTickCount;
+
+    /** null unless a heartbeat of the owner or the relay covers this source. */
+    private @Nullable HeartbeatGroup group;
+
+    /** When the owner's timeout started, and when the stream was last known to be complete. group may have later times. */
+    private long contactNanos;
+
+    private long completeNanos;
     private long firstAmbiguousSequence = Cursors.UNKNOWN_SEQUENCE;
 
     /** lastEntry caused the outcome cursor. */
@@ -74,9 +87,23 @@ final class LiveSource implements PairSubscription.Listener {
         this.lastEntry = lastEntry;
         this.listener = listener;
         successor = new PeerLiveness(services.clock());
-        owner = new PeerLiveness(services.clock());
-        owner.recordResponse(); // The timeout starts now.
+        contactNanos = services.clock().getNanos();
+        completeNanos = contactNanos;
         subscription = subscribeToOwner(cursor);
+        services.monitor().addSource(this);
+    }
+
+    PairDefinition getPair() {
+        return pair;
+    }
+
+    boolean isServedBy(int partitionId) {
+        return subscription != null && subscription.isActive() && subscription.getOwnerPartitionId() == partitionId;
+    }
+
+    /** Returns whether a heartbeat covers the source. If so, the listener is notified before the stream can become stale. */
+    boolean isCovered() {
+        return group != null;
     }
 
     /** Returns the entry that caused the last outcome, or a later one, or NONE. */
@@ -94,31 +121,38 @@ final class LiveSource implements PairSubscription.Listener {
     }
 
     boolean isOwnerSilent() {
-        return owner.getSilenceNanos() > OWNER_TIMEOUT_NANOS;
+        return getSilenceNanos() > OWNER_TIMEOUT_NANOS;
     }
 
     /** Returns how long ago an owner or the journal last showed that the stream was complete. */
     long getStalenessNanos() {
-        return stalenessNanos;
+        return services.clock().getNanos()
+                - (group == null ? completeNanos : Math.max(completeNanos, group.getCompleteNanos()));
     }
 
-    /** Returns whether an owner or the journal has recently shown where the pair's outcomes end. */
+    /** Returns whether the stream ends where the pair's outcomes do. An owner's retained outcomes get one tick to arrive. */
     boolean isCurrent() {
-        return (hasHeardOwner && stalenessNanos <= MAX_STALENESS_NANOS)
-                || (follower != null && follower.computeStalenessNanos() <= MAX_STALENESS_NANOS);
+        return currentTickCount > 1;
     }
 
-    /** Returns the age that the last batch had on arrival, or 0 if it was empty. It compares two clocks. */
-    long getDeliveryNanos() {
-        return deliveryNanos;
-    }
-
+    /** Runs only while the source is in the {@link StreamMonitor}. */
     void onTick() {
-        if (owner.getSilenceNanos() > RELAY_TIMEOUT_NANOS) {
-            leaveRelay();
+        if (getSilenceNanos() > HEARTBEAT_TIMEOUT_NANOS) {
+            services.relay().stopRelay(pair.pairId());
         }
-        stalenessNanos = Math.min(
-                stalenessNanos + TICK_NANOS, follower == null ? Long.MAX_VALUE : follower.computeStalenessNanos());
+        long followerStalenessNanos = follower == null ? Long.MAX_VALUE : follower.computeStalenessNanos();
+        if (followerStalenessNanos < getStalenessNanos()) {
+            recordCompleteness(services.clock().getNanos() - followerStalenessNanos);
+        }
+        boolean current = (hasHeardOwner ? getStalenessNanos() : followerStalenessNanos) <= MAX_STALENESS_NANOS;
+        currentTickCount = current ? Math.min(currentTickCount + 1, 2) : 0;
+        if (isCovered() && isCurrent()) {
+            services.monitor().removeSource(this);
+        }
+        updateFollower();
+    }
+
+    private void updateFollower() {
         if (links.takeTakeoverProgress(pair.pairId())) {
             successor.recordResponse();
         }
@@ -137,37 +171,79 @@ final class LiveSource implements PairSubscription.Listener {
     }
 
     void close() {
-        if (subscription != null) {
-            subscription.close();
-            subscription = null;
-        }
+        closeSubscription();
+        leaveGroup(HeartbeatGroup::getHeartbeatNanos);
+        services.monitor().removeSource(this);
         closeFollower();
     }
 
     /** sameHistory is whether the stream already has the outcome at the batch's cursor, from the same entry. */
-    void onRelayBatch(StreamBatch batch, boolean sameHistory) {
+    void onRelayBatch(StreamBatch batch, boolean sameHistory, HeartbeatGroup relayedSources) {
         if (sameHistory && lastEntry.timestampNanos() - batch.entry().timestampNanos() < TICK_NANOS) {
-            close();
+            closeSubscription();
         } else if (batch.previousCursor() > cursor) {
             leaveRelay();
         }
         if (subscription == null) {
-            recordOwnerContact();
+            joinGroup(relayedSources);
+            if (batch.outcomeCount() > 0) {
+                recordOwnerContact();
+            }
             deliverBatch(batch);
         }
     }
 
+    void joinGroup(HeartbeatGroup newGroup) {
+        if (group == null) {
+            group = newGroup;
+            newGroup.addSource(this);
+            hasHeardOwner = true;
+            closeFollower();
+            listener.onContactChange();
+        }
+    }
+
+    /** Passes an empty batch to {@link Listener#onOwnerBatch}, if the owner's heartbeats cover the source. */
+    void announceEnd() {
+        if (subscription != null && isCovered()) {
+            listener.onOwnerBatch(createOwnerBatch(
+                    subscription.getOwnerPartitionId(), subscription.getEpoch(), new UnsafeBuffer(new byte[0]), 0, 0));
+        }
+    }
+
+    void onHeartbeatLost() {
+        leaveGroup(HeartbeatGroup::getHeartbeatNanos);
+        leaveRelay();
+    }
+
+    /** The relay may not have heard the owner lately, so its heartbeats do not postpone the owner's timeout. */
     void leaveRelay() {
         if (subscription == null) {
+            leaveGroup(HeartbeatGroup::getCompleteNanos);
             subscription = subscribeToOwner(cursor);
+        }
+    }
+
+    private void closeSubscription() {
+        if (subscription != null) {
+            services.relay().stopRelay(pair.pairId());
+            subscription.close();
+            subscription = null;
         }
     }
 
     @Override
     public void onOutcomes(int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount) {
         recordOwnerContact();
+        StreamBatch batch = createOwnerBatch(partitionId, epoch, buffer, offset, outcomeCount);
+        deliverBatch(batch);
+        listener.onOwnerBatch(batch);
+    }
+
+    private StreamBatch createOwnerBatch(
+            int partitionId, long epoch, DirectBuffer buffer, int offset, int outcomeCount) {
         PairSubscription current = Objects.requireNonNull(subscription);
-        StreamBatch batch = new StreamBatch(
+        return new StreamBatch(
                 pair.pairId(),
                 partitionId,
                 epoch,
@@ -179,8 +255,6 @@ final class LiveSource implements PairSubscription.Listener {
                 outcomeCount,
                 current.isCursorEntryIncomplete(),
                 current.getFirstAmbiguousSequence());
-        deliverBatch(batch);
-        listener.onOwnerBatch(batch);
     }
 
     @Override
@@ -197,6 +271,11 @@ final class LiveSource implements PairSubscription.Listener {
     }
 
     @Override
+    public void onInactive() {
+        leaveGroup(HeartbeatGroup::getHeartbeatNanos);
+    }
+
+    @Override
     public void onCursorLost() {
         listener.onCursorLost();
     }
@@ -204,9 +283,33 @@ final class LiveSource implements PairSubscription.Listener {
     private void recordOwnerContact() {
         cursorRejected = false;
         hasHeardOwner = true;
-        owner.recordResponse();
-        stalenessNanos = 0;
+        contactNanos = services.clock().getNanos();
+        recordCompleteness(contactNanos);
         closeFollower();
+    }
+
+    private void recordCompleteness(long nanos) {
+        if (nanos - completeNanos > MAX_STALENESS_NANOS) {
+            listener.onContactChange();
+        }
+        completeNanos = Math.max(completeNanos, nanos);
+    }
+
+    private long getSilenceNanos() {
+        return group == null ? services.clock().getNanos() - contactNanos : 0;
+    }
+
+    /** The owner's timeout continues from the time that lastContact reads from the group. */
+    private void leaveGroup(ToLongFunction<HeartbeatGroup> lastContact) {
+        if (group != null) {
+            contactNanos = Math.max(contactNanos, lastContact.applyAsLong(group));
+            completeNanos = Math.max(completeNanos, group.getCompleteNanos());
+            group.removeSource(this);
+            group = null;
+            links.takeTakeoverProgress(pair.pairId()); // Discards a report of unknown age.
+            services.monitor().addSource(this);
+            listener.onContactChange();
+        }
     }
 
     private PairSubscription subscribeToOwner(long firstCursor) {
@@ -224,9 +327,9 @@ final class LiveSource implements PairSubscription.Listener {
     }
 
     private void deliverBatch(StreamBatch batch) {
-        deliveryNanos = batch.outcomeCount() == 0
-                ? 0
-                : Math.max(0, services.clock().getEpochNanos() - batch.entry().timestampNanos());
+        if (batch.outcomeCount() > 0) {
+            services.monitor().recordDelivery(batch.entry().timestampNanos());
+        }
         if (batch.cursor() >= cursor) {
             firstAmbiguousSequence = batch.firstAmbiguousSequence();
             completeness = batch.entryIncomplete() ? EntryCompleteness.INCOMPLETE : EntryCompleteness.COMPLETE;

@@ -1,17 +1,15 @@
 package io.beacon.feed;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.concurrent.TimeUnit;
-
 import io.beacon.protocol.EntryMark;
 import io.beacon.runtime.Environment;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -209,7 +207,8 @@ final class OutcomeStore {
     private void flushOldBlocks() {
         flushTickCount++;
         while (!openAppenders.isEmpty()) {
-            Map.Entry<BlockAppender, Long> oldest = openAppenders.entrySet().iterator().next();
+            Map.Entry<BlockAppender, Long> oldest =
+                    openAppenders.entrySet().iterator().next();
             if (flushTickCount - oldest.getValue() < FLUSH_TICK_COUNT) {
                 return;
             }

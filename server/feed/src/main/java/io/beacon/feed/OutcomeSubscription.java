@@ -17,6 +17,9 @@ final class OutcomeSubscription {
 
     final int pairId;
 
+    /** Whether it is in the send queue of its {@link SubscriptionSet}. */
+    boolean queued;
+
     private final SubscriberServer server;
     private final SubscriberConnection subscriber;
     private final PreviousOutcome previous;
@@ -41,6 +44,7 @@ final class OutcomeSubscription {
     private boolean awaitingBlock;
 
     private boolean hasMoreWork;
+    private boolean monitored;
 
     /** Whether the subscriber sent a position without a timestamp, which has not been checked yet. */
     private boolean needsSequenceCheck;
@@ -69,6 +73,32 @@ final class OutcomeSubscription {
                 && getReadSequence() <= stream.getLastSequence()
                 && stream.isServable()
                 && server.access.pollConfirmation(startNanos);
+    }
+
+    /** Makes the next poll and the timers visit this subscription. */
+    void activate() {
+        subscriber.subscriptions.queueSubscription(this);
+        if (!monitored) {
+            monitored = true;
+            server.monitoredSubscriptions.add(this);
+        }
+    }
+
+    /** Returns whether only a change of its stream, which activates it, can let it send. */
+    boolean isWaitingForStream() {
+        return stream == null || getReadSequence() > stream.getIndex().getLastSequence() || !stream.isServable();
+    }
+
+    boolean isMonitored() {
+        return monitored;
+    }
+
+    void close() {
+        stopMonitoring();
+        server.readQueue.remove(this);
+        if (stream != null) {
+            stream.removeSubscription(this);
+        }
     }
 
     /** Returns whether the last sendBlock made progress and left work. */
@@ -141,7 +171,19 @@ final class OutcomeSubscription {
         reportPosition();
         if (stream == null) {
             resolveStream();
+        } else if (!queued && stream.isHealthy() && findWaitCause(stream) == null && isPositionReported()) {
+            stopMonitoring();
         }
+    }
+
+    private boolean isPositionReported() {
+        return !subscriber.isDropCopy() || nextSequence == 1 || reportedTimestampNanos != 0;
+    }
+
+    private void stopMonitoring() {
+        monitored = false;
+        waitNanos = 0;
+        server.monitoredSubscriptions.remove(this);
     }
 
     /** Silence means an idle pair, and another feed may have the outcomes. A regeneration continues without its reader. */
@@ -152,11 +194,14 @@ final class OutcomeSubscription {
         if (!checkSequence(stream) && !subscriber.subscriptions.containsPair(pairId)) {
             return;
         }
+        if (!isWaitingForStream()) {
+            activate(); // The journal can end a stream's staleness gradually, without an event.
+        }
         String cause = findWaitCause(stream);
         if (cause != null) {
             waitNanos += WAIT_CHECK_NANOS;
         } else {
-            waitNanos = canReadOutcome() ? 0 : stream.getStalenessNanos();
+            waitNanos = stream.isHealthy() || canReadOutcome() ? 0 : stream.getStalenessNanos();
         }
         boolean timedOut = waitNanos > LiveSource.MAX_STALENESS_NANOS;
         if (previous.pollAbsence(stream, server.streams.getLinks(), nextSequence - 1) && timedOut) {
@@ -172,7 +217,9 @@ final class OutcomeSubscription {
 
     void resolveStream() {
         stream = server.streams.findStream(pairId);
+        activate();
         if (stream != null) {
+            stream.addSubscription(this);
             if (start != null) {
                 start.beginSearch(stream);
             }

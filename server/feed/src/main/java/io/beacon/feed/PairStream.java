@@ -1,28 +1,25 @@
 package io.beacon.feed;
 
-import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.journal.client.JournalClient;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import io.beacon.runtime.Environment;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One pair's outcome stream. It appends what its {@link LiveSource} delivers, and gives readers any outcome up to the
- * last one, from memory, from disk or by regeneration.
+ * last one, from memory, from disk, from another feed or by regeneration.
  */
 final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(PairStream.class);
     private static final int READ_AHEAD_BLOCK_COUNT = 8;
-    /** The replicas may restart during a longer pause of this thread, which has not seen its links close yet. */
-    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
     /** The stream had reached sequence at this time of the monotonic clock. */
     private record Arrival(long sequence, long nanos) {}
 
@@ -33,35 +30,64 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     private final StreamIndex index;
     private final BlockAppender appender;
     private final StreamVerifier verifier;
-    private long currentTickCount;
-    private long lastTickNanos;
+    private final Set<OutcomeSubscription> subscriptions = new LinkedHashSet<>();
     private long lastArrivalNanos;
     private long lastEpoch;
     private Arrival previousEpochEnd = new Arrival(0, 0);
-    private List<Member> relayedFeeds = List.of();
+    private List<PeerFeed> peers = List.of();
+
+    /** Whether this feed relays to peers. Otherwise the first of them relays to this one. */
+    private boolean firstFeed;
 
     /** null while the stored outcomes are not known to agree with the journal. */
     private @Nullable LiveSource source;
 
-    PairStream(PairDefinition pair, StreamServices services, PartitionLinks links) {
+    PairStream(PairDefinition pair, StreamServices services, PartitionLinks links, VerificationQueue verifications) {
         this.pair = pair;
         this.services = services;
         this.links = links;
-        lastTickNanos = services.environment().getMonotonicNanos();
-        lastArrivalNanos = lastTickNanos;
+        lastArrivalNanos = services.environment().getMonotonicNanos();
         store = services.store();
         index = store.getIndex(pair.pairId());
         appender = new BlockAppender(store, pair.pairId());
         JournalClient journal = services.resources().getJournal(pair);
-        verifier = new StreamVerifier(pair.pairId(), store, journal, services.resources().losses, this);
-        // A replica can lose entries only by a restart.
-        journal.addReconnectListener(() -> verifier.repeatVerification(getLastEntry()));
+        verifier = new StreamVerifier(pair.pairId(), store, journal, services.resources().losses, verifications, this);
+        verifications.addStream(this);
         verifier.verifyStoredOutcomes();
     }
 
-    /** Sets the feeds that receive the owner's batches through this stream. */
-    void setRelayedFeeds(List<Member> feeds) {
-        relayedFeeds = feeds;
+    /** Sets the pair's other feeds, in the catalog's order. */
+    void setPeers(List<PeerFeed> newPeers, boolean newFirstFeed) {
+        if (newFirstFeed != firstFeed || !newPeers.equals(peers)) {
+            peers = newPeers;
+            firstFeed = newFirstFeed;
+            services.relay().stopRelay(pair.pairId());
+            if (source != null) {
+                source.leaveRelay();
+            }
+        }
+    }
+
+    List<PeerFeed> getPeers() {
+        return peers;
+    }
+
+    StreamIndex getIndex() {
+        return index;
+    }
+
+    /** subscription is activated by each new outcome, and whenever {@link #isHealthy} changes. */
+    void addSubscription(OutcomeSubscription subscription) {
+        subscriptions.add(subscription);
+    }
+
+    void removeSubscription(OutcomeSubscription subscription) {
+        subscriptions.remove(subscription);
+    }
+
+    /** Returns whether the stream is verified and covered by a heartbeat. */
+    boolean isHealthy() {
+        return source != null && source.isCovered() && isVerified();
     }
 
     PairDefinition getPair() {
@@ -87,7 +113,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
 
     /** Returns whether the outcomes are known to agree with the journal. */
     boolean isVerified() {
-        return source != null && !verifier.isRepeating() && !hasPausedSinceTick();
+        return source != null && !verifier.isRepeating() && !services.monitor().hasPausedSinceTick();
     }
 
     /** Returns false also while neither an owner nor the journal is heard, because a loss may have been accepted meanwhile. */
@@ -95,12 +121,8 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         return isVerified() && getStalenessNanos() <= LiveSource.MAX_STALENESS_NANOS;
     }
 
-    private boolean hasPausedSinceTick() {
-        return services.environment().getMonotonicNanos() - lastTickNanos > MAX_PAUSE_NANOS;
-    }
-
-    /** Returns the entry that caused the last outcome, or a later one, or NONE. */
-    EntryMark getLastEntry() {
+    @Override
+    public EntryMark getLastEntry() {
         return source == null ? EntryMark.NONE : source.getLastEntry();
     }
 
@@ -114,13 +136,13 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         return source == null ? Long.MAX_VALUE : source.getStalenessNanos();
     }
 
-    /** Returns whether the stream ends where the pair's outcomes do. An owner's retained outcomes get one tick to arrive. */
+    /** See {@link LiveSource#isCurrent}. */
     boolean isCurrent() {
-        return currentTickCount > 1;
+        return source != null && source.isCurrent();
     }
 
     /** Returns how far the stream may trail the pair while no owner is heard, or -1 while one is. */
-    long getLagNanos() {
+    private long getLagNanos() {
         return source != null && source.isOwnerSilent() ? source.getStalenessNanos() : -1;
     }
 
@@ -133,11 +155,6 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         return lastArrivalNanos;
     }
 
-    /** Returns how far the stream trails the pair, whether or not an owner is heard. */
-    long getDelayNanos() {
-        return source == null ? 0 : Math.max(getLagNanos(), source.getDeliveryNanos());
-    }
-
     /**
      * Returns the block that holds sequence, which must be from 1 to getLastSequence(). The block is valid during this
      * poll. If it is not in memory, starts to obtain it and returns null; the caller asks again in every poll.
@@ -147,7 +164,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         Block block = store.findBlock(index, sequence);
         if (block != null) {
             services.regenerator().recordForwardRead(block);
-        } else if (!store.loadBlocks(index, sequence, READ_AHEAD_BLOCK_COUNT)) {
+        } else if (!store.loadBlocks(index, sequence, READ_AHEAD_BLOCK_COUNT) && !requestCopy(sequence)) {
             services.regenerator().requestOutcome(pair, sequence, pattern);
         }
         return block;
@@ -166,6 +183,11 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         return block;
     }
 
+    /** See {@link PeerCopier#requestOutcome}. */
+    boolean requestCopy(long sequence) {
+        return services.copier().requestOutcome(this, sequence);
+    }
+
     boolean isMissing(long sequence) {
         return index.isMissing(sequence);
     }
@@ -175,36 +197,57 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         return services.chainRegenerator().requestRange(pair, range, onDone);
     }
 
-    void onTick() {
-        if (hasPausedSinceTick()) {
-            verifier.repeatVerification(getLastEntry());
-        }
-        lastTickNanos = services.environment().getMonotonicNanos();
-        if (source != null) {
-            source.onTick();
-        }
-        currentTickCount = source != null && source.isCurrent() ? currentTickCount + 1 : 0;
-    }
-
-    void onRelayBatch(StreamBatch batch) {
-        if (source != null) {
+    void onRelayBatch(PeerFeed sender, StreamBatch batch) {
+        if (source != null && isRelay(sender)) {
             Block block = index.findBlock(batch.cursor());
             boolean sameHistory = block == null
                     ? batch.cursor() == index.getLastSequence() && batch.entry().equals(source.getLastEntry())
                     : batch.entry().equals(EntryMark.readOutcomeMark(block.outcomes, block.getOffset(batch.cursor())));
-            source.onRelayBatch(batch, sameHistory);
+            source.onRelayBatch(batch, sameHistory, sender.getRelayedSources());
         }
     }
 
-    void onRelayLost() {
-        if (source != null) {
+    void onRelayStopped(PeerFeed sender) {
+        if (source != null && isRelay(sender)) {
             source.leaveRelay();
         }
     }
 
+    void onOwnerStalled(int partitionId) {
+        if (source != null && source.isServedBy(partitionId)) {
+            source.onHeartbeatLost();
+        }
+    }
+
+    void announceEnd() {
+        if (source != null) {
+            source.announceEnd();
+        }
+    }
+
+    private boolean isRelay(PeerFeed peer) {
+        return !firstFeed && peers.indexOf(peer) == 0;
+    }
+
+    private void wakeSubscriptions() {
+        subscriptions.forEach(OutcomeSubscription::activate);
+    }
+
+    @Override
+    public void onContactChange() {
+        wakeSubscriptions();
+    }
+
+    @Override
+    public void onVerificationChange() {
+        wakeSubscriptions();
+    }
+
     @Override
     public void onOwnerBatch(StreamBatch batch) {
-        services.relay().forwardBatch(relayedFeeds, batch);
+        if (firstFeed) {
+            services.relay().forwardBatch(peers, batch);
+        }
     }
 
     @Override
@@ -217,6 +260,8 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         previousEpochEnd = new Arrival(0, 0);
         appender.flushBlock();
 
+        services.copier().cancelCopies(pair.pairId());
+        services.backfiller().removeGap(this);
         services.regenerator().cancelRegenerations(pair.pairId());
         services.chainRegenerator().discardOutcomes(pair.pairId());
         if (source != null) {
@@ -239,6 +284,8 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
                 previousEpochEnd = new Arrival(index.getLastSequence(), lastArrivalNanos);
             }
             lastArrivalNanos = services.environment().getMonotonicNanos();
+            verifier.raisePriority(VerificationQueue.Priority.NEW_OUTCOMES);
+            wakeSubscriptions();
         }
         if (batch.previousCursor() > index.getLastSequence()) {
             LOG.info(
@@ -246,8 +293,8 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
                     pair.pairId(),
                     index.getLastSequence() + 1,
                     batch.previousCursor());
+            services.backfiller().addGap(this, index.getLastSequence() + 1, batch.previousCursor());
             index.advanceLastSequence(batch.previousCursor());
-            services.regenerator().scheduleBackfill(pair, batch.previousCursor());
         }
         appender.appendOutcomes(
                 batch.partitionId(),

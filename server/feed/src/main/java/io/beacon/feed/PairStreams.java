@@ -11,13 +11,17 @@ import io.beacon.protocol.codec.CommittedEntryEncoder;
 import io.beacon.runtime.Environment;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** The streams of the pairs that the catalog assigns to this feed. */
@@ -28,17 +32,18 @@ final class PairStreams {
 
     private final MessageBuffer message = new MessageBuffer();
     private final Int2ObjectHashMap<PairStream> streamsByPairId = new Int2ObjectHashMap<>();
-    private final Map<Member, RelayReceiver> receiversByFeed = new LinkedHashMap<>();
+    private final Map<Integer, VerificationQueue> verificationsByGroup = new LinkedHashMap<>();
+    private final Map<Member, PeerFeed> peersByFeed = new LinkedHashMap<>();
     private Catalog catalog;
 
     PairStreams(Environment environment, Catalog catalog, Member member, StreamServices services) {
         this.catalog = catalog;
         this.member = member;
         this.services = services;
-        environment.scheduleRepeating(
-                LiveSource.TICK_NANOS, () -> streamsByPairId.values().forEach(PairStream::onTick));
         links = PartitionLinks.createFeedLinks(environment, catalog, member.index());
-        updateCatalog(catalog);
+        links.setOwnerHeartbeatListener(this::onOwnerHeartbeat);
+        links.updateCatalog(catalog);
+        assignStreams();
     }
 
     PartitionLinks getLinks() {
@@ -48,24 +53,24 @@ final class PairStreams {
     /** Names the stream with the greatest lag among those that hear no owner, or returns null. */
     @Nullable
     String getDegradedReason() {
-        List<PairStream> lagging = streamsByPairId.values().stream()
-                .filter(stream -> stream.getLagNanos() >= 0)
+        List<LiveSource> lagging = services.monitor().getUncoveredSources().stream()
+                .filter(LiveSource::isOwnerSilent)
                 .toList();
         if (lagging.isEmpty()) {
             return null;
         }
-        PairStream slowest = Collections.max(lagging, Comparator.comparingLong(PairStream::getLagNanos));
+        LiveSource slowest = Collections.max(lagging, Comparator.comparingLong(LiveSource::getStalenessNanos));
         return "hears no owner of " + slowest.getPair().symbol()
                 + (lagging.size() > 1 ? " and " + (lagging.size() - 1) + " more" : "")
                 + ", and replays the journal instead: lagMillis="
-                + TimeUnit.NANOSECONDS.toMillis(slowest.getLagNanos());
+                + TimeUnit.NANOSECONDS.toMillis(slowest.getStalenessNanos());
     }
 
     long computeMaxDelayNanos() {
-        return streamsByPairId.values().stream()
-                .mapToLong(PairStream::getDelayNanos)
-                .max()
-                .orElse(0);
+        return services.monitor().getUncoveredSources().stream()
+                .filter(LiveSource::isOwnerSilent)
+                .mapToLong(LiveSource::getStalenessNanos)
+                .reduce(services.monitor().getMaxDeliveryNanos(), Math::max);
     }
 
     Catalog getCatalog() {
@@ -75,29 +80,76 @@ final class PairStreams {
     void updateCatalog(Catalog newCatalog) {
         catalog = newCatalog;
         links.updateCatalog(catalog);
-        receiversByFeed.values().forEach(RelayReceiver::removeStreams);
+        assignStreams();
+    }
+
+    /** Lets other feeds return to this one's relay, also for pairs without a new outcome. */
+    void announceStreams() {
+        streamsByPairId.values().forEach(PairStream::announceEnd);
+    }
+
+    void onPause() {
+        verificationsByGroup.values().forEach(VerificationQueue::onPause);
+    }
+
+    private void assignStreams() {
+        Set<Member> usedFeeds = new HashSet<>();
         for (PairDefinition pair : catalog.pairs()) {
             List<Member> feeds = catalog.getFeeds(pair.pairId());
+            PairStream stream = streamsByPairId.get(pair.pairId());
             if (feeds.stream().anyMatch(feed -> feed.index() == member.index())) {
                 connectStream(pair, feeds);
+                usedFeeds.addAll(feeds);
+            } else if (stream != null) {
+                stream.setPeers(List.of(), false);
             }
         }
-        receiversByFeed.values().removeIf(RelayReceiver::closeIfUnused);
+        for (Member feed : List.copyOf(peersByFeed.keySet())) {
+            if (!usedFeeds.contains(feed)) {
+                peersByFeed.remove(feed).close();
+            }
+        }
     }
 
     /** The pair's first feed relays to the others. */
     private void connectStream(PairDefinition pair, List<Member> feeds) {
-        PairStream stream =
-                streamsByPairId.computeIfAbsent(pair.pairId(), (int pairId) -> new PairStream(pair, services, links));
-        boolean first = feeds.get(0).index() == member.index();
-        stream.setRelayedFeeds(first ? feeds.subList(1, feeds.size()) : List.of());
-        if (!first) {
-            receiversByFeed
-                    .computeIfAbsent(
-                            feeds.get(0),
-                            sender -> new RelayReceiver(services.environment(), services.clock(), member, sender))
-                    .addStream(stream);
-        }
+        PairStream stream = streamsByPairId.computeIfAbsent(
+                pair.pairId(), (int pairId) -> new PairStream(pair, services, links, getVerifications(pair)));
+        List<PeerFeed> peers = feeds.stream()
+                .filter(feed -> feed.index() != member.index())
+                .map(this::getPeer)
+                .toList();
+        stream.setPeers(peers, feeds.get(0).index() == member.index());
+    }
+
+    private PeerFeed getPeer(Member feed) {
+        return peersByFeed.computeIfAbsent(
+                feed,
+                peer -> new PeerFeed(services.environment(), services.clock(), member, peer, streamsByPairId::get));
+    }
+
+    private VerificationQueue getVerifications(PairDefinition pair) {
+        return verificationsByGroup.computeIfAbsent(pair.journalGroup(), group -> {
+            VerificationQueue queue = new VerificationQueue(services.environment());
+            services.resources().getJournal(pair).addReconnectListener(queue::onReconnect);
+            return queue;
+        });
+    }
+
+    private void onOwnerHeartbeat(int partitionId, IntHashSet stalledGroups, IntHashSet stalledPairIds) {
+        stalledPairIds.forEachInt(pairId -> {
+            PairStream stream = streamsByPairId.get(pairId);
+            if (stream != null) {
+                stream.onOwnerStalled(partitionId);
+            }
+        });
+        services.monitor().onOwnerHeartbeat(partitionId, stalledGroups, stalledPairIds);
+    }
+
+    private Stream<PairStream> listUnreadyStreams() {
+        return verificationsByGroup.values().stream()
+                .flatMap(queue -> queue.unreadyPairIds.stream())
+                .map(streamsByPairId::get);
     }
 
     @Nullable
@@ -107,7 +159,7 @@ final class PairStreams {
 
     @Nullable
     String findNotReadyReason(Predicate<PairDefinition> pairFilter) {
-        return streamsByPairId.values().stream()
+        return listUnreadyStreams()
                 .filter(stream -> pairFilter.test(stream.getPair()))
                 .map(stream -> stream.getVerifier().getNotReadyReason())
                 .filter(Objects::nonNull)
@@ -117,11 +169,11 @@ final class PairStreams {
 
     /** Lets the first takeover after a restart refuse a log that is too short, before this feed can compare it. */
     void broadcastUnverifiedEntries(CoordinatorClient coordinators) {
-        streamsByPairId.forEachInt((pairId, stream) -> {
+        listUnreadyStreams().forEach(stream -> {
             EntryMark entry = stream.getVerifier().getUnverifiedEntry();
             if (entry.sequence() > 0) {
                 message.beginMessage(new CommittedEntryEncoder())
-                        .pairId(pairId)
+                        .pairId(stream.getPair().pairId())
                         .sequence(entry.sequence())
                         .timestampNanos(entry.timestampNanos());
                 coordinators.broadcast(message.getBuffer(), message.getLength());

@@ -97,6 +97,9 @@ final class ReadScheduler {
 
     private @Nullable PairStream findReadyStream(RecoveryRead read) {
         PairStream stream = streams.findStream(read.pairId);
+        if (stream != null) {
+            stream.getVerifier().raisePriority(VerificationQueue.Priority.RECOVERY_READ);
+        }
         return stream != null
                         && stream.isServable()
                         && read.getRequiredSequence() <= stream.getLastSequence()

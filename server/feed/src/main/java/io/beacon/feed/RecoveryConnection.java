@@ -4,6 +4,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CancelReadDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
+import io.beacon.protocol.codec.ReadStoredOutcomesDecoder;
 import io.beacon.protocol.codec.RelayHelloDecoder;
 import io.beacon.protocol.codec.StreamCheckDecoder;
 import io.beacon.runtime.Connection;
@@ -14,7 +15,7 @@ import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The recovery reads of one gateway shard. Another feed uses the same port to ask for a relay. */
+/** The recovery reads of one gateway shard. Another feed uses the same port for a relay and for stored outcomes. */
 final class RecoveryConnection implements ConnectionHandler {
     private static final int MAX_QUEUED_BYTES = 1 << 20;
 
@@ -52,6 +53,9 @@ final class RecoveryConnection implements ConnectionHandler {
                 addRead(new SessionChainRead(this, request, server.getChain(request)));
             }
 
+            case ReadStoredOutcomesDecoder.TEMPLATE_ID ->
+                addRead(new StoredOutcomeRead(
+                        this, Messages.wrapMessage(new ReadStoredOutcomesDecoder(), buffer, offset)));
             case CancelReadDecoder.TEMPLATE_ID ->
                 removeRead(Messages.wrapMessage(new CancelReadDecoder(), buffer, offset)
                         .requestId());
@@ -60,11 +64,13 @@ final class RecoveryConnection implements ConnectionHandler {
                         source,
                         Messages.wrapMessage(new StreamCheckDecoder(), buffer, offset)
                                 .journalGroup());
-            case RelayHelloDecoder.TEMPLATE_ID ->
+            case RelayHelloDecoder.TEMPLATE_ID -> {
                 relay.addFeed(
                         Messages.wrapMessage(new RelayHelloDecoder(), buffer, offset)
                                 .feedIndex(),
                         source);
+                server.streams.announceStreams();
+            }
             default -> {} // A newer gateway may send messages that this version does not know.
         }
     }

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.agrona.ExpandableArrayBuffer;
 
-/** Serves the recovery reads of all gateways. Scans and session chains have separate slots. */
+/** Serves the recovery reads of all gateways. Scans, session chains and the reads of other feeds have separate slots. */
 final class RecoveryServer {
     private static final int MAX_ACTIVE_SCAN_COUNT = 64;
     private static final int MAX_ACTIVE_CHAIN_COUNT = 256;
@@ -24,9 +24,10 @@ final class RecoveryServer {
     final Environment environment;
     final BatchSender sender = new BatchSender();
     final ExpandableArrayBuffer batchBuffer = new ExpandableArrayBuffer();
-    private final PairStreams streams;
+    final PairStreams streams;
     private final ReadScheduler scans;
     private final ReadScheduler chainReads;
+    private final ReadScheduler feedReads;
 
     /** In order of last use. */
     private final Map<ChainKey, SessionChain> chains = new LinkedHashMap<>(16, 0.75f, true);
@@ -35,6 +36,7 @@ final class RecoveryServer {
         this.environment = environment;
         this.streams = streams;
         scans = new ReadScheduler(streams, MAX_ACTIVE_SCAN_COUNT);
+        feedReads = new ReadScheduler(streams, MAX_ACTIVE_SCAN_COUNT);
         chainReads = new ReadScheduler(streams, MAX_ACTIVE_CHAIN_COUNT);
     }
 
@@ -57,7 +59,7 @@ final class RecoveryServer {
     }
 
     int getReadCount() {
-        return scans.getReadCount() + chainReads.getReadCount();
+        return scans.getReadCount() + chainReads.getReadCount() + feedReads.getReadCount();
     }
 
     SessionChain getChain(ReadSessionOutcomesDecoder request) {
@@ -79,10 +81,14 @@ final class RecoveryServer {
     /** Returns true if a read made progress. */
     boolean poll() {
         boolean progressed = scans.poll();
+        progressed |= feedReads.poll();
         return chainReads.poll() || progressed;
     }
 
     private ReadScheduler getScheduler(RecoveryRead read) {
+        if (read instanceof StoredOutcomeRead) {
+            return feedReads;
+        }
         return read instanceof GatewayScan ? scans : chainReads;
     }
 }

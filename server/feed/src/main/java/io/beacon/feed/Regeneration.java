@@ -52,6 +52,7 @@ final class Regeneration {
 
     private long firstPinnedSequence;
     private long lastSliceSequence;
+    private boolean hasReader;
     private boolean hasForwardReader;
     private boolean pinnedBlockRead;
     /** The time that it took to produce the first needed outcome, which a restart would take again; or -1. */
@@ -101,6 +102,10 @@ final class Regeneration {
         return replay != null && replay.getFailure() != null;
     }
 
+    boolean isFinishedBackfill() {
+        return isIdle() && !hasReader;
+    }
+
     boolean isLoading() {
         return replayer == null;
     }
@@ -147,6 +152,7 @@ final class Regeneration {
         firstStoredSequence = Math.min(
                 firstStoredSequence,
                 pattern.isForward() ? sequence : Math.max(1, sequence - MAX_BACKWARD_OUTCOME_COUNT));
+        hasReader |= pattern != ReadPattern.BACKFILL;
         hasForwardReader |= pattern.isForward();
     }
 

@@ -27,6 +27,11 @@ final class Regenerator {
     /** Bounds the buffers and pinned blocks, which the budget of the replays does not count. */
     private static final int MAX_TOTAL_COUNT = 128;
 
+    /** The other slots are left to gateways and large gaps, so that thousands of small pairs cannot starve a hot one. */
+    private static final int MAX_SMALL_GAP_COUNT = 96;
+
+    private static final int LARGE_GAP_OUTCOME_COUNT = 4096;
+
     private record Backfill(PairDefinition pair, long sequence) {}
 
     private final Environment environment;
@@ -110,7 +115,7 @@ final class Regenerator {
         for (int i = 0; i < regenerations.size() && sliceCount < MAX_SLICES_PER_POLL; i++) {
             nextIndex = (nextIndex + 1) % regenerations.size();
             Regeneration regeneration = regenerations.get(nextIndex);
-            if (regeneration.hasFailed()) {
+            if (regeneration.hasFailed() || regeneration.isFinishedBackfill()) {
                 regenerations.remove(nextIndex).close();
                 return true;
             }
@@ -154,13 +159,7 @@ final class Regenerator {
                 return;
             }
         }
-        int maxCount = settings.maxRegenerationCount() * (pattern.isUrgent() ? 2 : 1);
-        // Pairs compete for slots only while memory is short.
-        boolean shared = regenerations.size() >= MAX_TOTAL_COUNT || !resources.hasSpareMemory();
-        List<Regeneration> competitors = new ArrayList<>(regenerations);
-        competitors.removeIf(other -> !shared && other.getPairId() != pair.pairId());
-        if (freeSlot(competitors, maxCount, false) || freeSlot(competitors, maxCount, true)) {
-
+        if (tryFreeSlot(pair, sequence, pattern)) {
             Regeneration regeneration =
                     new Regeneration(environment, store, pair.pairId(), settings.regenerationReadAheadCount());
             regeneration.extendTarget(sequence, pattern);
@@ -171,6 +170,23 @@ final class Regenerator {
             slotRetryScheduled = true;
             environment.schedule(SLOT_RETRY_NANOS, () -> slotRetryScheduled = false);
         }
+    }
+
+    private boolean tryFreeSlot(PairDefinition pair, long sequence, ReadPattern pattern) {
+        int maxCount = settings.maxRegenerationCount() * (pattern.isUrgent() ? 2 : 1);
+        // Pairs compete for these slots only while memory is short.
+        boolean shared = !resources.hasSpareMemory();
+        List<Regeneration> competitors = new ArrayList<>(regenerations);
+        competitors.removeIf(other -> !shared && other.getPairId() != pair.pairId());
+        StreamIndex index = store.getIndex(pair.pairId());
+        long gapOutcomeCount = Math.min(index.getMissingEnd(sequence), index.getLastSequence() + 1) - sequence;
+        boolean preferred = pattern.isUrgent() || gapOutcomeCount >= LARGE_GAP_OUTCOME_COUNT;
+        return freeSlot(competitors, maxCount)
+                && freeSlot(new ArrayList<>(regenerations), preferred ? MAX_TOTAL_COUNT : MAX_SMALL_GAP_COUNT);
+    }
+
+    private boolean freeSlot(List<Regeneration> competitors, int maxCount) {
+        return freeSlot(competitors, maxCount, false) || freeSlot(competitors, maxCount, true);
     }
 
     /** Closes unreserved regenerations, oldest first, until fewer than maxCount remain. Returns whether it succeeded. */

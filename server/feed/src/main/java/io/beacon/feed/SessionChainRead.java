@@ -138,7 +138,7 @@ final class SessionChainRead extends RecoveryRead {
     /** Returns RUNNING if it has collected the outcome nextSequence. */
     private Progress readOutcome(PairStream stream) {
         Block block = stream.requestChainBlock(nextSequence);
-        if (block == null && stream.isMissing(nextSequence)) {
+        if (block == null && stream.isMissing(nextSequence) && !stream.requestCopy(nextSequence)) {
             recordWalkProgress(stream);
             return Progress.MISSING;
         } else if (block == null) {

@@ -1,7 +1,6 @@
 package io.beacon.feed;
 
 import java.util.List;
-
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +66,15 @@ final class StreamIndex {
         }
         Block block = findBlock(sequence);
         return block == null ? sequence : block.getEndSequence();
+    }
+
+    /** Returns the first sequence of the gap that contains the missing sequence. */
+    long getMissingStart(long sequence) {
+        Map.Entry<Long, Block> block = blocks.lowerEntry(sequence);
+        Map.Entry<Long, BlockRun> run = runs.lowerEntry(sequence);
+        return Math.max(
+                block == null ? 1 : block.getValue().getEndSequence(),
+                run == null ? 1 : run.getValue().getEndSequence());
     }
 
     /** Returns the first present sequence after a missing one, or Long.MAX_VALUE. */

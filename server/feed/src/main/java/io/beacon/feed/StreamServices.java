@@ -16,5 +16,8 @@ record StreamServices(
         FeedResources resources,
         Regenerator regenerator,
         ChainRegenerator chainRegenerator,
+        PeerCopier copier,
+        Backfiller backfiller,
+        StreamMonitor monitor,
         RelaySender relay,
         IntConsumer lossListener) {}

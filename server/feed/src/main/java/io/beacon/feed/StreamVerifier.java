@@ -19,6 +19,12 @@ final class StreamVerifier {
 
         /** The stream must not be served or continued until the next onVerified. */
         void onContradicted();
+
+        /** The stream has become servable, or has stopped being so. */
+        void onVerificationChange();
+
+        /** Returns the entry that caused the last outcome of a verified stream, or a later one, or NONE. */
+        EntryMark getLastEntry();
     }
 
     private enum State {
@@ -30,18 +36,31 @@ final class StreamVerifier {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(StreamVerifier.class);
+    private static final int MIN_TIMEOUT_TICK_COUNT = 10;
+    private static final int MAX_TIMEOUT_TICK_COUNT = 80;
 
     private final int pairId;
     private final OutcomeStore store;
     private final JournalClient journal;
     private final LossReporter losses;
+    private final VerificationQueue queue;
     private final Listener listener;
     private State state = State.UNVERIFIED;
     private boolean repeating;
+    private boolean foreign;
+    private int waitTickCount;
+    private int timeoutTickCount = MIN_TIMEOUT_TICK_COUNT;
     private Environment.Cancellable verification = () -> {};
-    private EntryMark unverifiedEntry = EntryMark.NONE;
+    private EntryMark storedEntry = EntryMark.NONE;
 
-    StreamVerifier(int pairId, OutcomeStore store, JournalClient journal, LossReporter losses, Listener listener) {
+    StreamVerifier(
+            int pairId,
+            OutcomeStore store,
+            JournalClient journal,
+            LossReporter losses,
+            VerificationQueue queue,
+            Listener listener) {
+        this.queue = queue;
         this.pairId = pairId;
         this.store = store;
         this.journal = journal;
@@ -50,22 +69,39 @@ final class StreamVerifier {
     }
 
     void verifyStoredOutcomes() {
-        store.readLastEntry(pairId, (entry, foreign) -> {
-            unverifiedEntry = foreign ? EntryMark.NONE : entry;
-            verifyEntry(entry, foreign);
+        queue.unreadyPairIds.add(pairId);
+        store.readLastEntry(pairId, (entry, foreignBlock) -> {
+            storedEntry = entry;
+            foreign = foreignBlock;
+            queueComparison();
         });
     }
 
     /** Compares a verified stream with the journal again. It continues meanwhile, but is not served. */
-    void repeatVerification(EntryMark lastEntry) {
+    void repeatVerification() {
         if (state == State.VERIFIED) {
             repeating = true;
-            verifyEntry(lastEntry, false);
+            queueComparison();
+            listener.onVerificationChange();
+        }
+    }
+
+    void raisePriority(VerificationQueue.Priority priority) {
+        if (repeating || (state == State.UNVERIFIED && storedEntry.sequence() > 0)) {
+            queue.addVerifier(this, priority);
+        }
+    }
+
+    /** Called once per tick while the comparison runs and others wait. */
+    void requeueIfStalled() {
+        if (++waitTickCount > timeoutTickCount) {
+            timeoutTickCount = Math.min(2 * timeoutTickCount, MAX_TIMEOUT_TICK_COUNT);
+            queueComparison();
         }
     }
 
     boolean isRepeating() {
-        return repeating;
+        return repeating || queue.isProbing();
     }
 
     /** Discards a verified stream whose loss an operator has already accepted. */
@@ -76,7 +112,7 @@ final class StreamVerifier {
 
     /** Returns the last entry that this cluster's stored outcomes show, until the journal has responded; or NONE. */
     EntryMark getUnverifiedEntry() {
-        return state == State.UNVERIFIED ? unverifiedEntry : EntryMark.NONE;
+        return state == State.UNVERIFIED && !foreign ? storedEntry : EntryMark.NONE;
     }
 
     @Nullable
@@ -88,14 +124,27 @@ final class StreamVerifier {
         };
     }
 
-    private void verifyEntry(EntryMark entry, boolean foreign) {
+    private void queueComparison() {
+        cancelComparison();
+        queue.addVerifier(this, VerificationQueue.Priority.BACKGROUND);
+    }
+
+    private void cancelComparison() {
         verification.cancel();
+        verification = () -> {};
+        queue.removeVerifier(this);
+    }
+
+    void startComparison() {
+        EntryMark entry = state == State.VERIFIED ? listener.getLastEntry() : storedEntry;
+        waitTickCount = 0;
         if (entry.sequence() == 0) {
             resumeStream(entry);
             return;
         }
         verification = journal.verifyEntry(pairId, entry, found -> {
             if (found) {
+                queue.onEntryFound(this);
                 resumeStream(entry);
             } else if (foreign) {
                 LOG.warn("discarding outcomes of another cluster: pairId={}", pairId);
@@ -108,15 +157,22 @@ final class StreamVerifier {
     }
 
     private void resumeStream(EntryMark lastEntry) {
+        cancelComparison();
         repeating = false;
+        foreign = false;
+        timeoutTickCount = MIN_TIMEOUT_TICK_COUNT;
         if (state != State.VERIFIED) {
             state = State.VERIFIED;
+            queue.unreadyPairIds.remove(pairId);
             listener.onVerified(lastEntry);
         }
+        listener.onVerificationChange();
     }
 
     private void suspendStream() {
-        verification.cancel();
+        cancelComparison();
+        repeating = false;
+        queue.unreadyPairIds.add(pairId);
         state = State.CONTRADICTED;
         listener.onContradicted();
     }

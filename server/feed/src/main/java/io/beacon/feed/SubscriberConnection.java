@@ -147,7 +147,6 @@ final class SubscriberConnection implements ConnectionHandler {
                     true,
                     "neither read nor sent a message within timeoutSeconds=" + SILENCE_TIMEOUT_SECONDS);
         }
-        subscriptions.forEachSubscription(OutcomeSubscription::onSecond);
     }
 
     /** The pair will reuse sequence numbers, so a subscriber must not continue from its position. */

@@ -6,11 +6,13 @@ import io.beacon.cluster.PairListMessage;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** The subscriber connections of a feed. Each poll sends a bounded number of bytes, round robin. */
 final class SubscriberServer {
@@ -29,9 +31,14 @@ final class SubscriberServer {
     /** The subscriptions that wait for a block from disk, longest wait first. */
     final Set<OutcomeSubscription> readQueue = new LinkedHashSet<>();
 
+    /** The connections' subscriptions that may have something to send. The next one is first. */
+    final ArrayDeque<SubscriptionSet> activeSets = new ArrayDeque<>();
+
+    /** The subscriptions that the timers visit: all but those that have reached the end of a healthy stream. */
+    final Set<OutcomeSubscription> monitoredSubscriptions = new LinkedHashSet<>();
+
     private final int maxConnectionCount;
     private final List<SubscriberConnection> connections = new ArrayList<>();
-    private int nextIndex;
 
     /** The subscriptions of all connections. */
     int subscriptionCount;
@@ -45,12 +52,11 @@ final class SubscriberServer {
         access = new AccessConfirmation(environment, streams.getLinks(), streams::getCatalog);
         stalls = new StallDetector(environment);
         streams.getLinks().setAccessListener(this::disconnectRevokedKeys);
-        environment.scheduleRepeating(
-                TimeUnit.SECONDS.toNanos(1), () -> connections.forEach(SubscriberConnection::onSecond));
-        environment.scheduleRepeating(
-                OutcomeSubscription.WAIT_CHECK_NANOS,
-                () -> connections.forEach(
-                        connection -> connection.subscriptions.forEachSubscription(OutcomeSubscription::checkWait)));
+        environment.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), () -> {
+            connections.forEach(SubscriberConnection::onSecond);
+            visitMonitoredSubscriptions(OutcomeSubscription::onSecond);
+        });
+        environment.scheduleRepeating(OutcomeSubscription.WAIT_CHECK_NANOS, this::checkWaits);
     }
 
     ConnectionHandler createHandler() {
@@ -100,16 +106,34 @@ final class SubscriberServer {
     boolean poll() {
         int sentBytes = 0;
         boolean hasMore = !readQueue.isEmpty() && continueOldestReads();
-        for (int i = 0; i < connections.size(); i++) {
+        for (int remaining = activeSets.size(); remaining > 0; remaining--) {
             if (sentBytes >= MAX_BYTES_PER_POLL) {
                 return true;
             }
-            nextIndex = nextIndex + 1 < connections.size() ? nextIndex + 1 : 0;
-            SubscriberConnection connection = connections.get(nextIndex);
-            sentBytes += connection.subscriptions.sendOutcomes();
-            hasMore |= connection.subscriptions.hasMoreOutcomes();
+            SubscriptionSet subscriptions = activeSets.removeFirst();
+            sentBytes += subscriptions.sendOutcomes();
+            hasMore |= subscriptions.hasMoreOutcomes();
+            if (subscriptions.updateActivity()) {
+                activeSets.addLast(subscriptions);
+            }
         }
         return hasMore;
+    }
+
+    private void checkWaits() {
+        if (subscriptionCount > 0 && !access.pollConfirmation(Long.MIN_VALUE)) {
+            connections.forEach(connection -> connection.subscriptions.activateSubscriptions());
+        }
+        visitMonitoredSubscriptions(OutcomeSubscription::checkWait);
+    }
+
+    /** action may close any subscription. */
+    private void visitMonitoredSubscriptions(Consumer<OutcomeSubscription> action) {
+        for (OutcomeSubscription subscription : List.copyOf(monitoredSubscriptions)) {
+            if (subscription.isMonitored()) {
+                action.accept(subscription);
+            }
+        }
     }
 
     /**

@@ -3,7 +3,6 @@ package io.beacon.feed;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /** The subscriptions of one connection. They send round robin, so that a busy pair cannot starve another. */
 final class SubscriptionSet {
@@ -11,10 +10,11 @@ final class SubscriptionSet {
     private final SubscriberConnection subscriber;
     private final Map<Integer, OutcomeSubscription> subscriptionsByPairId = new LinkedHashMap<>();
 
-    /** The next one to send is first. */
+    /** The subscriptions that may have something to send. The next one is first. */
     private final ArrayDeque<OutcomeSubscription> sendQueue = new ArrayDeque<>();
 
     private boolean hasMoreOutcomes;
+    private boolean active;
 
     SubscriptionSet(SubscriberServer server, SubscriberConnection subscriber) {
         this.server = server;
@@ -32,8 +32,28 @@ final class SubscriptionSet {
     void addSubscription(OutcomeSubscription subscription) {
         server.subscriptionCount++;
         subscriptionsByPairId.put(subscription.pairId, subscription);
-        sendQueue.addLast(subscription);
         subscription.resolveStream();
+    }
+
+    void queueSubscription(OutcomeSubscription subscription) {
+        if (!subscription.queued) {
+            subscription.queued = true;
+            sendQueue.addLast(subscription);
+        }
+        if (!active) {
+            active = true;
+            server.activeSets.addLast(this);
+        }
+    }
+
+    void activateSubscriptions() {
+        subscriptionsByPairId.values().forEach(OutcomeSubscription::activate);
+    }
+
+    /** Returns whether the set must stay in the server's activeSets. */
+    boolean updateActivity() {
+        active = !sendQueue.isEmpty();
+        return active;
     }
 
     void removeSubscription(int pairId) {
@@ -50,16 +70,6 @@ final class SubscriptionSet {
         sendQueue.clear();
     }
 
-    /** Stops if action disconnects the subscriber. */
-    void forEachSubscription(Consumer<OutcomeSubscription> action) {
-        for (OutcomeSubscription subscription : subscriptionsByPairId.values()) {
-            action.accept(subscription);
-            if (subscriptionsByPairId.isEmpty()) {
-                return;
-            }
-        }
-    }
-
     /** Sends at most one block per subscription, and returns the number of bytes. */
     int sendOutcomes() {
         hasMoreOutcomes = false;
@@ -72,10 +82,14 @@ final class SubscriptionSet {
                 hasMoreOutcomes = sentBytes > 0;
                 break;
             }
-            sendQueue.addLast(sendQueue.removeFirst());
+            sendQueue.removeFirst();
             if (readable) {
                 sentBytes += subscription.sendBlock();
                 hasMoreOutcomes |= subscription.hasMoreWork();
+            }
+            subscription.queued = subscription.isMonitored() && !subscription.isWaitingForStream();
+            if (subscription.queued) {
+                sendQueue.addLast(subscription);
             }
         }
         return sentBytes;
@@ -88,6 +102,6 @@ final class SubscriptionSet {
 
     private void releaseSubscription(OutcomeSubscription subscription) {
         server.subscriptionCount--;
-        server.readQueue.remove(subscription);
+        subscription.close();
     }
 }

@@ -55,7 +55,9 @@ class FeedMemoryTest {
 
         world.runFor(SECONDS.toNanos(2));
 
-        assertThat(IntStream.range(0, pairCount).filter(pairId -> store.getIndex(pairId).findLocation(1) != null).count())
+        assertThat(IntStream.range(0, pairCount)
+                        .filter(pairId -> store.getIndex(pairId).findLocation(1) != null)
+                        .count())
                 .isEqualTo(pairCount);
         assertThat(store.getPeakBlockBytes()).isLessThan(pairCount * 512L);
     }

@@ -23,7 +23,8 @@ class JournalFollowerTest {
         fixture.world.startProcess(FeedFixture.FEED.host(), environment -> {
             RunClock clock = new RunClock(environment, 2 * LiveSource.TICK_NANOS);
             FeedResources resources = new FeedResources(environment, () -> FeedFixture.CATALOG, FeedFixture.FEED);
-            StreamServices services = new StreamServices(environment, clock, null, resources, null, null, null, null);
+            StreamServices services =
+                    new StreamServices(environment, clock, null, resources, null, null, null, null, null, null, null);
             for (PairDefinition pair : List.of(unreadablePair, PAIR)) {
                 followers.add(new JournalFollower(
                         pair, services, lastEntry, EntryCompleteness.UNKNOWN, () -> false, batch -> {}));

@@ -18,6 +18,7 @@ import io.beacon.protocol.codec.ConfirmOwnerDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.OutcomeEncoder;
 import io.beacon.protocol.codec.OwnerConfirmedEncoder;
+import io.beacon.protocol.codec.OwnerHeartbeatEncoder;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
@@ -82,7 +83,10 @@ final class TestPartition implements LogWriter.Listener {
         environment.addPoller(this::poll);
         environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(500), () -> {
             if (subscriptionId != 0) {
-                sendBatch(0);
+                OwnerHeartbeatEncoder heartbeat = message.beginMessage(new OwnerHeartbeatEncoder());
+                heartbeat.stalledGroupsCount(0);
+                heartbeat.stalledPairsCount(0);
+                feed.send(message.getBuffer(), message.getLength());
             }
         });
         environment.listen(member.getInternalAddress(), ConnectionKind.INTERNAL, () -> this::onFrame);
