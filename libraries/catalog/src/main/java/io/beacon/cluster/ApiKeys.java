@@ -27,16 +27,24 @@ import org.jspecify.annotations.Nullable;
 public final class ApiKeys {
     /**
      * What a key proves. One key is one session. A privileged key may read the complete outcome stream. A read-only key may
-     * read its account's drop copy, and nothing else.
+     * read its account's drop copy, and nothing else. A transfer key may move and read every account's funds, and cannot trade.
      */
-    public record Identity(int sessionId, int accountId, boolean privileged, boolean readOnly) {
+    public record Identity(int sessionId, int accountId, boolean privileged, boolean readOnly, boolean transfer) {
+public static Identity createIssuer(int sessionId, int accountId) {
+return new Identity(sessionId, accountId, false, false, true);
+}
+
+public Identity(int sessionId, int accountId, boolean privileged, boolean readOnly) {
+this(sessionId, accountId, privileged, readOnly, false);
+}
+
         public Identity(int sessionId, int accountId, boolean privileged) {
             this(sessionId, accountId, privileged, false);
         }
     }
 
     private static final Pattern KEY =
-            Pattern.compile("bk1\\.([1-9]\\d{0,8})\\.([1-9]\\d{0,8})\\.([tpr])\\.([\\w-]{43})");
+            Pattern.compile("bk1\\.([1-9]\\d{0,8})\\.([1-9]\\d{0,8})\\.([tprf])\\.([\\w-]{43})");
     private static final int NONCE_LENGTH = 16;
 
     /** During a rotation, the nonce ends with this many bytes of a signature under the outgoing secret. It grants no access. */
@@ -138,7 +146,7 @@ public final class ApiKeys {
                 Integer.parseInt(matcher.group(1)),
                 Integer.parseInt(matcher.group(2)),
                 matcher.group(3).equals("p"),
-                matcher.group(3).equals("r"));
+                matcher.group(3).equals("r"), matcher.group(3).equals("f"));
         byte[] nonce = decodeNonce(matcher);
         KeyState state = stateSource.get();
         loadSecrets();
@@ -225,7 +233,7 @@ public final class ApiKeys {
 
     private static String formatClaims(Identity identity) {
         return "bk1." + identity.sessionId() + "." + identity.accountId()
-                + (identity.readOnly() ? ".r." : identity.privileged() ? ".p." : ".t.");
+                + (identity.transfer() ? ".f." : identity.readOnly() ? ".r." : identity.privileged() ? ".p." : ".t.");
     }
 
     private static String formatKey(String claims, byte[] signature) {

@@ -26,6 +26,10 @@ final class ClusterDocument {
         public @Nullable Long priceIncrementTicks;
         public @Nullable Long quantityIncrementLots;
         public @Nullable Integer priceBandBasisPoints;
+public @Nullable Boolean fundsCheck;
+public @Nullable Integer makerFeePpm;
+public @Nullable Integer takerFeePpm;
+public @Nullable Long minNotionalUnits;
 
         PairDefinition applySettings(PairDefinition pair) {
             PairSettings settings = new PairSettings(
@@ -36,9 +40,9 @@ final class ClusterDocument {
                     maxRestingOrderCount,
                     priceIncrementTicks,
                     quantityIncrementLots,
-                    priceBandBasisPoints);
+                    priceBandBasisPoints, null, fundsCheck, makerFeePpm, takerFeePpm, minNotionalUnits);
             boolean hasRules =
-                    priceIncrementTicks != null || quantityIncrementLots != null || priceBandBasisPoints != null;
+                    priceIncrementTicks != null || quantityIncrementLots != null || priceBandBasisPoints != null || settings.applyTo(pair, 0).rules().funds() != null;
             return settings.applyTo(pair, hasRules ? TradingRules.CLUSTER_FILE_REVISION : 0);
         }
     }

@@ -1,5 +1,7 @@
 package io.beacon.cluster;
 
+import io.beacon.protocol.Fees;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,7 +23,11 @@ public record PairSettings(
         @Nullable Long priceIncrementTicks,
         @Nullable Long quantityIncrementLots,
         @Nullable Integer priceBandBasisPoints,
-        @Nullable Long referencePriceTicks) {
+        @Nullable Long referencePriceTicks,
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean fundsCheck, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer makerFeePpm, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer takerFeePpm, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long minNotionalUnits) {
+/** Its value is 0 or 1 in a map, and for a visitor. */
+public static final String FUNDS_CHECK_KEY = "funds_check";
+
     public static final PairSettings EMPTY = new PairSettings(null, null, null, null, null, null, null, null);
 
     public interface SettingVisitor {
@@ -29,7 +35,7 @@ public record PairSettings(
         void visitSetting(String key, long value, long minValue, long maxValue);
     }
 
-    /** Keeps the reference price. */
+    /** Keeps the reference price and the funds settings. */
     public PairSettings(
             @Nullable Long maxPriceTicks,
             @Nullable Long minQuantityLots,
@@ -47,8 +53,7 @@ public record PairSettings(
                 maxRestingOrderCount,
                 priceIncrementTicks,
                 quantityIncrementLots,
-                priceBandBasisPoints,
-                null);
+                priceBandBasisPoints, null, null, null, null, null);
     }
 
     public PairSettings withReferencePrice(@Nullable Long priceTicks) {
@@ -60,11 +65,11 @@ public record PairSettings(
                 maxRestingOrderCount,
                 priceIncrementTicks,
                 quantityIncrementLots,
-                priceBandBasisPoints,
-                priceTicks);
+                priceBandBasisPoints, priceTicks, fundsCheck, makerFeePpm, takerFeePpm, minNotionalUnits);
     }
 
     public static PairSettings copyFromPair(PairDefinition pair) {
+FundsRules funds = pair.rules().getFundsOrNone();
         return new PairSettings(
                 pair.maxPrice(),
                 pair.minQuantity(),
@@ -73,11 +78,12 @@ public record PairSettings(
                 pair.maxRestingOrderCount(),
                 pair.rules().priceIncrement(),
                 pair.rules().quantityIncrement(),
-                pair.rules().priceBandBasisPoints());
-    }
+                pair.rules().priceBandBasisPoints(), null, funds.fundsCheck(), funds.makerFeePpm(), funds.takerFeePpm(), funds.minNotional()); }
 
     public static PairSettings createFromMap(Map<String, Long> valuesByKey) {
-        return Json.parseJson(Json.formatJson(valuesByKey), PairSettings.class);
+        Map<String, Object> document = new TreeMap<>(valuesByKey);
+document.computeIfPresent(FUNDS_CHECK_KEY, (key, value) -> !value.equals(0L));
+return Json.parseJson(Json.formatJson(document), PairSettings.class);
     }
 
     /** Returns the values that are not null, by their keys in the admin API. */
@@ -86,7 +92,7 @@ public record PairSettings(
         Json.parseJson(Json.formatJson(this), JsonNode.class).properties().stream()
                 .filter(property -> !property.getValue().isNull())
                 .forEach(property ->
-                        valuesByKey.put(property.getKey(), property.getValue().longValue()));
+                        valuesByKey.put(property.getKey(), property.getValue().asLong()));
         return valuesByKey;
     }
 
@@ -107,6 +113,12 @@ public record PairSettings(
         visitor.visitSetting("max_resting_order_count", pair.maxRestingOrderCount(), 1, Integer.MAX_VALUE);
         visitor.visitSetting(
                 "price_band_basis_points", rules.priceBandBasisPoints(), 0, TradingRules.MAX_PRICE_BAND_BASIS_POINTS);
+
+FundsRules funds = rules.getFundsOrNone();
+visitor.visitSetting(FUNDS_CHECK_KEY, funds.fundsCheck() ? 1 : 0, 0, 1);
+visitor.visitSetting("maker_fee_ppm", funds.makerFeePpm(), 0, Fees.MAX_FEE_PPM);
+visitor.visitSetting("taker_fee_ppm", funds.takerFeePpm(), 0, Fees.MAX_FEE_PPM);
+visitor.visitSetting("min_notional_units", funds.minNotional(), 0, Long.MAX_VALUE);
     }
 
     /** The result is not validated. */
@@ -129,6 +141,12 @@ public record PairSettings(
                         requireNonNullElse(priceBandBasisPoints, pair.rules().priceBandBasisPoints()),
                         revision,
                         requireNonNullElse(referencePriceTicks, pair.rules().referencePrice()),
-                        referencePriceTicks == null ? pair.rules().referenceRevision() : revision));
-    }
+                        referencePriceTicks == null ? pair.rules().referenceRevision() : revision, applyToFunds(pair.rules()))); }
+
+/** The funds check is never turned off. */
+private @Nullable FundsRules applyToFunds(TradingRules rules) {
+FundsRules current = rules.getFundsOrNone();
+FundsRules changed = new FundsRules(current.fundsCheck() || Boolean.TRUE.equals(fundsCheck), requireNonNullElse(makerFeePpm, current.makerFeePpm()), requireNonNullElse(takerFeePpm, current.takerFeePpm()), requireNonNullElse(minNotionalUnits, current.minNotional()));
+return changed.equals(current) ? rules.funds() : changed;
+}
 }

@@ -1,5 +1,7 @@
 package io.beacon.client;
 
+import io.beacon.protocol.codec.FundsCommandEncoder;
+import io.beacon.protocol.codec.QuoteMarketOrderEncoder;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.CancelOrderEncoder;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
@@ -56,6 +58,8 @@ public final class ClientContext {
     final ReplaceOrderEncoder replaceOrder = new ReplaceOrderEncoder();
     final MassCancelEncoder massCancel = new MassCancelEncoder();
     final ListOrdersEncoder listOrders = new ListOrdersEncoder();
+final QuoteMarketOrderEncoder quoteMarketOrder = new QuoteMarketOrderEncoder();
+final FundsCommandEncoder fundsCommand = new FundsCommandEncoder();
     final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
     final ExecutionReportDecoder executionReport = new ExecutionReportDecoder();
     final RefusalDecoder refusal = new RefusalDecoder();

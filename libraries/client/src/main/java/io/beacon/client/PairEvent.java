@@ -14,6 +14,9 @@ public sealed interface PairEvent {
     /** A TRADING_RULES entry. */
     record Rules(long priceIncrementTicks, long quantityIncrementLots, int priceBandBasisPoints) implements PairEvent {}
 
-    /** The epoch that an EPOCH_START entry begins or a SEAL entry announces, and its owner. */
+    /** A FUNDS_RULES entry. */
+record FundsRules(boolean fundsCheck, int makerFeePpm, int takerFeePpm, long minNotionalUnits) implements PairEvent {}
+
+/** The epoch that an EPOCH_START entry begins or a SEAL entry announces, and its owner. */
     record OwnerChange(long epoch, int partitionId) implements PairEvent {}
 }

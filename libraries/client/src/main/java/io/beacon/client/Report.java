@@ -1,5 +1,7 @@
 package io.beacon.client;
 
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.FundsRulesEntryDecoder;
 import io.beacon.protocol.ConfigurationFields;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
@@ -94,7 +96,11 @@ public record Report(
                 yield new PairEvent.Rules(
                         entry.priceIncrement(), entry.quantityIncrement(), entry.priceBandBasisPoints());
             }
-            case EPOCH_START, SEAL -> {
+            case FUNDS_RULES -> {
+FundsRulesEntryDecoder entry = new FundsRulesEntryDecoder().wrap(outcome.buffer(), outcome.offset());
+yield new PairEvent.FundsRules(entry.fundsCheck() == BooleanType.TRUE, entry.makerFeePpm(), entry.takerFeePpm(), entry.minNotional());
+}
+case EPOCH_START, SEAL -> {
                 EpochEntryDecoder entry = new EpochEntryDecoder().wrap(outcome.buffer(), outcome.offset());
                 yield new PairEvent.OwnerChange(entry.epoch(), entry.partitionId());
             }

@@ -206,9 +206,9 @@ class MembershipTest {
         cluster.restartMembers(Role.COORDINATOR);
         cluster.waitUntilReady();
 
-        KeySummary second = new KeySummary(secondId, 6, true, false, false);
+        KeySummary second = new KeySummary(secondId, 6, true, false, false, false);
         assertThat(cluster.callAdmin(admin -> admin.listKeysAfter(0)).keys())
-                .containsExactly(new KeySummary(firstId, 5, false, false, true), second);
+                .containsExactly(new KeySummary(firstId, 5, false, false, false, true), second);
         assertThat(cluster.<KeyPage>callAdmin(admin -> admin.listKeysAfter(firstId)))
                 .isEqualTo(new KeyPage(List.of(second), false, List.of()));
     }

@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.protocol.Records;
 import static java.util.Objects.requireNonNull;
 
 import io.beacon.gateway.LoginRequest;
@@ -346,7 +347,7 @@ final class TradingState {
     static boolean changesOrder(OutcomeDecoder outcome) {
         return switch (outcome.outcomeType()) {
             case ACCEPTED ->
-                outcome.entryType() != EntryType.MASS_CANCEL && outcome.entryType() != EntryType.LIST_ORDERS;
+                outcome.entryType() != EntryType.MASS_CANCEL && outcome.entryType() != EntryType.LIST_ORDERS && !Records.isFundsCommand(outcome.entryTypeRaw());
             case FILL, CANCELLED, RESTED, REPLACED -> true;
             default -> false;
         };

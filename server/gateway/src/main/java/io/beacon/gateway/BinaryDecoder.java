@@ -1,5 +1,10 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.FundsCommandDecoder;
+import io.beacon.protocol.codec.QuoteMarketOrderDecoder;
+import io.beacon.protocol.Records;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.beacon.protocol.Cursors;

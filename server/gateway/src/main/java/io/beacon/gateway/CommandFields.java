@@ -1,5 +1,7 @@
 package io.beacon.gateway;
 
+import io.beacon.cluster.Feature;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;

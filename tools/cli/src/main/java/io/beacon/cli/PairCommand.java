@@ -1,5 +1,7 @@
 package io.beacon.cli;
 
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.ITypeConverter;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.coordinator.admin.AdminClient;
@@ -25,7 +27,19 @@ final class PairCommand {
     private static final String PAIR_HELP = "The pair's symbol or identifier.";
     private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(30);
 
-    @Command(name = "list", description = "List every pair with its placement and load.")
+    static final class StatusConverter implements ITypeConverter<TradingStatus> {
+@Override
+public TradingStatus convert(String text) {
+return switch (text.toLowerCase(Locale.ROOT).replace('_', '-')) {
+case "open" -> TradingStatus.OPEN;
+case "cancel-only" -> TradingStatus.CANCEL_ONLY;
+case "halted" -> TradingStatus.HALTED;
+default -> throw new TypeConversionException("expected open, cancel-only or halted: " + text);
+};
+}
+}
+
+@Command(name = "list", description = "List every pair with its placement and load.")
     int listPairs(@Mixin AdminOptions options) {
         return options.runRequest(PairCommand::readPairs, AdminText::formatPairs);
     }
@@ -98,9 +112,11 @@ final class PairCommand {
                             paramLabel = "N",
                             description = "Default: the one with the fewest pairs.")
                     @Nullable
-                    Integer journalGroup) {
+                    Integer journalGroup,
+@Option(names = "--status", paramLabel = "STATUS", converter = StatusConverter.class, description = "open, cancel-only or halted. Default: open.") @Nullable TradingStatus status,
+@Mixin PairSettingsOptions settings) {
         return options.runRequest(
-                client -> client.addPair(new AddPairRequest(symbol, journalGroup, homePartitionId, tickSize, lotSize)),
+                client -> client.addPair(new AddPairRequest(symbol, journalGroup, homePartitionId, tickSize, lotSize, status, settings.createSettings())),
                 added -> "added " + added.symbol() + " as pair " + added.pairId() + ", on partition "
                         + added.homePartitionId() + " and journal group " + added.journalGroup());
     }
@@ -126,7 +142,7 @@ final class PairCommand {
         return setTradingStatus(options, pair, TradingStatus.DELISTED);
     }
 
-    @Command(name = "set", description = "Change and print limits, increments and the price band. Resting orders stay.")
+    @Command(name = "set", description = "Change and print limits, increments, the price band and the funds settings.")
     int changeSettings(
             @Mixin AdminOptions options,
             @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pair,
@@ -157,14 +173,10 @@ final class PairCommand {
 
     /** Only the leader's catalog is known to have every pair. */
     private static int findPairId(AdminClient client, String symbolOrId) {
-        List<PairDefinition> pairs = client.getCatalog().pairs();
-        return pairs.stream()
-                .filter(pair -> pair.symbol().equals(symbolOrId))
-                .findAny()
-                .or(() -> pairs.stream()
-                        .filter(pair -> Integer.toString(pair.pairId()).equals(symbolOrId))
-                        .findAny())
-                .orElseThrow(() -> new AdminException(AdminException.Kind.NOT_FOUND, "unknown pair: " + symbolOrId))
-                .pairId();
-    }
+        return getPair(client.getCatalog(), symbolOrId).pairId();
+}
+
+static PairDefinition getPair(Catalog catalog, String symbolOrId) {
+return PairLookup.findPair(catalog, symbolOrId).orElseThrow(() -> new AdminException(AdminException.Kind.NOT_FOUND, "unknown pair: " + symbolOrId));
+}
 }

@@ -55,7 +55,7 @@ final class PairLookup {
                 .orElseThrow(() -> new IllegalArgumentException("the cluster has no pair " + pairName));
     }
 
-    private static Optional<PairDefinition> findPair(Catalog catalog, String pairName) {
+    static Optional<PairDefinition> findPair(Catalog catalog, String pairName) {
         return catalog.pairs().stream()
                 .filter(pair -> pairName.equals(pair.symbol()) || pairName.equals(Integer.toString(pair.pairId())))
                 .findAny();

@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import io.beacon.cluster.ApiKeys;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -17,24 +18,18 @@ import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 
 /** The order credits and the restart of a partition without free pages. */
 class OrderCreditTest {
     private static final int PAIR_COUNT = 16;
     private static final int BURST_ORDER_COUNT = 500;
 
-    /** Marks a test that needs a first order to take 128 KiB, as it does before the upgrade is finalized. */
-    private static final String WHOLE_PAGES = "whole-pages";
-
-    private ScriptedRun run;
+    private final ScriptedRun run = new ScriptedRun(1, createPlan());
     private int commandCount;
 
     @BeforeEach
-    void startCluster(TestInfo test) {
-        run = new ScriptedRun(1, createPlan(test.getTags().contains(WHOLE_PAGES) ? Catalog.LAYOUT_VERSION : 0));
+    void limitMemory() {
         for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
             run.world.getHost(partition.host()).setDirectMemoryLimitBytes(6 << 20);
             run.cluster.getProcess(partition).kill();
@@ -68,15 +63,14 @@ class OrderCreditTest {
     }
 
     @Test
-    @Tag(WHOLE_PAGES)
     void shouldAcceptOrdersThatReuseTheRecordsOfAnEmptiedBook() {
         Member owner = run.cluster.findOwner(PAIR_ID);
         int firstOrderCount = fillBook(PAIR_ID);
         for (int pairId = 2; pairId < PAIR_COUNT; pairId++) {
             fillBook(pairId);
         }
-        assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1))
-                .as("an order that needs a new page")
+useHalfOfTheReserve();
+assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).as("an order that needs a new page")
                 .isFalse();
 
         assertThat(trySendCommands(PAIR_ID, EntryType.MASS_CANCEL, 1)).isTrue();
@@ -94,16 +88,17 @@ class OrderCreditTest {
             fillBook(pairId);
         }
 
-        assertThat(trySendCommands(PAIR_ID, EntryType.NEW_ORDER, 1)).isTrue();
+        useHalfOfTheReserve();
+assertThat(trySendCommands(PAIR_ID, EntryType.NEW_ORDER, 1)).isTrue();
     }
 
     @Test
-    @Tag(WHOLE_PAGES)
     void shouldAcceptAnOrderOnABookWithoutPagesOnceThePolicyHasMovedAPair() {
         for (int pairId = 1; pairId < PAIR_COUNT; pairId++) {
             fillBook(pairId);
         }
-        assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).isFalse();
+        useHalfOfTheReserve();
+assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).isFalse();
 
         run.cluster.callAdmin(admin -> admin.setPolicyEnabled(true));
         run.world.runFor(20 * SECOND);
@@ -112,7 +107,6 @@ class OrderCreditTest {
     }
 
     @Test
-    @Tag(WHOLE_PAGES)
     void shouldRefuseAMigrationIntoTheTargetsReserve() {
         long limitBytes = 3 << 20;
         run.world.getHost(run.target.host()).setDirectMemoryLimitBytes(limitBytes);
@@ -121,7 +115,7 @@ class OrderCreditTest {
         long migratedBytes = 0;
 
         for (int pairId = 1; pairId <= PAIR_COUNT; pairId++) {
-            assertThat(trySendCommands(pairId, EntryType.NEW_ORDER, 1)).isTrue();
+            assertThat(trySendCommands(pairId, EntryType.NEW_ORDER, BURST_ORDER_COUNT)).isTrue();
             migratedBytes += migrateToTarget(pairId);
         }
 
@@ -129,16 +123,25 @@ class OrderCreditTest {
         assertThat(migratedBytes).isBetween(maxBytes * 9 / 10, maxBytes);
     }
 
-    @Test
-    void shouldAcceptTheFirstOrderOfABookAfterTheOthersHaveReachedTheirLimits() {
-        for (int pairId = 1; pairId < PAIR_COUNT; pairId++) {
-            fillBook(pairId);
-        }
+    /** Orders stop at the reserve. The cancels of new sessions cannot be refused, and enlarge the session tables. */
+private void useHalfOfTheReserve() {
+MemoryBudget budget = MemoryBudget.divideLimit(6 << 20);
+for (int sessionId = 10_000; budget.computeMaxOrderCredits(sumPairBytes()) > 0; sessionId++) {
+Trader trader = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(sessionId, sessionId, false));
+assertThat(run.world.runUntil(trader::canSend, 2 * SECOND)).isTrue();
+for (int pairId = 2; pairId < PAIR_COUNT; pairId++) {
+trader.sendCommand(Trader.Command.createWithoutOrder(pairId, EntryType.CANCEL, Side.NONE, 1));
+}
+run.world.runFor(200 * MILLISECOND);
+trader.stopProcess(false);
+}
+}
 
-        assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).isTrue();
-    }
+private long sumPairBytes() {
+return run.cluster.callAdmin(admin -> admin.getStatus().pairs().stream().filter(pair -> pair.pairId() > 0).mapToLong(pair -> pair.sizeBytes()).sum());
+}
 
-    /** Returns the pair's size, or 0 if the target has refused it. */
+/** Returns the pair's size, or 0 if the target has refused it. */
     private long migrateToTarget(int pairId) {
         run.waitUntilFinished(run.cluster
                 .callAdmin(admin -> admin.migratePair(pairId, run.target.index()))
@@ -178,12 +181,12 @@ class OrderCreditTest {
         return run.trader.getRefusalCount() == refusalCount;
     }
 
-    private static ClusterPlan createPlan(long catalogVersion) {
+    private static ClusterPlan createPlan() {
         Catalog fixed = ClusterPlan.createFixed().catalog();
         List<PairDefinition> pairs = new ArrayList<>(fixed.pairs());
         for (int pairId = 2; pairId <= PAIR_COUNT; pairId++) {
             pairs.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0));
         }
-        return TestPlans.createPlan(new Catalog(catalogVersion, fixed.members(), pairs, 1, List.of(), List.of()), "{}");
+        return TestPlans.createPlan(new Catalog(0, fixed.members(), pairs, 1, List.of(), List.of()), "{}");
     }
 }

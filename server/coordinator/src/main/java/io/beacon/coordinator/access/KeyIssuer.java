@@ -1,5 +1,6 @@
 package io.beacon.coordinator.access;
 
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
@@ -52,7 +53,13 @@ public final class KeyIssuer {
         if (request.privileged() && request.readOnly()) {
             throw new AdminException(Kind.INVALID_REQUEST, "a key cannot be both privileged and read-only");
         }
-        if (losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
+        if (request.transfer()) {
+CatalogAdditions.requireFeature(log.getCatalog(), Feature.FUNDS, "a transfer key");
+if (request.privileged() || request.readOnly()) {
+throw new AdminException(Kind.INVALID_REQUEST, "a transfer key cannot be privileged or read-only");
+}
+}
+if (losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
             throw new AdminException(
                     Kind.CONFLICT, "journal group 0, which registers the keys, has lost committed entries");
         }
@@ -69,18 +76,16 @@ public final class KeyIssuer {
         }
         CatalogAdditions.requireCapacity("keys", log.getKeys().getKeyCount(), KeyRegistry.MAX_KEY_COUNT);
         ApiKeys.Identity identity =
-                new ApiKeys.Identity(sessionId, request.accountId(), request.privileged(), request.readOnly());
-        return new CreatedKey(
+                new ApiKeys.Identity(sessionId, request.accountId(), request.privileged(), request.readOnly(), request.transfer()); return new CreatedKey(
                 apiKeys.issueKey(identity, log.getCatalog().keys().getKeyGeneration(sessionId), nonceSource),
                 sessionId,
                 request.accountId(),
                 request.privileged(),
-                request.readOnly());
-    }
+                request.readOnly(), request.transfer()); }
 
     public void registerKey(CreatedKey key, Runnable onCommitted) {
         ApiKeys.Identity identity =
-                new ApiKeys.Identity(key.sessionId(), key.accountId(), key.privileged(), key.readOnly());
+                new ApiKeys.Identity(key.sessionId(), key.accountId(), key.privileged(), key.readOnly(), key.transfer());
         log.appendKey(IssuedKey.describeKey(identity, key.key(), clock.getEpochNanos() / 1_000_000), onCommitted);
         updateSessionIdLimit();
     }
@@ -104,8 +109,7 @@ public final class KeyIssuer {
                         key.sessionId(),
                         key.accountId(),
                         key.privileged(),
-                        key.readOnly(),
-                        revoked.test(key.sessionId())))
+                        key.readOnly(), key.transfer(), revoked.test(key.sessionId())))
                 .toList();
         boolean hasMore = !keys.isEmpty()
                 && keys.get(keys.size() - 1).sessionId() + 1 < log.getKeys().getSessionIdLimit();

@@ -1,5 +1,11 @@
 package io.beacon.coordinator.catalog;
 
+import java.util.TreeMap;
+import java.util.Map;
+import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.cluster.TradingRules;
+import io.beacon.cluster.PairSettings;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.DisabledAccount;
 import io.beacon.cluster.Member;
@@ -49,7 +55,23 @@ public final class CatalogAdditions {
         return catalog.withAccountDisables(appendElement(others, new DisabledAccount(accountId, catalog.version())));
     }
 
-    public static void requireCapacity(String description, int count, int maxCount) {
+    public static void requireFeature(Catalog catalog, Feature feature, String description) {
+if (!catalog.isEnabled(feature)) {
+throw new AdminException(Kind.CONFLICT, description + " needs feature level " + feature.getLevel() + ": featureLevel=" + catalog.featureLevel() + "; run: beacon upgrade finalize");
+}
+}
+
+/** A pair's first owner journals the catalog's status before it admits a command. */
+public static Catalog setInitialStatus(Catalog catalog, int pairId, @Nullable TradingStatus status) {
+if (status == null || status == TradingStatus.OPEN) { return catalog; }
+Map<Integer, TradingStatus> statuses = new TreeMap<>(catalog.tradingStatusesByPairId());
+Map<Integer, Long> revisions = new TreeMap<>(catalog.statusRevisionsByPairId());
+statuses.put(pairId, status);
+revisions.put(pairId, catalog.version());
+return catalog.withTradingStatuses(statuses, revisions);
+}
+
+public static void requireCapacity(String description, int count, int maxCount) {
         if (count >= maxCount) {
             throw new AdminException(
                     Kind.CONFLICT, "the catalog has reached its limit of " + description + ": maxCount=" + maxCount);
@@ -85,8 +107,10 @@ public final class CatalogAdditions {
                 chooseValue("journalGroup", request.journalGroup(), groups, catalog, PairDefinition::journalGroup),
                 chooseValue(
                         "homePartitionId", request.homePartitionId(), homes, catalog, PairDefinition::homePartitionId));
-        return new PairDefinition(
-                pairId,
+        if (request.tradingStatus() != null && request.tradingStatus().value() > TradingStatus.HALTED.value()) {
+throw createInvalidRequest("a new pair must be open, cancel-only or halted: tradingStatus=" + request.tradingStatus());
+}
+PairDefinition pair = new PairDefinition( pairId,
                 symbol,
                 defaults.journalGroup(),
                 defaults.homePartitionId(),
@@ -97,6 +121,12 @@ public final class CatalogAdditions {
                 defaults.maxQuantity(),
                 defaults.maxAccountOrderCount(),
                 defaults.maxRestingOrderCount());
+PairSettings settings = request.settings();
+if (settings != null) {
+pair = settings.applyTo(pair, TradingRules.CLUSTER_FILE_REVISION + 1);
+PairSettingsChanges.requireValidSettings(settings, pair, catalog);
+}
+return pair;
     }
 
     /** Returns the requested value if it is allowed, and without a request the allowed value with the fewest pairs. */

@@ -1,5 +1,6 @@
 package io.beacon.coordinator.catalog;
 
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberNumbering;
@@ -87,7 +88,11 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
                         + filePair.journalGroup() + ", which was removed");
                 continue;
             }
-            if (storedPair == null) {
+            if (storedPair == null && filePair.rules().funds() != null && stored.isCommitted() && !stored.isEnabled(Feature.FUNDS)) {
+conflicts.add(CONFLICT_PREFIX + "symbol=" + filePair.symbol() + " has funds settings, which need `beacon upgrade finalize`");
+continue;
+}
+if (storedPair == null) {
                 pairsBySymbol.put(filePair.symbol(), filePair.withPlacement(nextPairId++, filePair.homePartitionId()));
                 continue;
             }

@@ -29,7 +29,7 @@ public final class KeyRegistry {
 
     public static final int MAX_KEY_COUNT = 1_000_000;
 
-    static final int ENCODED_KEY_LENGTH = 2 * Integer.BYTES + 2 + DIGEST_LENGTH + Long.BYTES;
+    static final int ENCODED_KEY_LENGTH = 2 * Integer.BYTES + 3 + DIGEST_LENGTH + Long.BYTES;
 
     private static final long SESSION_ID_ORIGIN_SECONDS =
             Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
@@ -40,8 +40,7 @@ public final class KeyRegistry {
             int sessionId,
             int accountId,
             boolean privileged,
-            boolean readOnly,
-            String digest,
+            boolean readOnly, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean transfer, String digest,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) long createdEpochMillis) {
         public static IssuedKey describeKey(ApiKeys.Identity identity, String key, long createdEpochMillis) {
             String digest = Base64.getEncoder().encodeToString(KeyDigests.computeDigest(key));
@@ -49,7 +48,7 @@ public final class KeyRegistry {
                     identity.sessionId(),
                     identity.accountId(),
                     identity.privileged(),
-                    identity.readOnly(),
+                    identity.readOnly(), identity.transfer(),
                     digest,
                     createdEpochMillis);
         }
@@ -60,6 +59,7 @@ public final class KeyRegistry {
     private final LongArrayList createdEpochMillis = new LongArrayList();
     private final BitSet privilegedIndexes = new BitSet();
     private final BitSet readOnlyIndexes = new BitSet();
+private final BitSet transferIndexes = new BitSet();
     private final ExpandableArrayBuffer digests = new ExpandableArrayBuffer();
 
     /**
@@ -107,7 +107,7 @@ public final class KeyRegistry {
                         sessionIds.getInt(index),
                         accountIds.getInt(index),
                         privilegedIndexes.get(index),
-                        readOnlyIndexes.get(index)));
+                        readOnlyIndexes.get(index), transferIndexes.get(index)));
     }
 
     public Stream<byte[]> streamDigests() {
@@ -126,7 +126,7 @@ public final class KeyRegistry {
             rows.putInt(sessionIds.getInt(index))
                     .putInt(accountIds.getInt(index))
                     .put((byte) (privilegedIndexes.get(index) ? 1 : 0))
-                    .put((byte) (readOnlyIndexes.get(index) ? 1 : 0))
+                    .put((byte) (readOnlyIndexes.get(index) ? 1 : 0)).put((byte) (transferIndexes.get(index) ? 1 : 0))
                     .put(digests.byteArray(), index * DIGEST_LENGTH, DIGEST_LENGTH)
                     .putLong(createdEpochMillis.getLong(index));
         }
@@ -137,7 +137,7 @@ public final class KeyRegistry {
         ByteBuffer rows = ByteBuffer.wrap(encodedKeys).order(ByteOrder.LITTLE_ENDIAN);
         while (rows.hasRemaining()) {
             addKey(new IssuedKey(
-                    rows.getInt(), rows.getInt(), rows.get() != 0, rows.get() != 0, readDigest(rows), rows.getLong()));
+                    rows.getInt(), rows.getInt(), rows.get() != 0, rows.get() != 0, rows.get() != 0, readDigest(rows), rows.getLong()));
         }
     }
 
@@ -155,6 +155,7 @@ public final class KeyRegistry {
         digests.putBytes(sessionIds.size() * DIGEST_LENGTH, Base64.getDecoder().decode(key.digest()));
         privilegedIndexes.set(sessionIds.size(), key.privileged());
         readOnlyIndexes.set(sessionIds.size(), key.readOnly());
+transferIndexes.set(sessionIds.size(), key.transfer());
         createdEpochMillis.addLong(key.createdEpochMillis());
         accountIds.addInt(key.accountId());
         sessionIds.addInt(key.sessionId());

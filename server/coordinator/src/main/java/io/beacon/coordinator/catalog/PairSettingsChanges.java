@@ -47,10 +47,7 @@ public final class PairSettingsChanges {
                         + Math.max(
                                 TradingRules.CLUSTER_FILE_REVISION,
                                 Math.max(current.rules().revision(), getOwnerRevision(pair))));
-        PairSettings.visitSettings(changed, PairSettingsChanges::requireRange);
-        if (settings.referencePriceTicks() != null) {
-            requireValidReference(changed, catalog);
-        }
+        requireValidSettings(settings, changed, catalog);
         CompletableFuture<PairDefinition> result = requests.addRequest("the owner of pair " + pair.getId());
         LOG.info("changing a pair's settings: {}", changed);
         catalogs.storeCommand(
@@ -80,14 +77,19 @@ public final class PairSettingsChanges {
         return owner == null ? 0 : owner.rulesRevision;
     }
 
-    private static void requireValidReference(PairDefinition changed, Catalog catalog) {
+    /** changed is the result of settings. Throws AdminException. */
+static void requireValidSettings(PairSettings settings, PairDefinition changed, Catalog catalog) {
+PairSettings.visitSettings(changed, PairSettingsChanges::requireRange);
+if (settings.referencePriceTicks() != null) { requireValidReference(changed, catalog); }
+if (changed.rules().funds() != null) { CatalogAdditions.requireFeature(catalog, Feature.FUNDS, "a funds setting"); }
+if (Boolean.FALSE.equals(settings.fundsCheck()) && changed.rules().getFundsOrNone().fundsCheck()) {
+throw new AdminException(Kind.CONFLICT, "funds_check cannot be turned off: symbol=" + changed.symbol());
+}
+}
+
+private static void requireValidReference(PairDefinition changed, Catalog catalog) {
         requireRange("reference_price_ticks", changed.rules().referencePrice(), 1, changed.maxPrice());
-        if (!catalog.isEnabled(Feature.MATCHING_RULES_4)) {
-            throw new AdminException(
-                    Kind.CONFLICT,
-                    "reference_price_ticks needs feature level " + Feature.MATCHING_RULES_4.getLevel()
-                            + ": featureLevel=" + catalog.featureLevel() + "; run: beacon upgrade finalize");
-        }
+        CatalogAdditions.requireFeature(catalog, Feature.MATCHING_RULES_4, "reference_price_ticks");
         if (changed.rules().priceBandBasisPoints() == 0) {
             throw new AdminException(
                     Kind.CONFLICT,

@@ -1,5 +1,8 @@
 package io.beacon.partition.sequencer;
 
+import io.beacon.protocol.codec.FundsRulesEntryEncoder;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.cluster.FundsRules;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.TradingRules;
 import io.beacon.protocol.Records;
@@ -59,7 +62,12 @@ public final class ControlEntries {
         return buffer;
     }
 
-    public DirectBuffer encodeGatewayLost(int gatewayId) {
+    DirectBuffer encodeFundsRules(FundsRules rules) {
+new FundsRulesEntryEncoder().wrap(clearBuffer(), 0).entryType(EntryType.FUNDS_RULES).fundsCheck(rules.fundsCheck() ? BooleanType.TRUE : BooleanType.FALSE).makerFeePpm(rules.makerFeePpm()).takerFeePpm(rules.takerFeePpm()).minNotional(rules.minNotional());
+return buffer;
+}
+
+public DirectBuffer encodeGatewayLost(int gatewayId) {
         new EntryEncoder()
                 .wrap(clearBuffer(), 0)
                 .entryType(EntryType.GATEWAY_LOST)

@@ -1,5 +1,6 @@
 package io.beacon.partition.sequencer;
 
+import io.beacon.cluster.FundsRules;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.PairDefinition;
@@ -38,14 +39,20 @@ public final class SettingsReconciler {
             definition = Objects.requireNonNullElse(catalog.findPair(replica.getPairId()), definition);
         }
         int revision = definition.rules().revision();
-        boolean revised = revision > replica.getRulesRevision();
+        FundsRules funds = definition.rules().funds();
+// Only the cluster file's catalog has funds settings without the feature, and the leader may not apply them.
+boolean revised = revision > replica.getRulesRevision() && (funds == null || catalog.isEnabled(Feature.FUNDS));
         int allowedRulesVersion = catalog.isEnabled(Feature.MATCHING_RULES_4) ? 4 : 3;
         if ((revised && revision > enqueuedRevision) || allowedRulesVersion > enqueuedRulesVersion) {
             enqueuedRulesVersion = Math.max(enqueuedRulesVersion, allowedRulesVersion);
-            enqueuedRevision = revision;
+            
             sequencer.enqueueEntries(
                     sequencer.getControlEntries().encodeConfiguration(definition, enqueuedRulesVersion), 0, 1);
-            if (revised) {
+            if (revised && funds != null) {
+sequencer.enqueueEntries(sequencer.getControlEntries().encodeFundsRules(funds), 0, 1);
+}
+if (revised) {
+enqueuedRevision = revision;
                 sequencer.enqueueEntries(sequencer.getControlEntries().encodeRules(definition.rules()), 0, 1);
             }
         }
