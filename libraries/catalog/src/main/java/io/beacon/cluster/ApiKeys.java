@@ -30,13 +30,13 @@ public final class ApiKeys {
      * read its account's drop copy, and nothing else. A transfer key may move and read every account's funds, and cannot trade.
      */
     public record Identity(int sessionId, int accountId, boolean privileged, boolean readOnly, boolean transfer) {
-public static Identity createIssuer(int sessionId, int accountId) {
-return new Identity(sessionId, accountId, false, false, true);
-}
+        public static Identity createIssuer(int sessionId, int accountId) {
+            return new Identity(sessionId, accountId, false, false, true);
+        }
 
-public Identity(int sessionId, int accountId, boolean privileged, boolean readOnly) {
-this(sessionId, accountId, privileged, readOnly, false);
-}
+        public Identity(int sessionId, int accountId, boolean privileged, boolean readOnly) {
+            this(sessionId, accountId, privileged, readOnly, false);
+        }
 
         public Identity(int sessionId, int accountId, boolean privileged) {
             this(sessionId, accountId, privileged, false);
@@ -146,7 +146,8 @@ this(sessionId, accountId, privileged, readOnly, false);
                 Integer.parseInt(matcher.group(1)),
                 Integer.parseInt(matcher.group(2)),
                 matcher.group(3).equals("p"),
-                matcher.group(3).equals("r"), matcher.group(3).equals("f"));
+                matcher.group(3).equals("r"),
+                matcher.group(3).equals("f"));
         byte[] nonce = decodeNonce(matcher);
         KeyState state = stateSource.get();
         loadSecrets();

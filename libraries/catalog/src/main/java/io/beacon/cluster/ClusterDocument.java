@@ -26,10 +26,10 @@ final class ClusterDocument {
         public @Nullable Long priceIncrementTicks;
         public @Nullable Long quantityIncrementLots;
         public @Nullable Integer priceBandBasisPoints;
-public @Nullable Boolean fundsCheck;
-public @Nullable Integer makerFeePpm;
-public @Nullable Integer takerFeePpm;
-public @Nullable Long minNotionalUnits;
+        public @Nullable Boolean fundsCheck;
+        public @Nullable Integer makerFeePpm;
+        public @Nullable Integer takerFeePpm;
+        public @Nullable Long minNotionalUnits;
 
         PairDefinition applySettings(PairDefinition pair) {
             PairSettings settings = new PairSettings(
@@ -40,9 +40,16 @@ public @Nullable Long minNotionalUnits;
                     maxRestingOrderCount,
                     priceIncrementTicks,
                     quantityIncrementLots,
-                    priceBandBasisPoints, null, fundsCheck, makerFeePpm, takerFeePpm, minNotionalUnits);
-            boolean hasRules =
-                    priceIncrementTicks != null || quantityIncrementLots != null || priceBandBasisPoints != null || settings.applyTo(pair, 0).rules().funds() != null;
+                    priceBandBasisPoints,
+                    null,
+                    fundsCheck,
+                    makerFeePpm,
+                    takerFeePpm,
+                    minNotionalUnits);
+            boolean hasRules = priceIncrementTicks != null
+                    || quantityIncrementLots != null
+                    || priceBandBasisPoints != null
+                    || settings.applyTo(pair, 0).rules().funds() != null;
             return settings.applyTo(pair, hasRules ? TradingRules.CLUSTER_FILE_REVISION : 0);
         }
     }

@@ -12,6 +12,11 @@ public record DecimalPair(PairDefinition definition, DecimalUnit tick, DecimalUn
         this(definition, new DecimalUnit(definition.tickSize()), new DecimalUnit(definition.lotSize()), tradingStatus);
     }
 
+    /** Returns the unit of quote amounts, which is one tick times one lot. */
+    public DecimalUnit createQuoteUnit() {
+        return new DecimalUnit(definition.tickSize().multiply(definition.lotSize()));
+    }
+
     public int getPairId() {
         return definition.pairId();
     }

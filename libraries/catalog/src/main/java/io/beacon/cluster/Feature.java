@@ -14,8 +14,8 @@ public enum Feature {
     /** Matching rules version 4, and with them snapshot version 9. */
     MATCHING_RULES_4(2),
 
-/** The settings, keys and entries of docs/funds.md. */
-FUNDS(2),
+    /** The settings, keys and entries of docs/funds.md. */
+    FUNDS(2),
 
     /** The connection position in SESSION_LOGIN, which release 0.3.0 would ignore in a replay, and with it SESSION_USE. */
     LOGIN_POSITIONS(2),

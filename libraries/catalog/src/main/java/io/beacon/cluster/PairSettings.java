@@ -1,10 +1,10 @@
 package io.beacon.cluster;
 
-import io.beacon.protocol.Fees;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.beacon.protocol.Fees;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +24,12 @@ public record PairSettings(
         @Nullable Long quantityIncrementLots,
         @Nullable Integer priceBandBasisPoints,
         @Nullable Long referencePriceTicks,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean fundsCheck, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer makerFeePpm, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer takerFeePpm, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long minNotionalUnits) {
-/** Its value is 0 or 1 in a map, and for a visitor. */
-public static final String FUNDS_CHECK_KEY = "funds_check";
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean fundsCheck,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer makerFeePpm,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer takerFeePpm,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long minNotionalUnits) {
+    /** Its value is 0 or 1 in a map, and for a visitor. */
+    public static final String FUNDS_CHECK_KEY = "funds_check";
 
     public static final PairSettings EMPTY = new PairSettings(null, null, null, null, null, null, null, null);
 
@@ -53,7 +56,12 @@ public static final String FUNDS_CHECK_KEY = "funds_check";
                 maxRestingOrderCount,
                 priceIncrementTicks,
                 quantityIncrementLots,
-                priceBandBasisPoints, null, null, null, null, null);
+                priceBandBasisPoints,
+                null,
+                null,
+                null,
+                null,
+                null);
     }
 
     public PairSettings withReferencePrice(@Nullable Long priceTicks) {
@@ -65,11 +73,16 @@ public static final String FUNDS_CHECK_KEY = "funds_check";
                 maxRestingOrderCount,
                 priceIncrementTicks,
                 quantityIncrementLots,
-                priceBandBasisPoints, priceTicks, fundsCheck, makerFeePpm, takerFeePpm, minNotionalUnits);
+                priceBandBasisPoints,
+                priceTicks,
+                fundsCheck,
+                makerFeePpm,
+                takerFeePpm,
+                minNotionalUnits);
     }
 
     public static PairSettings copyFromPair(PairDefinition pair) {
-FundsRules funds = pair.rules().getFundsOrNone();
+        FundsRules funds = pair.rules().getFundsOrNone();
         return new PairSettings(
                 pair.maxPrice(),
                 pair.minQuantity(),
@@ -78,12 +91,18 @@ FundsRules funds = pair.rules().getFundsOrNone();
                 pair.maxRestingOrderCount(),
                 pair.rules().priceIncrement(),
                 pair.rules().quantityIncrement(),
-                pair.rules().priceBandBasisPoints(), null, funds.fundsCheck(), funds.makerFeePpm(), funds.takerFeePpm(), funds.minNotional()); }
+                pair.rules().priceBandBasisPoints(),
+                null,
+                funds.fundsCheck(),
+                funds.makerFeePpm(),
+                funds.takerFeePpm(),
+                funds.minNotional());
+    }
 
     public static PairSettings createFromMap(Map<String, Long> valuesByKey) {
         Map<String, Object> document = new TreeMap<>(valuesByKey);
-document.computeIfPresent(FUNDS_CHECK_KEY, (key, value) -> !value.equals(0L));
-return Json.parseJson(Json.formatJson(document), PairSettings.class);
+        document.computeIfPresent(FUNDS_CHECK_KEY, (key, value) -> !value.equals(0L));
+        return Json.parseJson(Json.formatJson(document), PairSettings.class);
     }
 
     /** Returns the values that are not null, by their keys in the admin API. */
@@ -114,11 +133,11 @@ return Json.parseJson(Json.formatJson(document), PairSettings.class);
         visitor.visitSetting(
                 "price_band_basis_points", rules.priceBandBasisPoints(), 0, TradingRules.MAX_PRICE_BAND_BASIS_POINTS);
 
-FundsRules funds = rules.getFundsOrNone();
-visitor.visitSetting(FUNDS_CHECK_KEY, funds.fundsCheck() ? 1 : 0, 0, 1);
-visitor.visitSetting("maker_fee_ppm", funds.makerFeePpm(), 0, Fees.MAX_FEE_PPM);
-visitor.visitSetting("taker_fee_ppm", funds.takerFeePpm(), 0, Fees.MAX_FEE_PPM);
-visitor.visitSetting("min_notional_units", funds.minNotional(), 0, Long.MAX_VALUE);
+        FundsRules funds = rules.getFundsOrNone();
+        visitor.visitSetting(FUNDS_CHECK_KEY, funds.fundsCheck() ? 1 : 0, 0, 1);
+        visitor.visitSetting("maker_fee_ppm", funds.makerFeePpm(), 0, Fees.MAX_FEE_PPM);
+        visitor.visitSetting("taker_fee_ppm", funds.takerFeePpm(), 0, Fees.MAX_FEE_PPM);
+        visitor.visitSetting("min_notional_units", funds.minNotional(), 0, Long.MAX_VALUE);
     }
 
     /** The result is not validated. */
@@ -141,12 +160,18 @@ visitor.visitSetting("min_notional_units", funds.minNotional(), 0, Long.MAX_VALU
                         requireNonNullElse(priceBandBasisPoints, pair.rules().priceBandBasisPoints()),
                         revision,
                         requireNonNullElse(referencePriceTicks, pair.rules().referencePrice()),
-                        referencePriceTicks == null ? pair.rules().referenceRevision() : revision, applyToFunds(pair.rules()))); }
+                        referencePriceTicks == null ? pair.rules().referenceRevision() : revision,
+                        applyToFunds(pair.rules())));
+    }
 
-/** The funds check is never turned off. */
-private @Nullable FundsRules applyToFunds(TradingRules rules) {
-FundsRules current = rules.getFundsOrNone();
-FundsRules changed = new FundsRules(current.fundsCheck() || Boolean.TRUE.equals(fundsCheck), requireNonNullElse(makerFeePpm, current.makerFeePpm()), requireNonNullElse(takerFeePpm, current.takerFeePpm()), requireNonNullElse(minNotionalUnits, current.minNotional()));
-return changed.equals(current) ? rules.funds() : changed;
-}
+    /** The funds check is never turned off. */
+    private @Nullable FundsRules applyToFunds(TradingRules rules) {
+        FundsRules current = rules.getFundsOrNone();
+        FundsRules changed = new FundsRules(
+                current.fundsCheck() || Boolean.TRUE.equals(fundsCheck),
+                requireNonNullElse(makerFeePpm, current.makerFeePpm()),
+                requireNonNullElse(takerFeePpm, current.takerFeePpm()),
+                requireNonNullElse(minNotionalUnits, current.minNotional()));
+        return changed.equals(current) ? rules.funds() : changed;
+    }
 }

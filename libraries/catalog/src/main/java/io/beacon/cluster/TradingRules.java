@@ -1,7 +1,7 @@
 package io.beacon.cluster;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a pair's TRADING_RULES entry.
@@ -21,7 +21,7 @@ public record TradingRules(
         int revision,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long referencePrice,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int referenceRevision,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FundsRules funds) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FundsRules funds) {
     /** What a pair has without such an entry. */
     public static final TradingRules NONE = new TradingRules(1, 1, 0, 0, 0, 0, null);
 
@@ -30,7 +30,7 @@ public record TradingRules(
 
     public static final int MAX_PRICE_BAND_BASIS_POINTS = 10_000;
 
-public FundsRules getFundsOrNone() {
-return funds == null ? FundsRules.NONE : funds;
-}
+    public FundsRules getFundsOrNone() {
+        return funds == null ? FundsRules.NONE : funds;
+    }
 }

@@ -1,7 +1,7 @@
 package io.beacon.client;
 
-import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.NettyEnvironment;
@@ -195,44 +195,59 @@ public final class BeaconClient implements AutoCloseable {
     }
 
     /** Places marketBuy so that it spends at most quoteAmount, in quote units. */
-public CompletableFuture<Report> placeMarketBuy(Pair pair, Order marketBuy, long quoteAmount) {
-if (marketBuy.side() != Side.BUY || marketBuy.orderType() != OrderType.MARKET) {
-throw new IllegalArgumentException("only a market buy has a quoteAmount: marketBuy=" + marketBuy);
-}
-return submitCommand(pair, session -> session.sendQuoteMarketOrder(pair.pairId(), marketBuy.selfTradePrevention(), marketBuy.clientOrderId(), marketBuy.quantity(), quoteAmount, 0));
-}
+    public CompletableFuture<Report> placeMarketBuy(Pair pair, Order marketBuy, long quoteAmount) {
+        if (marketBuy.side() != Side.BUY || marketBuy.orderType() != OrderType.MARKET) {
+            throw new IllegalArgumentException("only a market buy has a quoteAmount: marketBuy=" + marketBuy);
+        }
+        return submitCommand(
+                pair,
+                session -> session.sendQuoteMarketOrder(
+                        pair.pairId(),
+                        marketBuy.selfTradePrevention(),
+                        marketBuy.clientOrderId(),
+                        marketBuy.quantity(),
+                        quoteAmount,
+                        0));
+    }
 
-/** Reads the funds of the key's account. This and the next five methods fail with {@link FundsRejectedException} for a rejection. */
-public CompletableFuture<Allowance> queryFunds(Pair pair) {
-return submitCommand(pair, session -> session.sendFundsCommand(pair.pairId(), EntryType.QUERY_FUNDS, 0, session.getAccountId(), 0, 0, 0)).thenApply(BeaconClient::requireAccepted).thenApply(Allowance::copyAck);
-}
+    /** Reads the funds of the key's account. This and the next five methods fail with {@link FundsRejectedException} for a rejection. */
+    public CompletableFuture<Allowance> queryFunds(Pair pair) {
+        return submitCommand(
+                        pair,
+                        session -> session.sendFundsCommand(
+                                pair.pairId(), EntryType.QUERY_FUNDS, 0, session.getAccountId(), 0, 0, 0))
+                .thenApply(BeaconClient::requireAccepted)
+                .thenApply(Allowance::copyAck);
+    }
 
-/** Reads the funds of any account, or the fees for 0. This and the next four methods need a transfer key. */
-public CompletableFuture<Allowance> queryFunds(Pair pair, int accountId) {
-return submitFundsCommand(pair, EntryType.QUERY_FUNDS, 0, accountId, 0, 0).thenApply(Allowance::copyAck);
-}
+    /** Reads the funds of any account, or the fees for 0. This and the next four methods need a transfer key. */
+    public CompletableFuture<Allowance> queryFunds(Pair pair, int accountId) {
+        return submitFundsCommand(pair, EntryType.QUERY_FUNDS, 0, accountId, 0, 0)
+                .thenApply(Allowance::copyAck);
+    }
 
-/** Reads the account at position in the pair's list, from 1. Past the end, the reason is INVALID_ACCOUNT. */
-public CompletableFuture<Allowance> queryFundsAt(Pair pair, int position) {
-return submitFundsCommand(pair, EntryType.QUERY_FUNDS, position, -1, 0, 0).thenApply(Allowance::copyAck);
-}
+    /** Reads the account at position in the pair's list, from 1. Past the end, the reason is INVALID_ACCOUNT. */
+    public CompletableFuture<Allowance> queryFundsAt(Pair pair, int position) {
+        return submitFundsCommand(pair, EntryType.QUERY_FUNDS, position, -1, 0, 0)
+                .thenApply(Allowance::copyAck);
+    }
 
-/** Adds to an allowance. If the result is unknown, send the same transfer again. */
-public CompletableFuture<TransferResult> grantFunds(Pair pair, Transfer transfer) {
-return submitTransfer(pair, EntryType.GRANT_FUNDS, transfer);
-}
+    /** Adds to an allowance. If the result is unknown, send the same transfer again. */
+    public CompletableFuture<TransferResult> grantFunds(Pair pair, Transfer transfer) {
+        return submitTransfer(pair, EntryType.GRANT_FUNDS, transfer);
+    }
 
-/** Takes from the free part of an allowance. If the result is unknown, send the same transfer again. */
-public CompletableFuture<TransferResult> recallFunds(Pair pair, Transfer transfer) {
-return submitTransfer(pair, EntryType.RECALL_FUNDS, transfer);
-}
+    /** Takes from the free part of an allowance. If the result is unknown, send the same transfer again. */
+    public CompletableFuture<TransferResult> recallFunds(Pair pair, Transfer transfer) {
+        return submitTransfer(pair, EntryType.RECALL_FUNDS, transfer);
+    }
 
-/** Allows transfers again after a restore or an accepted loss. The pair must not be open. */
-public CompletableFuture<Report> reconcileFunds(Pair pair, long historyGeneration) {
-return submitFundsCommand(pair, EntryType.RECONCILE_FUNDS, 0, historyGeneration, 0, 0);
-}
+    /** Allows transfers again after a restore or an accepted loss. The pair must not be open. */
+    public CompletableFuture<Report> reconcileFunds(Pair pair, long historyGeneration) {
+        return submitFundsCommand(pair, EntryType.RECONCILE_FUNDS, 0, historyGeneration, 0, 0);
+    }
 
-/** Completes after {@link #close}, or fails with ClientException when a gateway ends the session permanently. */
+    /** Completes after {@link #close}, or fails with ClientException when a gateway ends the session permanently. */
     public CompletableFuture<Void> getTermination() {
         return driver.getTermination().copy();
     }
@@ -244,21 +259,33 @@ return submitFundsCommand(pair, EntryType.RECONCILE_FUNDS, 0, historyGeneration,
     }
 
     private CompletableFuture<TransferResult> submitTransfer(Pair pair, EntryType type, Transfer transfer) {
-return submitFundsCommand(pair, type, transfer.number(), transfer.accountId(), transfer.baseAmount(), transfer.quoteAmount()).thenApply(TransferResult::copyAck);
-}
+        return submitFundsCommand(
+                        pair,
+                        type,
+                        transfer.number(),
+                        transfer.accountId(),
+                        transfer.baseAmount(),
+                        transfer.quoteAmount())
+                .thenApply(TransferResult::copyAck);
+    }
 
-private CompletableFuture<Report> submitFundsCommand(Pair pair, EntryType type, long number, long targetId, long baseAmount, long quoteAmount) {
-return submitCommand(pair, session -> session.sendFundsCommand(pair.pairId(), type, number, targetId, baseAmount, quoteAmount, 0)).thenApply(BeaconClient::requireAccepted);
-}
+    private CompletableFuture<Report> submitFundsCommand(
+            Pair pair, EntryType type, long number, long targetId, long baseAmount, long quoteAmount) {
+        return submitCommand(
+                        pair,
+                        session -> session.sendFundsCommand(
+                                pair.pairId(), type, number, targetId, baseAmount, quoteAmount, 0))
+                .thenApply(BeaconClient::requireAccepted);
+    }
 
-private static Report requireAccepted(Report ack) {
-if (!ack.isAccepted()) {
-throw new FundsRejectedException(ack);
-}
-return ack;
-}
+    private static Report requireAccepted(Report ack) {
+        if (!ack.isAccepted()) {
+            throw new FundsRejectedException(ack);
+        }
+        return ack;
+    }
 
-private CompletableFuture<List<Report>> submitForEveryPair(ObjIntConsumer<ClientSession> sender) {
+    private CompletableFuture<List<Report>> submitForEveryPair(ObjIntConsumer<ClientSession> sender) {
         CompletableFuture<List<Pair>> currentPairs = new CompletableFuture<>();
         CompletableFuture<List<Report>> acks = knownPairs.submitForEveryPair(sender, currentPairs);
         environment.execute(() -> driver.requestPairs(currentPairs));

@@ -1,14 +1,14 @@
 package io.beacon.client;
 
-import io.beacon.protocol.codec.FundsCommandEncoder;
-import io.beacon.protocol.codec.QuoteMarketOrderEncoder;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.CancelOrderEncoder;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.FundsCommandEncoder;
 import io.beacon.protocol.codec.HeartbeatEncoder;
 import io.beacon.protocol.codec.ListOrdersEncoder;
 import io.beacon.protocol.codec.MassCancelEncoder;
 import io.beacon.protocol.codec.NewOrderEncoder;
+import io.beacon.protocol.codec.QuoteMarketOrderEncoder;
 import io.beacon.protocol.codec.RefusalDecoder;
 import io.beacon.protocol.codec.ReplaceOrderEncoder;
 import io.beacon.runtime.AdaptiveTimeout;
@@ -58,8 +58,8 @@ public final class ClientContext {
     final ReplaceOrderEncoder replaceOrder = new ReplaceOrderEncoder();
     final MassCancelEncoder massCancel = new MassCancelEncoder();
     final ListOrdersEncoder listOrders = new ListOrdersEncoder();
-final QuoteMarketOrderEncoder quoteMarketOrder = new QuoteMarketOrderEncoder();
-final FundsCommandEncoder fundsCommand = new FundsCommandEncoder();
+    final QuoteMarketOrderEncoder quoteMarketOrder = new QuoteMarketOrderEncoder();
+    final FundsCommandEncoder fundsCommand = new FundsCommandEncoder();
     final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
     final ExecutionReportDecoder executionReport = new ExecutionReportDecoder();
     final RefusalDecoder refusal = new RefusalDecoder();

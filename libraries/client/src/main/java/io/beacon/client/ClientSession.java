@@ -1,11 +1,11 @@
 package io.beacon.client;
 
-import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.GatewayInfoDecoder;
 import io.beacon.protocol.codec.ListPairsEncoder;
@@ -48,7 +48,7 @@ public final class ClientSession {
     private final Long2LongHashMap cursorByPairId = new Long2LongHashMap(NO_CURSOR);
     private final Long2LongHashMap cursorTimestampsByPairId = new Long2LongHashMap(Long.MIN_VALUE);
     private int generation;
-private int accountId;
+    private int accountId;
     private int maxUnresolvedCount;
     private long replaySinceNanos;
     private boolean loggedIn;
@@ -104,11 +104,11 @@ private int accountId;
     }
 
     /** Returns 0 before the first login. */
-public int getAccountId() {
-return accountId;
-}
+    public int getAccountId() {
+        return accountId;
+    }
 
-/** Returns the sequence of the session's last outcome on a pair, or 0. */
+    /** Returns the sequence of the session's last outcome on a pair, or 0. */
     public long getCursor(int pairId) {
         return Math.max(0, cursorByPairId.get(pairId));
     }
@@ -194,22 +194,44 @@ return accountId;
     }
 
     /** Sends a market buy that spends at most quoteAmount, and buys at most quantity. */
-public long sendQuoteMarketOrder(int pairId, SelfTradePrevention selfTradePrevention, long clientOrderId, long quantity, long quoteAmount, long tag) {
-long requestSequence = addCommand(pairId, tag);
-context.message.beginMessage(context.quoteMarketOrder).requestSequence(requestSequence).pairId(pairId).selfTradePrevention(selfTradePrevention).clientOrderId(clientOrderId).quantity(quantity).quoteAmount(quoteAmount);
-link.sendMessage();
-return requestSequence;
-}
+    public long sendQuoteMarketOrder(
+            int pairId,
+            SelfTradePrevention selfTradePrevention,
+            long clientOrderId,
+            long quantity,
+            long quoteAmount,
+            long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.message
+                .beginMessage(context.quoteMarketOrder)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .selfTradePrevention(selfTradePrevention)
+                .clientOrderId(clientOrderId)
+                .quantity(quantity)
+                .quoteAmount(quoteAmount);
+        link.sendMessage();
+        return requestSequence;
+    }
 
-/** Sends one of the four commands of docs/funds.md, whose clientOrderId is number and whose relatedId is targetId. */
-public long sendFundsCommand(int pairId, EntryType entryType, long number, long targetId, long baseAmount, long quoteAmount, long tag) {
-long requestSequence = addCommand(pairId, tag);
-context.message.beginMessage(context.fundsCommand).requestSequence(requestSequence).pairId(pairId).entryType(entryType).number(number).targetId(targetId).baseAmount(baseAmount).quoteAmount(quoteAmount);
-link.sendMessage();
-return requestSequence;
-}
+    /** Sends one of the four commands of docs/funds.md, whose clientOrderId is number and whose relatedId is targetId. */
+    public long sendFundsCommand(
+            int pairId, EntryType entryType, long number, long targetId, long baseAmount, long quoteAmount, long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.message
+                .beginMessage(context.fundsCommand)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .entryType(entryType)
+                .number(number)
+                .targetId(targetId)
+                .baseAmount(baseAmount)
+                .quoteAmount(quoteAmount);
+        link.sendMessage();
+        return requestSequence;
+    }
 
-/** Asks for the pairs. The request is lost if the connection ends before the answer. */
+    /** Asks for the pairs. The request is lost if the connection ends before the answer. */
     public void requestPairList() {
         if (!loggedIn) {
             throw new IllegalStateException("cannot list pairs: the session is not logged in");
@@ -280,7 +302,7 @@ return requestSequence;
         }
         addCursors(login);
         generation = login.generation();
-accountId = login.accountId();
+        accountId = login.accountId();
         replaySinceNanos = 0;
         maxUnresolvedCount = login.maxUnresolvedCount();
         unresolved.restartAt(login.firstRequestSequence());

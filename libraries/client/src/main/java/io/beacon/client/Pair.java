@@ -58,15 +58,15 @@ public record Pair(
     }
 
     /** Throws IllegalArgumentException unless amount is a whole number of quote units, which are one tick times one lot. */
-public long convertToQuoteUnits(BigDecimal amount) {
-return divideExactly("amount", amount, tickSize.multiply(lotSize));
-}
+    public long convertToQuoteUnits(BigDecimal amount) {
+        return divideExactly("amount", amount, tickSize.multiply(lotSize));
+    }
 
-public BigDecimal convertToQuoteAmount(long quoteUnits) {
-return tickSize.multiply(lotSize).multiply(BigDecimal.valueOf(quoteUnits));
-}
+    public BigDecimal convertToQuoteAmount(long quoteUnits) {
+        return tickSize.multiply(lotSize).multiply(BigDecimal.valueOf(quoteUnits));
+    }
 
-public BigDecimal convertToPrice(long ticks) {
+    public BigDecimal convertToPrice(long ticks) {
         return tickSize.multiply(BigDecimal.valueOf(ticks));
     }
 

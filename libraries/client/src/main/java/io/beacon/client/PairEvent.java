@@ -15,8 +15,9 @@ public sealed interface PairEvent {
     record Rules(long priceIncrementTicks, long quantityIncrementLots, int priceBandBasisPoints) implements PairEvent {}
 
     /** A FUNDS_RULES entry. */
-record FundsRules(boolean fundsCheck, int makerFeePpm, int takerFeePpm, long minNotionalUnits) implements PairEvent {}
+    record FundsRules(boolean fundsCheck, int makerFeePpm, int takerFeePpm, long minNotionalUnits)
+            implements PairEvent {}
 
-/** The epoch that an EPOCH_START entry begins or a SEAL entry announces, and its owner. */
+    /** The epoch that an EPOCH_START entry begins or a SEAL entry announces, and its owner. */
     record OwnerChange(long epoch, int partitionId) implements PairEvent {}
 }

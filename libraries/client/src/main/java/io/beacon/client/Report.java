@@ -1,10 +1,10 @@
 package io.beacon.client;
 
-import io.beacon.protocol.codec.BooleanType;
-import io.beacon.protocol.codec.FundsRulesEntryDecoder;
 import io.beacon.protocol.ConfigurationFields;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
+import io.beacon.protocol.codec.FundsRulesEntryDecoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
@@ -97,10 +97,14 @@ public record Report(
                         entry.priceIncrement(), entry.quantityIncrement(), entry.priceBandBasisPoints());
             }
             case FUNDS_RULES -> {
-FundsRulesEntryDecoder entry = new FundsRulesEntryDecoder().wrap(outcome.buffer(), outcome.offset());
-yield new PairEvent.FundsRules(entry.fundsCheck() == BooleanType.TRUE, entry.makerFeePpm(), entry.takerFeePpm(), entry.minNotional());
-}
-case EPOCH_START, SEAL -> {
+                FundsRulesEntryDecoder entry = new FundsRulesEntryDecoder().wrap(outcome.buffer(), outcome.offset());
+                yield new PairEvent.FundsRules(
+                        entry.fundsCheck() == BooleanType.TRUE,
+                        entry.makerFeePpm(),
+                        entry.takerFeePpm(),
+                        entry.minNotional());
+            }
+            case EPOCH_START, SEAL -> {
                 EpochEntryDecoder entry = new EpochEntryDecoder().wrap(outcome.buffer(), outcome.offset());
                 yield new PairEvent.OwnerChange(entry.epoch(), entry.partitionId());
             }

@@ -9,8 +9,13 @@ public final class Rejections {
     /** Returns whether reason is a temporary state of the pair or the account, after which the same command can succeed. */
     public static boolean isRetryable(OutcomeReason reason) {
         return switch (reason) {
-            case PAIR_NOT_CONFIGURED, PAIR_HALTED, PAIR_CANCEL_ONLY, REPORTS_PENDING, ACCOUNT_ORDER_LIMIT, BOOK_FULL ->
-                true;
+            case PAIR_NOT_CONFIGURED,
+                    PAIR_HALTED,
+                    PAIR_CANCEL_ONLY,
+                    REPORTS_PENDING,
+                    ACCOUNT_ORDER_LIMIT,
+                    BOOK_FULL,
+                    FUNDS_NOT_RECONCILED -> true;
             default -> false;
         };
     }

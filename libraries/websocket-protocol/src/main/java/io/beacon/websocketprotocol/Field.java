@@ -91,7 +91,21 @@ public enum Field {
     ATTEMPT_NUMBER,
     CURSOR_TIMESTAMPS,
     HISTORY_ID,
-    COMPLETE_CURSORS;
+    COMPLETE_CURSORS,
+    TRANSFER_NUMBER,
+    BASE_AMOUNT,
+    QUOTE_AMOUNT,
+    REPEATED,
+    FREE_BASE,
+    FREE_QUOTE,
+    RESERVED_BASE,
+    RESERVED_QUOTE,
+    LAST_TRANSFER_NUMBER,
+    HISTORY_GENERATION,
+    FUNDS_CHECK,
+    MAKER_FEE_PPM,
+    TAKER_FEE_PPM,
+    MIN_NOTIONAL;
 
     public final String label = name().toLowerCase(Locale.ROOT);
 

@@ -1,6 +1,7 @@
 package io.beacon.websocketprotocol;
 
 import io.beacon.cluster.DecimalPair;
+import io.beacon.cluster.FundsRules;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairIndex;
 import java.util.function.Predicate;
@@ -40,11 +41,22 @@ public final class PairMessages {
                         .writeInteger(
                                 Field.PRICE_BAND_BASIS_POINTS,
                                 definition.rules().priceBandBasisPoints())
-                        .writeString(Field.TRADING_STATUS, Labels.formatLabel(pair.tradingStatus()))
-                        .endObject();
+                        .writeString(Field.TRADING_STATUS, Labels.formatLabel(pair.tradingStatus()));
+                writeFundsRules(output, pair);
+                output.endObject();
             }
         }
         output.endArray().sendMessage(stream);
+    }
+
+    private static void writeFundsRules(JsonOutput output, DecimalPair pair) {
+        FundsRules funds = pair.definition().rules().funds();
+        if (funds != null) {
+            output.writeBoolean(Field.FUNDS_CHECK, funds.fundsCheck())
+                    .writeInteger(Field.MAKER_FEE_PPM, funds.makerFeePpm())
+                    .writeInteger(Field.TAKER_FEE_PPM, funds.takerFeePpm())
+                    .writeString(Field.MIN_NOTIONAL, pair.createQuoteUnit().formatCount(funds.minNotional()));
+        }
     }
 
     /** Returns error, or a retryable one if it says that a pair is unknown and the node's catalog may be old. */

@@ -32,7 +32,12 @@ class CatalogCheckpointTest {
             assertThat(cluster.callAdmin(admin -> admin.listKeysAfter(0)).keys())
                     .isEqualTo(createdKeys.stream()
                             .map(key -> new KeySummary(
-                                    key.sessionId(), key.accountId(), key.privileged(), key.readOnly(), key.transfer(), false))
+                                    key.sessionId(),
+                                    key.accountId(),
+                                    key.privileged(),
+                                    key.readOnly(),
+                                    key.transfer(),
+                                    false))
                             .toList());
         }
 

@@ -136,7 +136,9 @@ public final class FixGateway {
             if (identity == null || identity.readOnly() || identity.transfer()) {
                 throw new LogonException(
                         "AUTHENTICATION_FAILED retryable=false: Password (554) is "
-                                + (identity == null ? "not an API key of this cluster" : identity.transfer() ? "a transfer key" : "a read-only key"),
+                                + (identity == null
+                                        ? "not an API key of this cluster"
+                                        : identity.transfer() ? "a transfer key" : "a read-only key"),
                         true);
             }
             // The session layer resends stored reports without the core, so it cannot rely on the core's check.

@@ -192,8 +192,11 @@ final class ReportEncoder implements TradingState.Listener {
                 switch (failure.code()) {
                     case Failure.UNKNOWN_SYMBOL, "UNKNOWN_PAIR" -> OrdRejReason.UNKNOWN_SYMBOL;
                     case "PAIR_HALTED", "PAIR_CANCEL_ONLY", "PAIR_DELISTED" -> OrdRejReason.EXCHANGE_CLOSED;
-                    case "ACCOUNT_ORDER_LIMIT", "SESSION_ORDER_LIMIT", "BOOK_FULL", "NOTIONAL_OVERFLOW" ->
-                        OrdRejReason.ORDER_EXCEEDS_LIMIT;
+                    case "ACCOUNT_ORDER_LIMIT",
+                            "SESSION_ORDER_LIMIT",
+                            "BOOK_FULL",
+                            "NOTIONAL_OVERFLOW",
+                            "INSUFFICIENT_FUNDS" -> OrdRejReason.ORDER_EXCEEDS_LIMIT;
                     case Failure.UNKNOWN_ORDER -> OrdRejReason.UNKNOWN_ORDER;
                     case Failure.DUPLICATE_CL_ORD_ID -> OrdRejReason.DUPLICATE_ORDER;
                     case Failure.UNSUPPORTED_VALUE -> OrdRejReason.UNSUPPORTED_ORDER_CHARACTERISTIC;
@@ -262,11 +265,15 @@ final class ReportEncoder implements TradingState.Listener {
         setIfPresent(report, Account.FIELD, order.account);
         report.setString(Symbol.FIELD, pair.getSymbol());
         report.setChar(Side.FIELD, order.side == io.beacon.protocol.codec.Side.BUY ? Side.BUY : Side.SELL);
-        report.setChar(OrdType.FIELD, order.orderType == OrderType.MARKET ? OrdType.MARKET : OrdType.LIMIT);
+        report.setChar(
+                OrdType.FIELD,
+                order.orderType == OrderType.MARKET || order.orderType == OrderType.QUOTE_MARKET
+                        ? OrdType.MARKET
+                        : OrdType.LIMIT);
         report.setChar(
                 TimeInForce.FIELD,
                 switch (order.orderType) {
-                    case IMMEDIATE_OR_CANCEL, MARKET -> TimeInForce.IMMEDIATE_OR_CANCEL;
+                    case IMMEDIATE_OR_CANCEL, MARKET, QUOTE_MARKET -> TimeInForce.IMMEDIATE_OR_CANCEL;
                     case FILL_OR_KILL -> TimeInForce.FILL_OR_KILL;
                     default -> TimeInForce.GOOD_TILL_CANCEL;
                 });

@@ -1,16 +1,13 @@
 package io.beacon.gateway;
 
-import io.beacon.protocol.codec.OrderType;
-import io.beacon.protocol.codec.Side;
-import io.beacon.protocol.codec.FundsCommandDecoder;
-import io.beacon.protocol.codec.QuoteMarketOrderDecoder;
-import io.beacon.protocol.Records;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CancelOrderDecoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.FundsCommandDecoder;
 import io.beacon.protocol.codec.GroupSizeEncodingDecoder;
 import io.beacon.protocol.codec.HeartbeatDecoder;
 import io.beacon.protocol.codec.ListOrdersDecoder;
@@ -19,9 +16,12 @@ import io.beacon.protocol.codec.LoginDecoder;
 import io.beacon.protocol.codec.MassCancelDecoder;
 import io.beacon.protocol.codec.MessageHeaderDecoder;
 import io.beacon.protocol.codec.NewOrderDecoder;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.QuoteMarketOrderDecoder;
 import io.beacon.protocol.codec.ReadinessCheckDecoder;
 import io.beacon.protocol.codec.ReplaceOrderDecoder;
 import io.beacon.protocol.codec.ReplaySinceDecoder;
+import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.StandbyDecoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +71,8 @@ final class BinaryDecoder {
     private final ReplaceOrderDecoder replaceOrder = new ReplaceOrderDecoder();
     private final MassCancelDecoder massCancel = new MassCancelDecoder();
     private final ListOrdersDecoder listOrders = new ListOrdersDecoder();
+    private final QuoteMarketOrderDecoder quoteMarketOrder = new QuoteMarketOrderDecoder();
+    private final FundsCommandDecoder fundsCommand = new FundsCommandDecoder();
     private final LoginDecoder login = new LoginDecoder();
     private final CommandFields fields = new CommandFields();
 
@@ -88,6 +90,8 @@ final class BinaryDecoder {
             case ReplaceOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeReplaceOrder());
             case MassCancelDecoder.TEMPLATE_ID -> listener.onCommand(decodeMassCancel());
             case ListOrdersDecoder.TEMPLATE_ID -> listener.onCommand(decodeListOrders());
+            case QuoteMarketOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeQuoteMarketOrder());
+            case FundsCommandDecoder.TEMPLATE_ID -> listener.onCommand(decodeFundsCommand());
             case LoginDecoder.TEMPLATE_ID -> decodeLogin(buffer, offset + length, listener);
             case HeartbeatDecoder.TEMPLATE_ID -> listener.onHeartbeat();
             case ReadinessCheckDecoder.TEMPLATE_ID -> listener.onReadinessCheck();
@@ -147,6 +151,31 @@ final class BinaryDecoder {
         wrapBlock(listOrders, ListOrdersDecoder.BLOCK_LENGTH);
         fields.reset(EntryType.LIST_ORDERS, listOrders.requestSequence(), listOrders.pairId());
         fields.clientOrderId = listOrders.clientOrderId();
+        return fields;
+    }
+
+    private CommandFields decodeQuoteMarketOrder() throws MalformedFrameException {
+        wrapBlock(quoteMarketOrder, QuoteMarketOrderDecoder.BLOCK_LENGTH);
+        fields.reset(EntryType.NEW_ORDER, quoteMarketOrder.requestSequence(), quoteMarketOrder.pairId());
+        fields.side = Side.BUY.value();
+        fields.orderType = OrderType.QUOTE_MARKET.value();
+        fields.selfTradePrevention = quoteMarketOrder.selfTradePreventionRaw();
+        fields.clientOrderId = quoteMarketOrder.clientOrderId();
+        fields.quantity = quoteMarketOrder.quantity();
+        fields.relatedId = quoteMarketOrder.quoteAmount();
+        return fields;
+    }
+
+    private CommandFields decodeFundsCommand() throws MalformedFrameException {
+        wrapBlock(fundsCommand, FundsCommandDecoder.BLOCK_LENGTH);
+        if (!Records.isFundsCommand(fundsCommand.entryTypeRaw())) {
+            throw new MalformedFrameException("entryType=" + fundsCommand.entryTypeRaw() + " is not a funds command");
+        }
+        fields.reset(fundsCommand.entryType(), fundsCommand.requestSequence(), fundsCommand.pairId());
+        fields.clientOrderId = fundsCommand.number();
+        fields.relatedId = fundsCommand.targetId();
+        fields.quantity = fundsCommand.baseAmount();
+        fields.price = fundsCommand.quoteAmount();
         return fields;
     }
 

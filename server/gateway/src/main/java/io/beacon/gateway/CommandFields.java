@@ -46,12 +46,21 @@ public final class CommandFields {
 
     /** Returns whether admission control applies. Cancels and session entries are never refused for load. */
     boolean isRefusable() {
-        return isOrder() || entryType == EntryType.LIST_ORDERS;
+        return isOrder() || entryType == EntryType.LIST_ORDERS || Records.isFundsCommand(entryType.value());
     }
 
-    /** Returns whether the command can trade. */
+    /** Returns whether the command can trade, or is a grant, which needs memory as an order does. */
     boolean isOrder() {
-        return entryType == EntryType.NEW_ORDER || entryType == EntryType.REPLACE;
+        return entryType == EntryType.NEW_ORDER || entryType == EntryType.REPLACE || entryType == EntryType.GRANT_FUNDS;
+    }
+
+    /** A transfer key sends only funds commands. Of those, a trading key sends only the query of its own account. */
+    boolean isPermitted(int accountId, boolean transferKey, Router router) {
+        if (!Records.isFundsCommand(entryType.value())) {
+            return !transferKey;
+        }
+        boolean ownQuery = entryType == EntryType.QUERY_FUNDS && clientOrderId == 0 && relatedId == accountId;
+        return (transferKey || ownQuery) && router.isEnabled(Feature.FUNDS);
     }
 
     /** Writes every byte of an entry at offset 0. */

@@ -104,7 +104,9 @@ final class ReorderBuffer {
                 sendHeldOutcomes(command);
             } else if (command.state == Slot.State.REFUSED) {
                 RefusalReason reason = command.refusalReason;
-                boolean retryable = reason != RefusalReason.UNKNOWN_PAIR && reason != RefusalReason.ACCOUNT_DISABLED;
+                boolean retryable = reason != RefusalReason.UNKNOWN_PAIR
+                        && reason != RefusalReason.ACCOUNT_DISABLED
+                        && reason != RefusalReason.NOT_PERMITTED;
                 transport.sendRefusal(command.requestSequence, reason, retryable);
             } else {
                 return;

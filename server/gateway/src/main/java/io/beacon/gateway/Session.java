@@ -69,6 +69,7 @@ public final class Session {
     private int generation;
     private boolean cancelOnDisconnect;
     private boolean accountDisabled;
+    private boolean transferKey;
     private long nextRequestSequence;
     private int idleTickCount;
     private int uncheckedMessageCount;
@@ -188,6 +189,7 @@ public final class Session {
         state = State.LOGGING_IN;
         sessionId = identity.sessionId();
         accountId = identity.accountId();
+        transferKey = identity.transfer();
         cancelOnDisconnect = request.cancelOnDisconnect();
         checkAccess();
         for (PairCursor cursor : request.cursors()) {
@@ -234,6 +236,8 @@ public final class Session {
         command.resultHeld = everyPairTask != null && sessionPair != null;
         if (sessionPair == null) {
             refuseUnknownPair(command);
+        } else if (!fields.isPermitted(accountId, transferKey, manager.getRouter())) {
+            refuseCommand(command, RefusalReason.NOT_PERMITTED);
         } else if (accountDisabled && fields.isOrder()) {
             refuseDisabledAccount(command);
         } else if (refusable && command.arrivalNanos > fields.deadlineNanos) {

@@ -2,9 +2,11 @@ package io.beacon.websocket;
 
 import io.beacon.cluster.DecimalPair;
 import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.Rejections;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
@@ -42,10 +44,11 @@ final class ReportEncoder {
         } else if (outcome.reason() != OutcomeReason.NONE) {
             output.writeLabel(Field.REASON, Labels.OUTCOME_REASONS.getLabel(outcome.reasonRaw()));
         }
-        output.writeOptionalIdentifier(Field.ORDER_ID, outcome.orderId());
-        output.writeOptionalIdentifier(Field.CLIENT_ORDER_ID, outcome.clientOrderId());
-        output.writeOptionalIdentifier(Field.getRelatedIdField(type), outcome.relatedId());
-        writeOrderFields(pair, type, ack);
+        if (Records.isFundsCommand(outcome.entryTypeRaw())) {
+            FundsMessages.writeAck(output, pair, outcome);
+        } else {
+            writeOrderFields(pair, type, ack);
+        }
         if (outcome.cancelOnDisconnectRaw() != 0) {
             output.writeBoolean(Field.CANCEL_ON_DISCONNECT, true);
         }
@@ -66,6 +69,7 @@ final class ReportEncoder {
                     case NOT_SEQUENCED -> "the command did not reach its pair before the connection ended";
                     case RATE_LIMIT -> "the session is above max_orders_per_second";
                     case ACCOUNT_DISABLED -> "the account may only cancel and list orders";
+                    case NOT_PERMITTED -> "this kind of key cannot send the command, or the upgrade is not finalized";
                     default -> "the command was not sequenced";
                 };
         return beginRefusal(requestSequence).writeError(Labels.formatLabel(reason), retryable, null, message);
@@ -83,6 +87,13 @@ final class ReportEncoder {
     }
 
     private void writeOrderFields(DecimalPair pair, OutcomeType type, boolean ack) {
+        output.writeOptionalIdentifier(Field.ORDER_ID, outcome.orderId());
+        output.writeOptionalIdentifier(Field.CLIENT_ORDER_ID, outcome.clientOrderId());
+        if (ack && outcome.orderTypeRaw() == OrderType.QUOTE_MARKET.value()) {
+            output.writeString(Field.QUOTE_AMOUNT, pair.createQuoteUnit().formatCount(outcome.relatedId()));
+        } else {
+            output.writeOptionalIdentifier(Field.getRelatedIdField(type), outcome.relatedId());
+        }
         if (outcome.sideRaw() != 0) {
             output.writeLabel(Field.SIDE, Labels.SIDES.getLabel(outcome.sideRaw()));
         }
@@ -132,6 +143,16 @@ final class ReportEncoder {
             case QUANTITY_NOT_ABOVE_FILLED -> writeError(Field.QUANTITY, "must be above the filled quantity");
             case POST_ONLY_WOULD_TRADE -> writeError(Field.PRICE, "would make a post_only order trade");
             case ACCOUNT_ORDER_LIMIT -> writeError(null, "the account has its limit of open orders on the pair");
+            case INSUFFICIENT_FUNDS -> writeError(null, "the account's free funds on the pair do not cover the order");
+            case MIN_NOTIONAL -> writeError(null, "the order's quote amount is below min_notional");
+            case INVALID_AMOUNT -> writeError(null, "an amount must be positive");
+            case INVALID_ACCOUNT -> writeError(Field.ACCOUNT_ID, "must be positive");
+            case FUNDS_CHECK_OFF -> writeError(Field.SYMBOL, "has no funds check");
+            case FUNDS_NOT_RECONCILED -> writeError(Field.SYMBOL, "waits for the venue to reconcile its funds");
+            case FUNDS_OVERFLOW -> writeError(null, "the pair would hold more than 2^63 - 1 units of an asset");
+            case INVALID_TRANSFER_NUMBER -> writeError(Field.TRANSFER_NUMBER, "must follow the issuer's last one");
+            case TRANSFER_EXPIRED -> writeError(Field.TRANSFER_NUMBER, "was used, and its result is no longer stored");
+            case TRANSFER_MISMATCH -> writeError(Field.TRANSFER_NUMBER, "was used with other contents");
             case BOOK_FULL -> writeError(null, "the book has its limit of resting orders");
             default -> writeError(null, "the matcher rejected the command");
         }

@@ -46,7 +46,16 @@ final class RequestDecoder {
     private static final int NO_PAIR_ID = -1;
     private static final int UNKNOWN_PAIR_ID = Integer.MAX_VALUE;
     private static final Set<Field> NEW_ORDER_FIELDS = EnumSet.of(
-            TYPE, REQUEST_ID, SYMBOL, SIDE, ORDER_TYPE, SELF_TRADE_PREVENTION, CLIENT_ORDER_ID, PRICE, QUANTITY);
+            TYPE,
+            REQUEST_ID,
+            SYMBOL,
+            SIDE,
+            ORDER_TYPE,
+            SELF_TRADE_PREVENTION,
+            CLIENT_ORDER_ID,
+            PRICE,
+            QUANTITY,
+            Field.QUOTE_AMOUNT);
     private static final Set<Field> REPLACE_FIELDS =
             EnumSet.of(TYPE, REQUEST_ID, SYMBOL, CLIENT_ORDER_ID, NEW_CLIENT_ORDER_ID, PRICE, QUANTITY);
     private static final Set<Field> ORDER_REFERENCE_FIELDS = EnumSet.of(TYPE, REQUEST_ID, SYMBOL, CLIENT_ORDER_ID);
@@ -107,8 +116,8 @@ final class RequestDecoder {
                 input.getOptionalBoolean(Field.COMPLETE_CURSORS));
     }
 
-    /** The result is valid until the next call. */
-    CommandFields decodeCommand(String type, long requestSequence) throws MessageException {
+    /** The result is valid until the next call. accountId is the session's. */
+    CommandFields decodeCommand(String type, long requestSequence, int accountId) throws MessageException {
         switch (type) {
             case "new_order" -> decodeNewOrder(beginCommand(EntryType.NEW_ORDER, requestSequence, NEW_ORDER_FIELDS));
             case "replace" -> decodeReplace(beginCommand(EntryType.REPLACE, requestSequence, REPLACE_FIELDS));
@@ -124,11 +133,19 @@ final class RequestDecoder {
                 beginCommand(EntryType.LIST_ORDERS, requestSequence, ORDER_REFERENCE_FIELDS);
                 fields.clientOrderId = input.getOptionalIdentifier(CLIENT_ORDER_ID);
             }
+            case "query_funds" -> {
+                beginCommand(EntryType.QUERY_FUNDS, requestSequence, FundsMessages.QUERY_FIELDS);
+                fields.relatedId = input.hasField(Field.ACCOUNT_ID)
+                        ? input.getInteger(Field.ACCOUNT_ID, Integer.MAX_VALUE)
+                        : accountId;
+            }
+            case "grant_funds" -> decodeTransfer(EntryType.GRANT_FUNDS, requestSequence);
+            case "recall_funds" -> decodeTransfer(EntryType.RECALL_FUNDS, requestSequence);
             default ->
                 throw MessageException.createForField(
                         ErrorCode.INVALID_FIELD,
                         TYPE,
-                        "must be one of new_order, cancel, replace, mass_cancel, list_orders");
+                        "must be one of new_order, cancel, replace, mass_cancel, list_orders, query_funds, grant_funds, recall_funds");
         }
         return fields;
     }
@@ -173,10 +190,20 @@ final class RequestDecoder {
                         SELF_TRADE_PREVENTION, Labels.SELF_TRADE_PREVENTIONS, SelfTradePrevention.CANCEL_TAKER)
                 .value();
         fields.clientOrderId = input.getIdentifier(CLIENT_ORDER_ID);
-        fields.price = orderType == OrderType.MARKET
+        if (orderType == OrderType.QUOTE_MARKET) {
+            fields.relatedId = input.getDecimal(Field.QUOTE_AMOUNT, pair.createQuoteUnit());
+        } else if (input.hasField(Field.QUOTE_AMOUNT)) {
+            throw MessageException.createForField(
+                    ErrorCode.INVALID_FIELD, Field.QUOTE_AMOUNT, "needs the order_type quote_market");
+        }
+        fields.price = orderType == OrderType.MARKET || orderType == OrderType.QUOTE_MARKET
                 ? input.getOptionalDecimal(PRICE, pair.tick())
                 : input.getDecimal(PRICE, pair.tick());
         fields.quantity = input.getDecimal(QUANTITY, pair.lot());
+    }
+
+    private void decodeTransfer(EntryType type, long requestSequence) throws MessageException {
+        FundsMessages.decodeTransfer(input, beginCommand(type, requestSequence, FundsMessages.TRANSFER_FIELDS), fields);
     }
 
     private void decodeReplace(DecimalPair pair) throws MessageException {

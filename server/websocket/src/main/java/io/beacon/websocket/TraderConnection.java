@@ -305,7 +305,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         if (input.hasField(Field.PAIR_COUNT)) {
             submitCommandPerPair(type);
         } else {
-            decodeAndSubmit(() -> adapter.decoder.decodeCommand(type, requestSequence), null);
+            decodeAndSubmit(() -> adapter.decoder.decodeCommand(type, requestSequence, session.getAccountId()), null);
         }
     }
 

@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
             UpgradeCommand.class,
             TlsCommand.class,
             AccountCommand.class,
+            FundsCommand.class,
             AccessCommand.class,
             ExportCommand.class,
             VerifyCommand.class,

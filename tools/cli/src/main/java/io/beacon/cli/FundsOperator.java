@@ -1,39 +1,41 @@
 package io.beacon.cli;
 
-import io.beacon.coordinator.admin.AdminException.Kind;
-import io.beacon.coordinator.catalog.KeyRegistry;
-import io.beacon.client.TransferResult;
-import io.beacon.client.Transfer;
-import io.beacon.cluster.Feature;
-import java.time.Duration;
-import io.beacon.cluster.Role;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import io.beacon.client.Allowance;
-import io.beacon.cluster.Catalog;
-import io.beacon.coordinator.admin.AdminException;
-import io.beacon.cluster.Member;
-import java.util.Locale;
-import io.beacon.client.FundsRejectedException;
-import io.beacon.protocol.codec.OutcomeReason;
-import java.util.concurrent.TimeUnit;
-import io.beacon.client.CommandRefusedException;
-import java.util.concurrent.CompletionException;
-import io.beacon.cluster.ClusterFile;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.beacon.client.Pair;
 import io.beacon.client.BeaconClient;
-import io.beacon.cluster.DecimalUnit;
-import io.beacon.runtime.ClientTls;
-import io.beacon.cluster.PairDefinition;
-import java.util.concurrent.CompletableFuture;
-import io.beacon.coordinator.catalog.CatalogAdditions;
-import io.beacon.cluster.AccessLists;
-import java.security.SecureRandom;
-import io.beacon.cluster.ApiKeys;
 import io.beacon.client.ClientException;
 import io.beacon.client.ClientOptions;
+import io.beacon.client.CommandRefusedException;
+import io.beacon.client.FundsRejectedException;
+import io.beacon.client.Pair;
+import io.beacon.client.Transfer;
+import io.beacon.client.TransferResult;
+import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.DecimalPair;
+import io.beacon.cluster.DecimalUnit;
+import io.beacon.cluster.Feature;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminException.Kind;
+import io.beacon.coordinator.catalog.CatalogAdditions;
+import io.beacon.coordinator.catalog.KeyRegistry;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.runtime.ClientTls;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** The session of {@code beacon funds} on one pair, with a transfer key that it derives from the secret. Failures are AdminExceptions. */
 final class FundsOperator implements AutoCloseable {
     static final int ISSUER_ACCOUNT_ID = KeyRegistry.MAX_ID;
@@ -55,7 +57,7 @@ final class FundsOperator implements AutoCloseable {
         }
         CatalogAdditions.requireFeature(catalog, Feature.FUNDS, "a funds command");
         baseUnit = new DecimalUnit(definition.lotSize());
-        quoteUnit = new DecimalUnit(definition.tickSize().multiply(definition.lotSize()));
+        quoteUnit = new DecimalPair(definition).createQuoteUnit();
         client = connectClient(file, catalog);
         pair = client.getPair(definition.symbol());
     }
@@ -80,7 +82,8 @@ final class FundsOperator implements AutoCloseable {
         List<Allowance> allowances = new ArrayList<>();
         while (true) {
             int batchSize = Math.min(QUERY_BATCH_SIZE, allowances.size() + 1);
-            List<CompletableFuture<Allowance>> batch = IntStream.rangeClosed(allowances.size() + 1, allowances.size() + batchSize)
+            List<CompletableFuture<Allowance>> batch = IntStream.rangeClosed(
+                            allowances.size() + 1, allowances.size() + batchSize)
                     .mapToObj(position -> client.queryFundsAt(pair, position))
                     .toList();
             for (CompletableFuture<Allowance> query : batch) {
@@ -98,7 +101,9 @@ final class FundsOperator implements AutoCloseable {
     }
 
     private static boolean isEndOfList(@Nullable Throwable failure) {
-        return failure != null && failure.getCause() instanceof FundsRejectedException rejection && rejection.getReason() == OutcomeReason.INVALID_ACCOUNT;
+        return failure != null
+                && failure.getCause() instanceof FundsRejectedException rejection
+                && rejection.getReason() == OutcomeReason.INVALID_ACCOUNT;
     }
 
     private static BeaconClient connectClient(ClusterFile file, Catalog catalog) {
@@ -106,12 +111,18 @@ final class FundsOperator implements AutoCloseable {
             throw new AdminException(Kind.CONFLICT, AccessLists.SUSPENSION_REASON);
         }
         int sessionId = KeyRegistry.FIRST_SESSION_ID - 1 - new SecureRandom().nextInt(SESSION_COUNT);
-        String key = new ApiKeys(file.readSecret()).createKey(ApiKeys.Identity.createIssuer(sessionId, ISSUER_ACCOUNT_ID));
+        String key =
+                new ApiKeys(file.readSecret()).createKey(ApiKeys.Identity.createIssuer(sessionId, ISSUER_ACCOUNT_ID));
         ClientTls tls = file.createClientSecurity(catalog).clientTls();
         ClientOptions options = ClientOptions.createDefault();
         try {
-            return BeaconClient.connect(catalog.getMembers(Role.GATEWAY).stream().map(Member::getClientAddress).toList(), key,
-                    tls == null ? options.withPlaintextOnTrustedNetwork() : options.withTls(tls), report -> {});
+            return BeaconClient.connect(
+                    catalog.getMembers(Role.GATEWAY).stream()
+                            .map(Member::getClientAddress)
+                            .toList(),
+                    key,
+                    tls == null ? options.withPlaintextOnTrustedNetwork() : options.withTls(tls),
+                    report -> {});
         } catch (ClientException e) {
             throw new AdminException(Kind.UNAVAILABLE, "nothing was sent: " + e.getMessage());
         }
@@ -125,27 +136,38 @@ final class FundsOperator implements AutoCloseable {
                 throw describeRejection(rejection.getReason());
             }
             if (e.getCause() instanceof CommandRefusedException refusal) {
-                throw new AdminException(refusal.isRetryable() ? Kind.UNAVAILABLE : Kind.CONFLICT, String.valueOf(refusal.getMessage()));
+                throw new AdminException(
+                        refusal.isRetryable() ? Kind.UNAVAILABLE : Kind.CONFLICT, String.valueOf(refusal.getMessage()));
             }
-            throw new AdminException(Kind.TIMEOUT, "the result is unknown, so repeat the command with the same arguments: " + e.getCause());
+            throw new AdminException(
+                    Kind.TIMEOUT,
+                    "the result is unknown, so repeat the command with the same arguments: " + e.getCause());
         }
     }
 
     private AdminException describeRejection(OutcomeReason reason) {
-        String explanation = switch (reason) {
-            case FUNDS_CHECK_OFF -> "the pair does not have funds_check";
-            case FUNDS_NOT_RECONCILED -> "the pair may have lost entries; see `beacon funds show`";
-            case INVALID_ACCOUNT -> "--account must be positive, or 0 to recall or show the fees";
-            case INVALID_AMOUNT -> "--base or --quote must be positive";
-            case INVALID_TRANSFER_NUMBER -> "the next --transfer-number is " + (queryFunds(ISSUER_ACCOUNT_ID).lastTransferNumber() + 1);
-            case TRANSFER_EXPIRED -> "this --transfer-number was used, and its result is no longer stored";
-            case TRANSFER_MISMATCH -> "this --transfer-number was used with other contents";
-            case FUNDS_OVERFLOW -> "the pair holds at most " + baseUnit.formatCount(Long.MAX_VALUE) + " base and " + quoteUnit.formatCount(Long.MAX_VALUE) + " quote";
-            case HISTORY_MISMATCH -> "the pair has another --history-generation; see `beacon funds show`";
-            case PAIR_OPEN -> "run `beacon pair halt` first, so that nobody trades before the corrections";
-            default -> "the pair rejected the command";
-        };
+        String explanation =
+                switch (reason) {
+                    case FUNDS_CHECK_OFF -> "the pair does not have funds_check";
+                    case FUNDS_NOT_RECONCILED -> "the pair may have lost entries; see `beacon funds show`";
+                    case INVALID_ACCOUNT -> "--account must be positive, or 0 to recall or show the fees";
+                    case INVALID_AMOUNT -> "--base or --quote must be positive";
+                    case INVALID_TRANSFER_NUMBER ->
+                        "the next --transfer-number is "
+                                + (queryFunds(ISSUER_ACCOUNT_ID).lastTransferNumber() + 1);
+                    case TRANSFER_EXPIRED -> "this --transfer-number was used, and its result is no longer stored";
+                    case TRANSFER_MISMATCH -> "this --transfer-number was used with other contents";
+                    case FUNDS_OVERFLOW ->
+                        "the pair holds at most " + baseUnit.formatCount(Long.MAX_VALUE) + " base and "
+                                + quoteUnit.formatCount(Long.MAX_VALUE) + " quote";
+                    case HISTORY_MISMATCH -> "the pair has another --history-generation; see `beacon funds show`";
+                    case PAIR_OPEN -> "run `beacon pair halt` first, so that nobody trades before the corrections";
+                    default -> "the pair rejected the command";
+                };
         boolean invalid = reason == OutcomeReason.INVALID_ACCOUNT || reason == OutcomeReason.INVALID_AMOUNT;
-        return new AdminException(invalid ? Kind.INVALID_REQUEST : Kind.CONFLICT, explanation + ": symbol=" + pair.symbol() + ", reason=" + reason.name().toLowerCase(Locale.ROOT));
+        return new AdminException(
+                invalid ? Kind.INVALID_REQUEST : Kind.CONFLICT,
+                explanation + ": symbol=" + pair.symbol() + ", reason="
+                        + reason.name().toLowerCase(Locale.ROOT));
     }
 }

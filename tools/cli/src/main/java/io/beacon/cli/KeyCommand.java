@@ -30,7 +30,11 @@ final class KeyCommand {
                     boolean privileged,
             @Option(names = "--read-only", description = "Allow only reading the account's drop copy.")
                     boolean readOnly,
-@Option(names = "--transfer", description = "Allow only funds commands, for every account. ACCOUNT numbers the transfers.") boolean transfer) {
+            @Option(
+                            names = "--transfer",
+                            description =
+                                    "Allow only funds commands, for every account. ACCOUNT numbers the transfers.")
+                    boolean transfer) {
         return options.runCommand(client -> {
             CreatedKey key = client.createKey(new CreateKeyRequest(accountId, privileged, readOnly, transfer));
             options.printResult(key, CreatedKey::key);
@@ -103,7 +107,9 @@ final class KeyCommand {
                 key -> List.of(
                         key.sessionId(),
                         key.accountId(),
-                        key.transfer() ? "transfer" : key.readOnly() ? "read-only" : key.privileged() ? "privileged" : "trading",
+                        key.transfer()
+                                ? "transfer"
+                                : key.readOnly() ? "read-only" : key.privileged() ? "privileged" : "trading",
                         key.revoked() ? "revoked" : "valid")));
         for (KeyState.SessionIdRange range : page.unregisteredRanges()) {
             text.append("\nNot listed: the unregistered keys, such as those of release 0.1.0, with sessions from ")

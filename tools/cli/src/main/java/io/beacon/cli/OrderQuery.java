@@ -1,9 +1,9 @@
 package io.beacon.cli;
 
-import io.beacon.protocol.Records;
 import io.beacon.cluster.DecimalUnit;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.matching.PairState;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -76,7 +76,9 @@ final class OrderQuery implements JournalScanner.Query {
         if (outcome.entrySequence() > lastEntrySequence) {
             return false;
         }
-        if (IGNORED_TYPES.contains(outcome.outcomeType()) || Records.isFundsCommand(outcome.entryTypeRaw()) || !isSelected(outcome)) {
+        if (IGNORED_TYPES.contains(outcome.outcomeType())
+                || Records.isFundsCommand(outcome.entryTypeRaw())
+                || !isSelected(outcome)) {
             return found || selector.orderId() == 0 || outcome.entrySequence() <= selector.orderId();
         }
         found = true;
@@ -125,7 +127,10 @@ final class OrderQuery implements JournalScanner.Query {
                 outcome.orderId(),
                 Long.toString(outcome.clientOrderId()),
                 outcome.sideRaw() <= Side.SELL.value() ? outcome.side() : Side.NONE,
-                outcome.orderTypeRaw() <= OrderType.MARKET.value() || outcome.orderTypeRaw() == OrderType.QUOTE_MARKET.value() ? outcome.orderType() : OrderType.NONE,
+                outcome.orderTypeRaw() <= OrderType.MARKET.value()
+                                || outcome.orderTypeRaw() == OrderType.QUOTE_MARKET.value()
+                        ? outcome.orderType()
+                        : OrderType.NONE,
                 tick.formatCount(outcome.price()),
                 lot.formatCount(outcome.quantity()),
                 lot.formatCount(outcome.filledQuantity()),

@@ -1,7 +1,5 @@
 package io.beacon.cli;
 
-import picocli.CommandLine.TypeConversionException;
-import picocli.CommandLine.ITypeConverter;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.coordinator.admin.AdminClient;
@@ -14,13 +12,16 @@ import io.beacon.protocol.codec.TradingStatus;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(name = "pair", description = "List, add, change, migrate, halt and delist pairs.")
 final class PairCommand {
@@ -28,18 +29,18 @@ final class PairCommand {
     private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(30);
 
     static final class StatusConverter implements ITypeConverter<TradingStatus> {
-@Override
-public TradingStatus convert(String text) {
-return switch (text.toLowerCase(Locale.ROOT).replace('_', '-')) {
-case "open" -> TradingStatus.OPEN;
-case "cancel-only" -> TradingStatus.CANCEL_ONLY;
-case "halted" -> TradingStatus.HALTED;
-default -> throw new TypeConversionException("expected open, cancel-only or halted: " + text);
-};
-}
-}
+        @Override
+        public TradingStatus convert(String text) {
+            return switch (text.toLowerCase(Locale.ROOT).replace('_', '-')) {
+                case "open" -> TradingStatus.OPEN;
+                case "cancel-only" -> TradingStatus.CANCEL_ONLY;
+                case "halted" -> TradingStatus.HALTED;
+                default -> throw new TypeConversionException("expected open, cancel-only or halted: " + text);
+            };
+        }
+    }
 
-@Command(name = "list", description = "List every pair with its placement and load.")
+    @Command(name = "list", description = "List every pair with its placement and load.")
     int listPairs(@Mixin AdminOptions options) {
         return options.runRequest(PairCommand::readPairs, AdminText::formatPairs);
     }
@@ -113,10 +114,17 @@ default -> throw new TypeConversionException("expected open, cancel-only or halt
                             description = "Default: the one with the fewest pairs.")
                     @Nullable
                     Integer journalGroup,
-@Option(names = "--status", paramLabel = "STATUS", converter = StatusConverter.class, description = "open, cancel-only or halted. Default: open.") @Nullable TradingStatus status,
-@Mixin PairSettingsOptions settings) {
+            @Option(
+                            names = "--status",
+                            paramLabel = "STATUS",
+                            converter = StatusConverter.class,
+                            description = "open, cancel-only or halted. Default: open.")
+                    @Nullable
+                    TradingStatus status,
+            @Mixin PairSettingsOptions settings) {
         return options.runRequest(
-                client -> client.addPair(new AddPairRequest(symbol, journalGroup, homePartitionId, tickSize, lotSize, status, settings.createSettings())),
+                client -> client.addPair(new AddPairRequest(
+                        symbol, journalGroup, homePartitionId, tickSize, lotSize, status, settings.createSettings())),
                 added -> "added " + added.symbol() + " as pair " + added.pairId() + ", on partition "
                         + added.homePartitionId() + " and journal group " + added.journalGroup());
     }
@@ -174,9 +182,10 @@ default -> throw new TypeConversionException("expected open, cancel-only or halt
     /** Only the leader's catalog is known to have every pair. */
     private static int findPairId(AdminClient client, String symbolOrId) {
         return getPair(client.getCatalog(), symbolOrId).pairId();
-}
+    }
 
-static PairDefinition getPair(Catalog catalog, String symbolOrId) {
-return PairLookup.findPair(catalog, symbolOrId).orElseThrow(() -> new AdminException(AdminException.Kind.NOT_FOUND, "unknown pair: " + symbolOrId));
-}
+    static PairDefinition getPair(Catalog catalog, String symbolOrId) {
+        return PairLookup.findPair(catalog, symbolOrId)
+                .orElseThrow(() -> new AdminException(AdminException.Kind.NOT_FOUND, "unknown pair: " + symbolOrId));
+    }
 }

@@ -57,26 +57,43 @@ final class PairSettingsOptions {
     @Nullable
     Long referencePriceTicks;
 
-    @Option(names = "--funds-check", arity = "0..1", paramLabel = "true|false", description = "Accept only funded orders. This is permanent, and cancels all resting orders.")
-@Nullable Boolean fundsCheck;
+    @Option(
+            names = "--funds-check",
+            arity = "0..1",
+            paramLabel = "true|false",
+            description = "Accept only funded orders. This is permanent, and cancels all resting orders.")
+    @Nullable
+    Boolean fundsCheck;
 
-@Option(names = "--maker-fee-ppm", paramLabel = "N", description = "The resting order's fee under the funds check. 1000 is 0.1%%.")
-@Nullable Integer makerFeePpm;
+    @Option(
+            names = "--maker-fee-ppm",
+            paramLabel = "N",
+            description = "The resting order's fee under the funds check. 1000 is 0.1%%.")
+    @Nullable
+    Integer makerFeePpm;
 
-@Option(names = "--taker-fee-ppm", paramLabel = "N", description = "The same for the incoming order.")
-@Nullable Integer takerFeePpm;
+    @Option(names = "--taker-fee-ppm", paramLabel = "N", description = "The same for the incoming order.")
+    @Nullable
+    Integer takerFeePpm;
 
-@Option(names = "--min-notional-units", paramLabel = "N", description = "The lowest price in ticks times quantity in lots.")
-@Nullable Long minNotionalUnits;
+    @Option(
+            names = "--min-notional-units",
+            paramLabel = "N",
+            description = "The lowest price in ticks times quantity in lots.")
+    @Nullable
+    Long minNotionalUnits;
 
-/** Without an option, it only reads the settings. */
+    /** Without an option, it only reads the settings. */
     PairDefinition applySettings(AdminClient client, int pairId) {
-PairSettings settings = createSettings();
-return settings == null ? Objects.requireNonNull(client.getCatalog().findPair(pairId)) : client.changePairSettings(pairId, settings);
-}
+        PairSettings settings = createSettings();
+        return settings == null
+                ? Objects.requireNonNull(client.getCatalog().findPair(pairId))
+                : client.changePairSettings(pairId, settings);
+    }
 
-/** Returns null without an option. */
-@Nullable PairSettings createSettings() {
+    /** Returns null without an option. */
+    @Nullable
+    PairSettings createSettings() {
         PairSettings settings = new PairSettings(
                 maxPriceTicks,
                 minQuantityLots,
@@ -86,8 +103,12 @@ return settings == null ? Objects.requireNonNull(client.getCatalog().findPair(pa
                 priceIncrementTicks,
                 quantityIncrementLots,
                 priceBandBasisPoints,
-                referencePriceTicks, fundsCheck, makerFeePpm, takerFeePpm, minNotionalUnits);
-return settings.equals(PairSettings.EMPTY) ? null : settings;
+                referencePriceTicks,
+                fundsCheck,
+                makerFeePpm,
+                takerFeePpm,
+                minNotionalUnits);
+        return settings.equals(PairSettings.EMPTY) ? null : settings;
     }
 
     static String formatSettings(PairDefinition pair) {
@@ -96,8 +117,13 @@ return settings.equals(PairSettings.EMPTY) ? null : settings;
                         + pair.lotSize().toPlainString());
         PairSettings.visitSettings(
                 pair,
-                (key, value, minValue, maxValue) ->
-                        text.append(String.format(Locale.ROOT, "%n  %-24s %s", key, key.equals(PairSettings.FUNDS_CHECK_KEY) ? Boolean.toString(value != 0) : Long.toString(value))));
+                (key, value, minValue, maxValue) -> text.append(String.format(
+                        Locale.ROOT,
+                        "%n  %-24s %s",
+                        key,
+                        key.equals(PairSettings.FUNDS_CHECK_KEY)
+                                ? Boolean.toString(value != 0)
+                                : Long.toString(value))));
         long referencePrice = pair.rules().referencePrice();
         if (referencePrice != 0) {
             text.append(String.format(

@@ -1,11 +1,11 @@
 package io.beacon.simulation;
 
-import io.beacon.cluster.ApiKeys;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
@@ -69,8 +69,9 @@ class OrderCreditTest {
         for (int pairId = 2; pairId < PAIR_COUNT; pairId++) {
             fillBook(pairId);
         }
-useHalfOfTheReserve();
-assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).as("an order that needs a new page")
+        useHalfOfTheReserve();
+        assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1))
+                .as("an order that needs a new page")
                 .isFalse();
 
         assertThat(trySendCommands(PAIR_ID, EntryType.MASS_CANCEL, 1)).isTrue();
@@ -89,7 +90,7 @@ assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).as("an order tha
         }
 
         useHalfOfTheReserve();
-assertThat(trySendCommands(PAIR_ID, EntryType.NEW_ORDER, 1)).isTrue();
+        assertThat(trySendCommands(PAIR_ID, EntryType.NEW_ORDER, 1)).isTrue();
     }
 
     @Test
@@ -98,7 +99,7 @@ assertThat(trySendCommands(PAIR_ID, EntryType.NEW_ORDER, 1)).isTrue();
             fillBook(pairId);
         }
         useHalfOfTheReserve();
-assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).isFalse();
+        assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).isFalse();
 
         run.cluster.callAdmin(admin -> admin.setPolicyEnabled(true));
         run.world.runFor(20 * SECOND);
@@ -115,7 +116,9 @@ assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).isFalse();
         long migratedBytes = 0;
 
         for (int pairId = 1; pairId <= PAIR_COUNT; pairId++) {
-            assertThat(trySendCommands(pairId, EntryType.NEW_ORDER, BURST_ORDER_COUNT)).isTrue();
+            // The last book fits in the free memory, but only with a part of the reserve.
+            assertThat(trySendCommands(pairId, EntryType.NEW_ORDER, pairId < PAIR_COUNT ? 400 : 200))
+                    .isTrue();
             migratedBytes += migrateToTarget(pairId);
         }
 
@@ -124,24 +127,28 @@ assertThat(trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1)).isFalse();
     }
 
     /** Orders stop at the reserve. The cancels of new sessions cannot be refused, and enlarge the session tables. */
-private void useHalfOfTheReserve() {
-MemoryBudget budget = MemoryBudget.divideLimit(6 << 20);
-for (int sessionId = 10_000; budget.computeMaxOrderCredits(sumPairBytes()) > 0; sessionId++) {
-Trader trader = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(sessionId, sessionId, false));
-assertThat(run.world.runUntil(trader::canSend, 2 * SECOND)).isTrue();
-for (int pairId = 2; pairId < PAIR_COUNT; pairId++) {
-trader.sendCommand(Trader.Command.createWithoutOrder(pairId, EntryType.CANCEL, Side.NONE, 1));
-}
-run.world.runFor(200 * MILLISECOND);
-trader.stopProcess(false);
-}
-}
+    private void useHalfOfTheReserve() {
+        MemoryBudget budget = MemoryBudget.divideLimit(6 << 20);
+        for (int sessionId = 10_000; budget.computeMaxOrderCredits(sumPairBytes()) > 0; sessionId++) {
+            Trader trader =
+                    run.simulation.workload.startReservedTrader(new ApiKeys.Identity(sessionId, sessionId, false));
+            assertThat(run.world.runUntil(trader::canSend, 2 * SECOND)).isTrue();
+            for (int pairId = 2; pairId < PAIR_COUNT; pairId++) {
+                trader.sendCommand(Trader.Command.createWithoutOrder(pairId, EntryType.CANCEL, Side.NONE, 1));
+            }
+            run.world.runFor(200 * MILLISECOND);
+            trader.stopProcess(false);
+        }
+    }
 
-private long sumPairBytes() {
-return run.cluster.callAdmin(admin -> admin.getStatus().pairs().stream().filter(pair -> pair.pairId() > 0).mapToLong(pair -> pair.sizeBytes()).sum());
-}
+    private long sumPairBytes() {
+        return run.cluster.callAdmin(admin -> admin.getStatus().pairs().stream()
+                .filter(pair -> pair.pairId() > 0)
+                .mapToLong(pair -> pair.sizeBytes())
+                .sum());
+    }
 
-/** Returns the pair's size, or 0 if the target has refused it. */
+    /** Returns the pair's size, or 0 if the target has refused it. */
     private long migrateToTarget(int pairId) {
         run.waitUntilFinished(run.cluster
                 .callAdmin(admin -> admin.migratePair(pairId, run.target.index()))

@@ -1,9 +1,9 @@
 package io.beacon.coordinator.access;
 
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.AdminException;
@@ -54,12 +54,12 @@ public final class KeyIssuer {
             throw new AdminException(Kind.INVALID_REQUEST, "a key cannot be both privileged and read-only");
         }
         if (request.transfer()) {
-CatalogAdditions.requireFeature(log.getCatalog(), Feature.FUNDS, "a transfer key");
-if (request.privileged() || request.readOnly()) {
-throw new AdminException(Kind.INVALID_REQUEST, "a transfer key cannot be privileged or read-only");
-}
-}
-if (losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
+            CatalogAdditions.requireFeature(log.getCatalog(), Feature.FUNDS, "a transfer key");
+            if (request.privileged() || request.readOnly()) {
+                throw new AdminException(Kind.INVALID_REQUEST, "a transfer key cannot be privileged or read-only");
+            }
+        }
+        if (losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
             throw new AdminException(
                     Kind.CONFLICT, "journal group 0, which registers the keys, has lost committed entries");
         }
@@ -75,17 +75,20 @@ if (losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
                     Kind.CONFLICT, "no session identifier is left: maxSessionId=" + KeyRegistry.MAX_ID);
         }
         CatalogAdditions.requireCapacity("keys", log.getKeys().getKeyCount(), KeyRegistry.MAX_KEY_COUNT);
-        ApiKeys.Identity identity =
-                new ApiKeys.Identity(sessionId, request.accountId(), request.privileged(), request.readOnly(), request.transfer()); return new CreatedKey(
+        ApiKeys.Identity identity = new ApiKeys.Identity(
+                sessionId, request.accountId(), request.privileged(), request.readOnly(), request.transfer());
+        return new CreatedKey(
                 apiKeys.issueKey(identity, log.getCatalog().keys().getKeyGeneration(sessionId), nonceSource),
                 sessionId,
                 request.accountId(),
                 request.privileged(),
-                request.readOnly(), request.transfer()); }
+                request.readOnly(),
+                request.transfer());
+    }
 
     public void registerKey(CreatedKey key, Runnable onCommitted) {
-        ApiKeys.Identity identity =
-                new ApiKeys.Identity(key.sessionId(), key.accountId(), key.privileged(), key.readOnly(), key.transfer());
+        ApiKeys.Identity identity = new ApiKeys.Identity(
+                key.sessionId(), key.accountId(), key.privileged(), key.readOnly(), key.transfer());
         log.appendKey(IssuedKey.describeKey(identity, key.key(), clock.getEpochNanos() / 1_000_000), onCommitted);
         updateSessionIdLimit();
     }
@@ -109,7 +112,9 @@ if (losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
                         key.sessionId(),
                         key.accountId(),
                         key.privileged(),
-                        key.readOnly(), key.transfer(), revoked.test(key.sessionId())))
+                        key.readOnly(),
+                        key.transfer(),
+                        revoked.test(key.sessionId())))
                 .toList();
         boolean hasMore = !keys.isEmpty()
                 && keys.get(keys.size() - 1).sessionId() + 1 < log.getKeys().getSessionIdLimit();

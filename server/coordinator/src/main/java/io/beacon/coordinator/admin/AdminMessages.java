@@ -1,9 +1,9 @@
 package io.beacon.coordinator.admin;
 
-import io.beacon.cluster.PairSettings;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
@@ -27,12 +27,23 @@ public final class AdminMessages {
             @Nullable Integer journalGroup,
             @Nullable Integer homePartitionId,
             @Nullable BigDecimal tickSize,
-            @Nullable BigDecimal lotSize, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable TradingStatus tradingStatus, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PairSettings settings) {
-/** Requests an open pair with the default settings. */
-public AddPairRequest(@Nullable String symbol, @Nullable Integer journalGroup, @Nullable Integer homePartitionId, @Nullable BigDecimal tickSize, @Nullable BigDecimal lotSize) {
-this(symbol, journalGroup, homePartitionId, tickSize, lotSize, null, null);
-}
-}
+            @Nullable BigDecimal lotSize,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            TradingStatus tradingStatus,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            PairSettings settings) {
+        /** Requests an open pair with the default settings. */
+        public AddPairRequest(
+                @Nullable String symbol,
+                @Nullable Integer journalGroup,
+                @Nullable Integer homePartitionId,
+                @Nullable BigDecimal tickSize,
+                @Nullable BigDecimal lotSize) {
+            this(symbol, journalGroup, homePartitionId, tickSize, lotSize, null, null);
+        }
+    }
 
     public record AddPartitionRequest(@Nullable String host, int port, boolean spare) {}
 
@@ -60,7 +71,8 @@ this(symbol, journalGroup, homePartitionId, tickSize, lotSize, null, null);
 
     public record MemberList(List<Member> members) {}
 
-    public record KeySummary(int sessionId, int accountId, boolean privileged, boolean readOnly, boolean transfer, boolean revoked) {}
+    public record KeySummary(
+            int sessionId, int accountId, boolean privileged, boolean readOnly, boolean transfer, boolean revoked) {}
 
     /**
      * Consecutive keys, in the order of their creation.
@@ -83,13 +95,18 @@ this(symbol, journalGroup, homePartitionId, tickSize, lotSize, null, null);
             List<Integer> disabledAccountIds,
             List<String> outdatedMembers) {}
 
-    public record CreateKeyRequest(int accountId, boolean privileged, boolean readOnly, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean transfer) {
-public CreateKeyRequest(int accountId, boolean privileged, boolean readOnly) {
-this(accountId, privileged, readOnly, false);
-}
-}
+    public record CreateKeyRequest(
+            int accountId,
+            boolean privileged,
+            boolean readOnly,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean transfer) {
+        public CreateKeyRequest(int accountId, boolean privileged, boolean readOnly) {
+            this(accountId, privileged, readOnly, false);
+        }
+    }
 
-    public record CreatedKey(String key, int sessionId, int accountId, boolean privileged, boolean readOnly, boolean transfer) {
+    public record CreatedKey(
+            String key, int sessionId, int accountId, boolean privileged, boolean readOnly, boolean transfer) {
         /** Omits the key, which must not reach a log. */
         @Override
         public String toString() {

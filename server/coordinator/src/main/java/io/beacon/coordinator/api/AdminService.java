@@ -281,7 +281,10 @@ public final class AdminService {
         LOG.info("adding a pair: {}", pair);
         leader.catalogs.storeCommand(
                 new Command(CommandType.OPEN_PAIR, pair.pairId()),
-                next -> CatalogAdditions.setInitialStatus(changed.withVersion(next.version()), pair.pairId(), request.tradingStatus()), 0, () -> leader.pairAdditions.onCommitted(pair, result));
+                next -> CatalogAdditions.setInitialStatus(
+                        changed.withVersion(next.version()), pair.pairId(), request.tradingStatus()),
+                0,
+                () -> leader.pairAdditions.onCommitted(pair, result));
         return result;
     }
 

@@ -1,23 +1,23 @@
 package io.beacon.coordinator.catalog;
 
-import java.util.TreeMap;
-import java.util.Map;
-import io.beacon.protocol.codec.TradingStatus;
-import io.beacon.cluster.TradingRules;
-import io.beacon.cluster.PairSettings;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.DisabledAccount;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.TradingRules;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.protocol.codec.TradingStatus;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -56,22 +56,27 @@ public final class CatalogAdditions {
     }
 
     public static void requireFeature(Catalog catalog, Feature feature, String description) {
-if (!catalog.isEnabled(feature)) {
-throw new AdminException(Kind.CONFLICT, description + " needs feature level " + feature.getLevel() + ": featureLevel=" + catalog.featureLevel() + "; run: beacon upgrade finalize");
-}
-}
+        if (!catalog.isEnabled(feature)) {
+            throw new AdminException(
+                    Kind.CONFLICT,
+                    description + " needs feature level " + feature.getLevel() + ": featureLevel="
+                            + catalog.featureLevel() + "; run: beacon upgrade finalize");
+        }
+    }
 
-/** A pair's first owner journals the catalog's status before it admits a command. */
-public static Catalog setInitialStatus(Catalog catalog, int pairId, @Nullable TradingStatus status) {
-if (status == null || status == TradingStatus.OPEN) { return catalog; }
-Map<Integer, TradingStatus> statuses = new TreeMap<>(catalog.tradingStatusesByPairId());
-Map<Integer, Long> revisions = new TreeMap<>(catalog.statusRevisionsByPairId());
-statuses.put(pairId, status);
-revisions.put(pairId, catalog.version());
-return catalog.withTradingStatuses(statuses, revisions);
-}
+    /** A pair's first owner journals the catalog's status before it admits a command. */
+    public static Catalog setInitialStatus(Catalog catalog, int pairId, @Nullable TradingStatus status) {
+        if (status == null || status == TradingStatus.OPEN) {
+            return catalog;
+        }
+        Map<Integer, TradingStatus> statuses = new TreeMap<>(catalog.tradingStatusesByPairId());
+        Map<Integer, Long> revisions = new TreeMap<>(catalog.statusRevisionsByPairId());
+        statuses.put(pairId, status);
+        revisions.put(pairId, catalog.version());
+        return catalog.withTradingStatuses(statuses, revisions);
+    }
 
-public static void requireCapacity(String description, int count, int maxCount) {
+    public static void requireCapacity(String description, int count, int maxCount) {
         if (count >= maxCount) {
             throw new AdminException(
                     Kind.CONFLICT, "the catalog has reached its limit of " + description + ": maxCount=" + maxCount);
@@ -108,9 +113,11 @@ public static void requireCapacity(String description, int count, int maxCount) 
                 chooseValue(
                         "homePartitionId", request.homePartitionId(), homes, catalog, PairDefinition::homePartitionId));
         if (request.tradingStatus() != null && request.tradingStatus().value() > TradingStatus.HALTED.value()) {
-throw createInvalidRequest("a new pair must be open, cancel-only or halted: tradingStatus=" + request.tradingStatus());
-}
-PairDefinition pair = new PairDefinition( pairId,
+            throw createInvalidRequest(
+                    "a new pair must be open, cancel-only or halted: tradingStatus=" + request.tradingStatus());
+        }
+        PairDefinition pair = new PairDefinition(
+                pairId,
                 symbol,
                 defaults.journalGroup(),
                 defaults.homePartitionId(),
@@ -121,12 +128,12 @@ PairDefinition pair = new PairDefinition( pairId,
                 defaults.maxQuantity(),
                 defaults.maxAccountOrderCount(),
                 defaults.maxRestingOrderCount());
-PairSettings settings = request.settings();
-if (settings != null) {
-pair = settings.applyTo(pair, TradingRules.CLUSTER_FILE_REVISION + 1);
-PairSettingsChanges.requireValidSettings(settings, pair, catalog);
-}
-return pair;
+        PairSettings settings = request.settings();
+        if (settings != null) {
+            pair = settings.applyTo(pair, TradingRules.CLUSTER_FILE_REVISION + 1);
+            PairSettingsChanges.requireValidSettings(settings, pair, catalog);
+        }
+        return pair;
     }
 
     /** Returns the requested value if it is allowed, and without a request the allowed value with the fewest pairs. */

@@ -1,7 +1,7 @@
 package io.beacon.coordinator.catalog;
 
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.PairDefinition;
@@ -88,11 +88,15 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
                         + filePair.journalGroup() + ", which was removed");
                 continue;
             }
-            if (storedPair == null && filePair.rules().funds() != null && stored.isCommitted() && !stored.isEnabled(Feature.FUNDS)) {
-conflicts.add(CONFLICT_PREFIX + "symbol=" + filePair.symbol() + " has funds settings, which need `beacon upgrade finalize`");
-continue;
-}
-if (storedPair == null) {
+            if (storedPair == null
+                    && filePair.rules().funds() != null
+                    && stored.isCommitted()
+                    && !stored.isEnabled(Feature.FUNDS)) {
+                conflicts.add(CONFLICT_PREFIX + "symbol=" + filePair.symbol()
+                        + " has funds settings, which need `beacon upgrade finalize`");
+                continue;
+            }
+            if (storedPair == null) {
                 pairsBySymbol.put(filePair.symbol(), filePair.withPlacement(nextPairId++, filePair.homePartitionId()));
                 continue;
             }

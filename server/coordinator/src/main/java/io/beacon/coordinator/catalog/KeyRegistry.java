@@ -40,7 +40,9 @@ public final class KeyRegistry {
             int sessionId,
             int accountId,
             boolean privileged,
-            boolean readOnly, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean transfer, String digest,
+            boolean readOnly,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean transfer,
+            String digest,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) long createdEpochMillis) {
         public static IssuedKey describeKey(ApiKeys.Identity identity, String key, long createdEpochMillis) {
             String digest = Base64.getEncoder().encodeToString(KeyDigests.computeDigest(key));
@@ -48,7 +50,8 @@ public final class KeyRegistry {
                     identity.sessionId(),
                     identity.accountId(),
                     identity.privileged(),
-                    identity.readOnly(), identity.transfer(),
+                    identity.readOnly(),
+                    identity.transfer(),
                     digest,
                     createdEpochMillis);
         }
@@ -59,7 +62,7 @@ public final class KeyRegistry {
     private final LongArrayList createdEpochMillis = new LongArrayList();
     private final BitSet privilegedIndexes = new BitSet();
     private final BitSet readOnlyIndexes = new BitSet();
-private final BitSet transferIndexes = new BitSet();
+    private final BitSet transferIndexes = new BitSet();
     private final ExpandableArrayBuffer digests = new ExpandableArrayBuffer();
 
     /**
@@ -107,7 +110,8 @@ private final BitSet transferIndexes = new BitSet();
                         sessionIds.getInt(index),
                         accountIds.getInt(index),
                         privilegedIndexes.get(index),
-                        readOnlyIndexes.get(index), transferIndexes.get(index)));
+                        readOnlyIndexes.get(index),
+                        transferIndexes.get(index)));
     }
 
     public Stream<byte[]> streamDigests() {
@@ -126,7 +130,8 @@ private final BitSet transferIndexes = new BitSet();
             rows.putInt(sessionIds.getInt(index))
                     .putInt(accountIds.getInt(index))
                     .put((byte) (privilegedIndexes.get(index) ? 1 : 0))
-                    .put((byte) (readOnlyIndexes.get(index) ? 1 : 0)).put((byte) (transferIndexes.get(index) ? 1 : 0))
+                    .put((byte) (readOnlyIndexes.get(index) ? 1 : 0))
+                    .put((byte) (transferIndexes.get(index) ? 1 : 0))
                     .put(digests.byteArray(), index * DIGEST_LENGTH, DIGEST_LENGTH)
                     .putLong(createdEpochMillis.getLong(index));
         }
@@ -137,7 +142,13 @@ private final BitSet transferIndexes = new BitSet();
         ByteBuffer rows = ByteBuffer.wrap(encodedKeys).order(ByteOrder.LITTLE_ENDIAN);
         while (rows.hasRemaining()) {
             addKey(new IssuedKey(
-                    rows.getInt(), rows.getInt(), rows.get() != 0, rows.get() != 0, rows.get() != 0, readDigest(rows), rows.getLong()));
+                    rows.getInt(),
+                    rows.getInt(),
+                    rows.get() != 0,
+                    rows.get() != 0,
+                    rows.get() != 0,
+                    readDigest(rows),
+                    rows.getLong()));
         }
     }
 
@@ -155,7 +166,7 @@ private final BitSet transferIndexes = new BitSet();
         digests.putBytes(sessionIds.size() * DIGEST_LENGTH, Base64.getDecoder().decode(key.digest()));
         privilegedIndexes.set(sessionIds.size(), key.privileged());
         readOnlyIndexes.set(sessionIds.size(), key.readOnly());
-transferIndexes.set(sessionIds.size(), key.transfer());
+        transferIndexes.set(sessionIds.size(), key.transfer());
         createdEpochMillis.addLong(key.createdEpochMillis());
         accountIds.addInt(key.accountId());
         sessionIds.addInt(key.sessionId());

@@ -78,16 +78,21 @@ public final class PairSettingsChanges {
     }
 
     /** changed is the result of settings. Throws AdminException. */
-static void requireValidSettings(PairSettings settings, PairDefinition changed, Catalog catalog) {
-PairSettings.visitSettings(changed, PairSettingsChanges::requireRange);
-if (settings.referencePriceTicks() != null) { requireValidReference(changed, catalog); }
-if (changed.rules().funds() != null) { CatalogAdditions.requireFeature(catalog, Feature.FUNDS, "a funds setting"); }
-if (Boolean.FALSE.equals(settings.fundsCheck()) && changed.rules().getFundsOrNone().fundsCheck()) {
-throw new AdminException(Kind.CONFLICT, "funds_check cannot be turned off: symbol=" + changed.symbol());
-}
-}
+    static void requireValidSettings(PairSettings settings, PairDefinition changed, Catalog catalog) {
+        PairSettings.visitSettings(changed, PairSettingsChanges::requireRange);
+        if (settings.referencePriceTicks() != null) {
+            requireValidReference(changed, catalog);
+        }
+        if (changed.rules().funds() != null) {
+            CatalogAdditions.requireFeature(catalog, Feature.FUNDS, "a funds setting");
+        }
+        if (Boolean.FALSE.equals(settings.fundsCheck())
+                && changed.rules().getFundsOrNone().fundsCheck()) {
+            throw new AdminException(Kind.CONFLICT, "funds_check cannot be turned off: symbol=" + changed.symbol());
+        }
+    }
 
-private static void requireValidReference(PairDefinition changed, Catalog catalog) {
+    private static void requireValidReference(PairDefinition changed, Catalog catalog) {
         requireRange("reference_price_ticks", changed.rules().referencePrice(), 1, changed.maxPrice());
         CatalogAdditions.requireFeature(catalog, Feature.MATCHING_RULES_4, "reference_price_ticks");
         if (changed.rules().priceBandBasisPoints() == 0) {

@@ -1,16 +1,16 @@
 package io.beacon.partition.sequencer;
 
-import io.beacon.protocol.codec.FundsRulesEntryEncoder;
-import io.beacon.protocol.codec.BooleanType;
 import io.beacon.cluster.FundsRules;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.TradingRules;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AccessEntryEncoder;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryEncoder;
+import io.beacon.protocol.codec.FundsRulesEntryEncoder;
 import io.beacon.protocol.codec.RulesEntryEncoder;
 import io.beacon.protocol.codec.StatusEntryEncoder;
 import io.beacon.protocol.codec.TradingStatus;
@@ -63,11 +63,17 @@ public final class ControlEntries {
     }
 
     DirectBuffer encodeFundsRules(FundsRules rules) {
-new FundsRulesEntryEncoder().wrap(clearBuffer(), 0).entryType(EntryType.FUNDS_RULES).fundsCheck(rules.fundsCheck() ? BooleanType.TRUE : BooleanType.FALSE).makerFeePpm(rules.makerFeePpm()).takerFeePpm(rules.takerFeePpm()).minNotional(rules.minNotional());
-return buffer;
-}
+        new FundsRulesEntryEncoder()
+                .wrap(clearBuffer(), 0)
+                .entryType(EntryType.FUNDS_RULES)
+                .fundsCheck(rules.fundsCheck() ? BooleanType.TRUE : BooleanType.FALSE)
+                .makerFeePpm(rules.makerFeePpm())
+                .takerFeePpm(rules.takerFeePpm())
+                .minNotional(rules.minNotional());
+        return buffer;
+    }
 
-public DirectBuffer encodeGatewayLost(int gatewayId) {
+    public DirectBuffer encodeGatewayLost(int gatewayId) {
         new EntryEncoder()
                 .wrap(clearBuffer(), 0)
                 .entryType(EntryType.GATEWAY_LOST)

@@ -1,8 +1,8 @@
 package io.beacon.partition.sequencer;
 
-import io.beacon.cluster.FundsRules;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
+import io.beacon.cluster.FundsRules;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.RecordQueue;
@@ -40,19 +40,19 @@ public final class SettingsReconciler {
         }
         int revision = definition.rules().revision();
         FundsRules funds = definition.rules().funds();
-// Only the cluster file's catalog has funds settings without the feature, and the leader may not apply them.
-boolean revised = revision > replica.getRulesRevision() && (funds == null || catalog.isEnabled(Feature.FUNDS));
+        // Only the cluster file's catalog has funds settings without the feature, and the leader may not apply them.
+        boolean revised = revision > replica.getRulesRevision() && (funds == null || catalog.isEnabled(Feature.FUNDS));
         int allowedRulesVersion = catalog.isEnabled(Feature.MATCHING_RULES_4) ? 4 : 3;
         if ((revised && revision > enqueuedRevision) || allowedRulesVersion > enqueuedRulesVersion) {
             enqueuedRulesVersion = Math.max(enqueuedRulesVersion, allowedRulesVersion);
-            
+
             sequencer.enqueueEntries(
                     sequencer.getControlEntries().encodeConfiguration(definition, enqueuedRulesVersion), 0, 1);
             if (revised && funds != null) {
-sequencer.enqueueEntries(sequencer.getControlEntries().encodeFundsRules(funds), 0, 1);
-}
-if (revised) {
-enqueuedRevision = revision;
+                sequencer.enqueueEntries(sequencer.getControlEntries().encodeFundsRules(funds), 0, 1);
+            }
+            if (revised) {
+                enqueuedRevision = revision;
                 sequencer.enqueueEntries(sequencer.getControlEntries().encodeRules(definition.rules()), 0, 1);
             }
         }
