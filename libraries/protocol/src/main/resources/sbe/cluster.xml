@@ -392,7 +392,7 @@
 
   <!-- Partition to each coordinator, periodically and at each role change. busyNanos and commandCount are
        cumulative in this incarnation. queueDelayNanos is the largest wait of a command since the last report.
-       commitStallNanos is how long the oldest uncommitted entry, or a probe, has waited for the journal. migrationId is 0
+       commitStallNanos is how long the oldest uncommitted entry has waited for the journal. migrationId is 0
        outside a migration. -->
   <sbe:message name="PartitionLoad" id="122">
     <field name="partitionId" id="1" type="int32"/>
@@ -405,6 +405,9 @@
     <field name="ownerAvailableBytes" id="90" type="int64"/>
     <!-- The highest generation of journal disks that it had read from when a leader last had no restore to record. -->
     <field name="confirmedDiskGeneration" id="120" type="int64"/>
+    <!-- Whether pairs lists every copy, as in a connection's first report. Otherwise it lists the copies that have changed
+         since the previous report on this connection, and a released copy has no role. -->
+    <field name="complete" id="121" type="BooleanType"/>
     <group name="pairs" id="5">
       <field name="pairId" id="6" type="int32"/>
       <field name="role" id="7" type="PairRole"/>
@@ -436,6 +439,14 @@
             <!-- The work of applying the entries after checkpointSequence. -->
             <field name="replayWorkCount" id="60" type="int64"/>
     </group>
+    <!-- For each journal group in turn: how long a probe has waited for its quorum. -->
+    <group name="journalGroups" id="122">
+      <field name="silenceNanos" id="123" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <!-- Coordinator to partition, after it has had to ignore rows: make the next PartitionLoad complete. -->
+  <sbe:message name="CompleteLoadRequest" id="165">
   </sbe:message>
 
   <!-- Owner to each coordinator, after each PartitionLoad, while gateways with cancel-on-disconnect sessions are not connected.

@@ -28,7 +28,9 @@
 
   <!-- Client to checkpoint server. A connection carries ListCheckpoints requests, then at most one StoreCheckpoint or
        LoadCheckpoint. The server reports a failure by closing it. -->
+  <!-- A connection can carry many requests. The responses may come in another order. -->
   <sbe:message name="ListCheckpoints" id="350">
+    <field name="requestId" id="20" type="int32"/>
     <field name="pairId" id="1" type="int32"/>
     <!-- The list includes the newest archived checkpoint up to this outcome, unless it is the highest int64. -->
     <field name="maxOutcomeSequence" id="2" type="int64"/>
@@ -36,6 +38,7 @@
 
   <!-- Server to client: the answer to ListCheckpoints. -->
   <sbe:message name="CheckpointList" id="351">
+    <field name="requestId" id="20" type="int32"/>
     <group name="checkpoints" id="1">
       <field name="appliedSequence" id="2" type="int64"/>
       <field name="outcomeSequence" id="3" type="int64"/>

@@ -17,6 +17,7 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.metrics.MetricSource;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /**
@@ -52,7 +53,7 @@ public final class CoordinatorClient {
     public static final long PARTITION_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     public static final long OTHER_HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** Reports are periodic and complete, so those for a coordinator that does not read are discarded. */
+    /** Reports are periodic, so a coordinator that does not read is skipped. */
     private static final long MAX_QUEUED_BYTES = 256 << 10;
 
     private static final byte[] NO_DETAIL = {};
@@ -100,6 +101,11 @@ public final class CoordinatorClient {
     /** Sends a frame to each connected coordinator. Delivery is not guaranteed. */
     public void broadcast(DirectBuffer frame, int length) {
         links.broadcastFrame(frame, length, MAX_QUEUED_BYTES);
+    }
+
+    /** Passes each connection on which {@link #broadcast} would send now. */
+    public void forEachConnection(Consumer<Connection> action) {
+        links.forEachWritableConnection(MAX_QUEUED_BYTES, action);
     }
 
     /** Sends a heartbeat now, in addition to the periodic ones, and calls {@link Listener#onHeartbeat}. */

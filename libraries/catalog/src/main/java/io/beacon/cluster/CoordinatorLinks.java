@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
@@ -40,12 +41,16 @@ final class CoordinatorLinks {
         addAddress(new Member(Role.COORDINATOR, message.memberIndex(), host, port, false).getInternalAddress());
     }
 
-    /** Sends a frame on each open connection that has fewer than maxQueuedBytes to write. */
     void broadcastFrame(DirectBuffer frame, int length, long maxQueuedBytes) {
+        forEachWritableConnection(maxQueuedBytes, connection -> connection.send(frame, length));
+    }
+
+    /** Passes each open connection that has fewer than maxQueuedBytes to write. */
+    void forEachWritableConnection(long maxQueuedBytes, Consumer<Connection> action) {
         for (int index = 0; index < links.size(); index++) {
             Connection connection = links.get(index).getConnection();
             if (connection != null && connection.getQueuedBytes() < maxQueuedBytes) {
-                connection.send(frame, length);
+                action.accept(connection);
             }
         }
     }

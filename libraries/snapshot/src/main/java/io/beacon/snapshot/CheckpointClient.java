@@ -27,6 +27,7 @@ public final class CheckpointClient {
     private final Environment environment;
     private final Supplier<Catalog> catalogSource;
     private final PageAllocator allocator;
+    private final CheckpointLister lister;
     /** A server with a full or failing disk may always answer first, so it is left out until another store fails. */
     private final Int2ObjectHashMap<Member> avoidedServersByGroup = new Int2ObjectHashMap<>();
 
@@ -34,6 +35,7 @@ public final class CheckpointClient {
 
     public CheckpointClient(Environment environment, Supplier<Catalog> catalogSource, PageAllocator allocator) {
         this.environment = environment;
+        lister = new CheckpointLister(environment);
         this.catalogSource = catalogSource;
         this.allocator = allocator;
     }
@@ -49,7 +51,7 @@ public final class CheckpointClient {
         }
         List<Member> servers = new ArrayList<>(getServers(pair));
         servers.remove(avoidedServersByGroup.get(pair.journalGroup()));
-        return new CheckpointUpload(environment, encoder, servers, snapshot, closer, (stored, failedServer) -> {
+        return new CheckpointUpload(environment, lister, encoder, servers, snapshot, closer, (stored, failedServer) -> {
             if (failedServer != null) {
                 avoidedServersByGroup.put(pair.journalGroup(), failedServer);
             } else if (!stored) {
@@ -65,7 +67,7 @@ public final class CheckpointClient {
      */
     public CheckpointLoad loadCheckpoint(PairDefinition pair, long maxOutcomeSequence, Consumer<PairState> onLoaded) {
         return new CheckpointDownload(
-                environment, allocator, getServers(pair), pair.pairId(), 0, maxOutcomeSequence, onLoaded);
+                environment, lister, allocator, getServers(pair), pair.pairId(), 0, maxOutcomeSequence, onLoaded);
     }
 
     /**
@@ -78,6 +80,7 @@ public final class CheckpointClient {
                 environment,
                 (minAppliedSequence, receiver) -> new CheckpointDownload(
                         environment,
+                        lister,
                         allocator,
                         getServers(pair),
                         pair.pairId(),

@@ -39,6 +39,7 @@ final class CheckpointDownload implements CheckpointLoad {
 
     CheckpointDownload(
             Environment environment,
+            CheckpointLister lister,
             PageAllocator allocator,
             List<Member> servers,
             int pairId,
@@ -51,7 +52,7 @@ final class CheckpointDownload implements CheckpointLoad {
         this.minAppliedSequence = minAppliedSequence;
         this.maxOutcomeSequence = maxOutcomeSequence;
         this.onLoaded = onLoaded;
-        survey = new CheckpointSurvey(environment, servers, pairId, maxOutcomeSequence, this::startNextAttempt);
+        survey = new CheckpointSurvey(environment, lister, servers, pairId, maxOutcomeSequence, this::startNextAttempt);
     }
 
     @Override

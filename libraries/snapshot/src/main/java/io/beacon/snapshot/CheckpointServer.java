@@ -111,12 +111,13 @@ public final class CheckpointServer {
         }
 
         private void sendList(Connection connection, ListCheckpointsDecoder request) {
+            int requestId = request.requestId();
             int pairId = request.pairId();
             long maxOutcomeSequence = request.maxOutcomeSequence();
             List<CheckpointId> checkpoints =
                     new ArrayList<>(resources.directory().getCheckpoints(pairId));
             if (maxOutcomeSequence == Long.MAX_VALUE) {
-                sendList(connection, checkpoints);
+                sendList(connection, requestId, checkpoints);
                 return;
             }
             resources
@@ -129,12 +130,13 @@ public final class CheckpointServer {
                                     checkpoints.add(archived);
                                 }
                             },
-                            failure -> sendList(connection, checkpoints));
+                            failure -> sendList(connection, requestId, checkpoints));
         }
 
-        private void sendList(Connection connection, List<CheckpointId> checkpoints) {
-            CheckpointListEncoder.CheckpointsEncoder group =
-                    message.beginMessage(new CheckpointListEncoder()).checkpointsCount(checkpoints.size());
+        private void sendList(Connection connection, int requestId, List<CheckpointId> checkpoints) {
+            CheckpointListEncoder.CheckpointsEncoder group = message.beginMessage(new CheckpointListEncoder())
+                    .requestId(requestId)
+                    .checkpointsCount(checkpoints.size());
             for (CheckpointId id : checkpoints) {
                 group.next().appliedSequence(id.appliedSequence()).outcomeSequence(id.outcomeSequence());
             }

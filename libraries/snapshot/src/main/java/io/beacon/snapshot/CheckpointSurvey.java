@@ -1,18 +1,11 @@
 package io.beacon.snapshot;
 
 import io.beacon.cluster.Member;
-import io.beacon.protocol.MessageBuffer;
-import io.beacon.protocol.Messages;
-import io.beacon.protocol.codec.CheckpointListDecoder;
-import io.beacon.protocol.codec.ListCheckpointsEncoder;
-import io.beacon.runtime.Connection;
-import io.beacon.runtime.ConnectionHandler;
-import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the servers of a journal group for a pair's checkpoints. Two answers suffice: each checkpoint is stored on two
@@ -26,8 +19,6 @@ final class CheckpointSurvey {
 
     record Answer(Member server, List<CheckpointId> checkpoints) {}
 
-    private final int pairId;
-    private final long maxOutcomeSequence;
     private final Runnable onReady;
     private final Environment.Cancellable timeout;
     private final List<Answer> answers = new ArrayList<>();
@@ -36,14 +27,21 @@ final class CheckpointSurvey {
 
     /** onReady runs once: at the second answer, when no server is pending, or at the timeout. */
     CheckpointSurvey(
-            Environment environment, List<Member> servers, int pairId, long maxOutcomeSequence, Runnable onReady) {
-        this.maxOutcomeSequence = maxOutcomeSequence;
-        this.pairId = pairId;
+            Environment environment,
+            CheckpointLister lister,
+            List<Member> servers,
+            int pairId,
+            long maxOutcomeSequence,
+            Runnable onReady) {
+
         this.onReady = onReady;
         pendingCount = servers.size();
         timeout = environment.schedule(TIMEOUT_NANOS, this::notifyReady);
         for (Member server : servers) {
-            environment.connect(server.getCheckpointAddress(), ConnectionKind.INTERNAL, new Request(server));
+            lister.sendRequest(
+                    server,
+                    new CheckpointLister.Request(
+                            pairId, maxOutcomeSequence, checkpoints -> onResponse(server, checkpoints)));
         }
     }
 
@@ -65,53 +63,12 @@ final class CheckpointSurvey {
         }
     }
 
-    private final class Request implements ConnectionHandler {
-        private final Member server;
-        private boolean finished;
-
-        private Request(Member server) {
-            this.server = server;
+    private void onResponse(Member server, @Nullable List<CheckpointId> checkpoints) {
+        if (checkpoints != null) {
+            answers.add(new Answer(server, checkpoints));
         }
-
-        @Override
-        public void onOpen(Connection connection) {
-            MessageBuffer message = new MessageBuffer();
-            message.beginMessage(new ListCheckpointsEncoder()).pairId(pairId).maxOutcomeSequence(maxOutcomeSequence);
-            connection.send(message.getBuffer(), message.getLength());
-        }
-
-        @Override
-        public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
-            if (Messages.getTemplateId(buffer, offset) == CheckpointListDecoder.TEMPLATE_ID) {
-                List<CheckpointId> checkpoints = new ArrayList<>();
-                for (CheckpointListDecoder.CheckpointsDecoder item : Messages.wrapMessage(
-                                new CheckpointListDecoder(), buffer, offset)
-                        .checkpoints()) {
-                    checkpoints.add(new CheckpointId(pairId, item.appliedSequence(), item.outcomeSequence()));
-                }
-                answers.add(new Answer(server, checkpoints));
-            }
-            connection.close();
-            finishRequest();
-        }
-
-        @Override
-        public void onClose(Connection connection) {
-            finishRequest();
-        }
-
-        @Override
-        public void onConnectFailed() {
-            finishRequest();
-        }
-
-        private void finishRequest() {
-            if (!finished) {
-                finished = true;
-                if (--pendingCount == 0 || answers.size() >= COPY_COUNT) {
-                    notifyReady();
-                }
-            }
+        if (--pendingCount == 0 || answers.size() >= COPY_COUNT) {
+            notifyReady();
         }
     }
 }

@@ -47,6 +47,7 @@ final class CheckpointUpload implements Environment.Cancellable {
 
     CheckpointUpload(
             Environment environment,
+            CheckpointLister lister,
             Worker encoder,
             List<Member> servers,
             Snapshot snapshot,
@@ -59,7 +60,7 @@ final class CheckpointUpload implements Environment.Cancellable {
         chunks = new ChunkPrefetcher(encoder, ChunkSource.wrapSnapshot(snapshot, closer, true), failure -> {
             throw new UncheckedIOException(failure);
         });
-        survey = new CheckpointSurvey(environment, servers, id.pairId(), Long.MAX_VALUE, this::startCopies);
+        survey = new CheckpointSurvey(environment, lister, servers, id.pairId(), Long.MAX_VALUE, this::startCopies);
         poller = environment.addPoller(this::sendFragments);
     }
 

@@ -142,8 +142,8 @@ public final class CoordinatorNode {
         verdicts.updateVerdicts();
         PartitionLosses.updateLosses(context.view, context.failures);
         // Without the catalog, an elected coordinator can still order takeovers as the acting leader.
-        boolean blocksElection =
-                election.isStartStalled() && context.view.pairs.stream().noneMatch(context.failures::hasPossibleOwner);
+        boolean blocksElection = election.isStartStalled()
+                && context.view.firstPairsByGroup.values().stream().noneMatch(context.failures::hasPossibleOwner);
         String isolationCause = isolation.checkIsolation(isLeading() || blocksElection);
         if (isolationCause != null) {
             LOG.warn("resigning because {}: coordinator={}", isolationCause, context.member.getName());

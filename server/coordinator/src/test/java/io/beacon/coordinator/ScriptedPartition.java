@@ -173,7 +173,8 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
         copies.values()
                 .forEach(copy -> copy.stallStartNanos =
                         commitsStall && copy.stallStartNanos != 0 ? copy.stallStartNanos : nowNanos);
-        PartitionLoadEncoder.PairsEncoder rows = message.beginMessage(new PartitionLoadEncoder())
+        PartitionLoadEncoder report = new PartitionLoadEncoder();
+        PartitionLoadEncoder.PairsEncoder rows = message.beginMessage(report)
                 .partitionId(partitionId)
                 .incarnation(incarnation)
                 .monotonicNanos(nowNanos)
@@ -181,6 +182,7 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
                 .availableBytes(getAvailableBytes())
                 .ownerAvailableBytes(getOwnerAvailableBytes())
                 .confirmedDiskGeneration(0)
+                .complete(BooleanType.TRUE)
                 .pairsCount(copies.size());
         for (var entry : copies.entrySet()) {
             ScriptedCluster.PairLog log = cluster.getLog(entry.getKey());
@@ -222,6 +224,7 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
                     .entrySequence(0)
                     .entryTimestampNanos(0);
         }
+        report.journalGroupsCount(0);
         client.broadcast(message.getBuffer(), message.getLength());
     }
 

@@ -14,6 +14,8 @@ import io.beacon.partition.lifecycle.PairTable;
 import io.beacon.partition.matcher.MatcherStage;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.publisher.RouteAnnouncer;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CompleteLoadRequestDecoder;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.metrics.MetricSink;
@@ -120,6 +122,7 @@ public final class PartitionNode {
 
     private boolean runRound() {
         boolean hasWork = pairs.runRound();
+        routes.finishRound();
         pages.enforceBudgetIfUsageChanged();
         if (pairs.takeChanged()) {
             reportToCoordinators();
@@ -154,7 +157,11 @@ public final class PartitionNode {
 
         @Override
         public void onMessage(DirectBuffer buffer, int offset, int length) {
-            requests.onMessage(buffer, offset, length);
+            if (Messages.getTemplateId(buffer, offset) == CompleteLoadRequestDecoder.TEMPLATE_ID) {
+                loadReporter.resetSentVersions();
+            } else {
+                requests.onMessage(buffer, offset, length);
+            }
         }
 
         @Override

@@ -24,6 +24,7 @@ import io.beacon.protocol.codec.MigratePairEncoder;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.protocol.codec.MigrationStatusDecoder;
 import io.beacon.protocol.codec.PairFailureDecoder;
+import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.ReleasePairEncoder;
 import io.beacon.protocol.codec.StatusEntryEncoder;
@@ -282,14 +283,18 @@ final class ScriptedCoordinator implements ConnectionHandler {
         }
         PartitionLoadDecoder load = Messages.wrapMessage(new PartitionLoadDecoder(), buffer, offset);
         connections[load.partitionId()] = connection;
-        String role = ABSENT;
+        List<String> roles = roleHistories.get(load.partitionId());
+        String role = load.complete() == BooleanType.TRUE ? ABSENT : roles.get(roles.size() - 1);
         for (PartitionLoadDecoder.PairsDecoder pair : load.pairs()) {
+            if (pair.role() == PairRole.NULL_VAL) {
+                role = ABSENT;
+                continue;
+            }
             role = pair.role().name();
             sizeBytes = pair.sizeBytes();
             tradingStatuses[load.partitionId()] = TradingStatus.get(pair.tradingStatus());
             epochs[load.partitionId()] = pair.epoch();
         }
-        List<String> roles = roleHistories.get(load.partitionId());
         if (!roles.get(roles.size() - 1).equals(role)) {
             roles.add(role);
         }

@@ -2,9 +2,8 @@ package io.beacon.simulation;
 
 import io.beacon.cluster.Member;
 import io.beacon.partition.PartitionSettings;
-import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.PairRole;
-import io.beacon.protocol.codec.PartitionLoadDecoder;
+import io.beacon.simulation.ReportedLoads.Copy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,30 +13,22 @@ import java.util.Map;
 /** Computes a lower bound of a slow member's utilization: its load since {@link #startInterval}, divided by its capacity in the plan. */
 final class CapacityMonitor {
 
-    private record Copy(PairRole role, long appliedSequence, long workUnitCount) {}
-
     private final Simulation simulation;
-    private final Map<Integer, Map<Integer, Copy>> copiesByPartitionId = new HashMap<>();
-    private final Map<Integer, Long> workUnitCountsByPartitionId = new HashMap<>();
-    private final Map<Integer, Long> lastSequencesByPairId = new HashMap<>();
-    private final Map<Integer, Long> checkpointSequencesByPairId = new HashMap<>();
+    private final ReportedLoads loads;
+    private final Map<Integer, Long> initialWorkCountsByPartitionId = new HashMap<>();
     private final Map<Integer, Long> initialSequencesByPairId = new HashMap<>();
     private final Map<Integer, Long> initialCommandCountsByPairId = new HashMap<>();
     private long startNanos;
 
     CapacityMonitor(Simulation simulation) {
         this.simulation = simulation;
-        simulation.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
-            if (Messages.getTemplateId(buffer, offset) == PartitionLoadDecoder.TEMPLATE_ID) {
-                recordLoad(Messages.wrapMessage(new PartitionLoadDecoder(), buffer, offset));
-            }
-        });
+        loads = simulation.loads;
     }
 
     void startInterval() {
         startNanos = simulation.world.getMonotonicNanos();
-        workUnitCountsByPartitionId.clear();
-        initialSequencesByPairId.putAll(lastSequencesByPairId);
+        initialWorkCountsByPartitionId.putAll(loads.workUnitCountsByPartitionId);
+        initialSequencesByPairId.putAll(loads.lastSequencesByPairId);
         for (int pairId : simulation.workload.getPairIds()) {
             initialCommandCountsByPairId.put(pairId, simulation.workload.getSentCommandCount(pairId));
         }
@@ -45,8 +36,9 @@ final class CapacityMonitor {
 
     /** Returns whether partition last reported a copy of the pair that is not a standby. */
     boolean isServingPair(Member partition, int pairId) {
-        Copy copy =
-                copiesByPartitionId.getOrDefault(partition.index(), Map.of()).get(pairId);
+        Copy copy = loads.copiesByPartitionId
+                .getOrDefault(partition.index(), Map.of())
+                .get(pairId);
         return copy != null && copy.role() != PairRole.STANDBY;
     }
 
@@ -55,12 +47,14 @@ final class CapacityMonitor {
      * standbys. A backlogged matcher does roundWorkUnits per delayNanos, and a backlogged publisher encodes one chunk of outcomes.
      */
     double computePartitionUtilization(Member partition, long delayNanos) {
-        long requiredUnits = workUnitCountsByPartitionId.getOrDefault(partition.index(), 0L);
+        long requiredUnits = loads.workUnitCountsByPartitionId.getOrDefault(partition.index(), 0L)
+                - initialWorkCountsByPartitionId.getOrDefault(partition.index(), 0L);
         long minOutcomeCount = 0;
         double commitUtilization = 0;
         List<Long> commandCounts = new ArrayList<>();
-        for (Map.Entry<Integer, Copy> entry :
-                copiesByPartitionId.getOrDefault(partition.index(), Map.of()).entrySet()) {
+        for (Map.Entry<Integer, Copy> entry : loads.copiesByPartitionId
+                .getOrDefault(partition.index(), Map.of())
+                .entrySet()) {
             if (entry.getValue().role() != PairRole.STANDBY) {
                 minOutcomeCount += countSentCommands(entry.getKey());
                 commandCounts.add(countSentCommands(entry.getKey()));
@@ -115,24 +109,8 @@ final class CapacityMonitor {
 
     private long countUnappliedCommands(int pairId, Copy copy) {
         long offeredSequence = initialSequencesByPairId.getOrDefault(pairId, 0L) + countSentCommands(pairId);
-        long coveredSequence = Math.max(copy.appliedSequence(), checkpointSequencesByPairId.getOrDefault(pairId, 0L));
+        long coveredSequence =
+                Math.max(copy.appliedSequence(), loads.checkpointSequencesByPairId.getOrDefault(pairId, 0L));
         return Math.max(0, offeredSequence - coveredSequence);
-    }
-
-    private void recordLoad(PartitionLoadDecoder load) {
-        int partitionId = load.partitionId();
-        Map<Integer, Copy> previousCopies = copiesByPartitionId.getOrDefault(partitionId, Map.of());
-        Map<Integer, Copy> copies = new HashMap<>();
-        for (PartitionLoadDecoder.PairsDecoder pair : load.pairs()) {
-            copies.put(pair.pairId(), new Copy(pair.role(), pair.appliedSequence(), pair.workUnitCount()));
-            lastSequencesByPairId.merge(pair.pairId(), pair.appliedSequence(), Math::max);
-            checkpointSequencesByPairId.merge(pair.pairId(), pair.checkpointSequence(), Math::max);
-            Copy previous = previousCopies.get(pair.pairId());
-            if (previous != null) {
-                workUnitCountsByPartitionId.merge(
-                        partitionId, Math.max(0, pair.workUnitCount() - previous.workUnitCount()), Long::sum);
-            }
-        }
-        copiesByPartitionId.put(partitionId, copies);
     }
 }

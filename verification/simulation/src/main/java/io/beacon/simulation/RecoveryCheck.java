@@ -13,12 +13,10 @@ import io.beacon.feed.ReplayResult;
 import io.beacon.history.HistoryVerifier;
 import io.beacon.history.VerificationResult;
 import io.beacon.protocol.Epochs;
-import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.PairRole;
-import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.network.TransportTimeouts;
@@ -33,7 +31,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,9 +52,6 @@ final class RecoveryCheck {
     private final Workload workload;
     private final Choices choices;
 
-    /** What each partition last reported about itself, by host and pairId. */
-    private final Map<String, Map<Integer, PairRole>> rolesByHost = new TreeMap<>();
-
     private long readyNanos;
 
     RecoveryCheck(Simulation simulation) {
@@ -68,7 +62,7 @@ final class RecoveryCheck {
     }
 
     VerificationResult verifyRecovery() {
-        simulation.world.getNetwork().addSendObserver(this::recordRoles);
+        simulation.loads.reportingPartitionIds.clear();
         workload.stopSending();
         simulation.waitUntilReady();
         readyNanos = simulation.world.getMonotonicNanos();
@@ -346,30 +340,19 @@ final class RecoveryCheck {
         });
     }
 
-    private void recordRoles(
-            SimulatedProcess sender, SimulatedProcess receiver, DirectBuffer buffer, int offset, int length) {
-        if (Messages.getTemplateId(buffer, offset) == PartitionLoadDecoder.TEMPLATE_ID) {
-            Map<Integer, PairRole> roles = new TreeMap<>();
-            for (PartitionLoadDecoder.PairsDecoder pair : Messages.wrapMessage(
-                            new PartitionLoadDecoder(), buffer, offset)
-                    .pairs()) {
-                roles.put(pair.pairId(), pair.role());
-            }
-            rolesByHost.put(sender.getHost().getName(), roles);
-        }
-    }
-
     /** Uses the partitions' own reports, not the leader's view. */
     private @Nullable String findOwnershipProblem() {
         for (PairDefinition pair : cluster.catalog.pairs()) {
-            List<PairRole> roles = rolesByHost.values().stream()
-                    .map(reported -> reported.getOrDefault(pair.pairId(), PairRole.STANDBY))
+            List<PairRole> roles = simulation.loads.reportingPartitionIds.stream()
+                    .map(partitionId -> simulation.loads.copiesByPartitionId.getOrDefault(partitionId, Map.of()))
+                    .flatMap(copies -> Stream.ofNullable(copies.get(pair.pairId())))
+                    .map(ReportedLoads.Copy::role)
                     .filter(role -> role != PairRole.STANDBY)
                     .toList();
             if (!roles.equals(List.of(PairRole.OWNER))
-                    || rolesByHost.size()
+                    || simulation.loads.reportingPartitionIds.size()
                             < cluster.catalog.getMembers(Role.PARTITION).size()) {
-                return "pairId=" + pair.pairId() + ", roles=" + rolesByHost;
+                return "pairId=" + pair.pairId() + ", copiesByPartitionId=" + simulation.loads.copiesByPartitionId;
             }
         }
         return null;

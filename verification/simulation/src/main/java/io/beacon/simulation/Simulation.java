@@ -39,6 +39,7 @@ public final class Simulation {
     final Choices choices;
     final Coverage coverage = new Coverage();
     final SafetyMonitor monitor;
+    final ReportedLoads loads;
     final SimulatedCluster cluster;
     final Workload workload;
     final RevokedKeys revokedKeys = new RevokedKeys(this);
@@ -59,6 +60,7 @@ public final class Simulation {
         startNanos = world.getMonotonicNanos();
         choices = new Choices(world.getRandom());
         monitor = new SafetyMonitor(world, restrictions::checkOutcome);
+        loads = new ReportedLoads(world);
         long sessionTimeoutNanos = choices.pickInt(300, 1500) * Choices.MILLISECOND;
         cluster = new SimulatedCluster(world, planner.apply(choices), sessionTimeoutNanos, monitor.durability);
         workload = new Workload(cluster, choices);

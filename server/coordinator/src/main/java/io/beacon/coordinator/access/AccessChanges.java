@@ -110,7 +110,8 @@ public final class AccessChanges {
         if (context.view.getCatalog().version() != catalog.version() || context.view.isCatalogBehind()) {
             return;
         }
-        if (streamPairRevisions().anyMatch(pairRevision -> pairRevision > revision)
+        if ((context.view.maxAccessRevision > revision
+                        && streamPairRevisions().anyMatch(pairRevision -> pairRevision > revision))
                 || (revision == 0 && !hasSameLists(catalog, Catalog.EMPTY))) {
             storeRevision(null, UnaryOperator.identity(), () -> {});
         }

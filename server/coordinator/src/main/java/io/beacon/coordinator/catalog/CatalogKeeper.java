@@ -34,6 +34,7 @@ public final class CatalogKeeper {
     private final ApiKeys apiKeys;
     private final Runnable distributeCatalog;
     private final RestoreDetector restores;
+    private final TradingStatusPublisher statusPublisher = new TradingStatusPublisher();
     private final long termStartNanos;
 
     private List<String> problems = List.of();
@@ -107,7 +108,7 @@ public final class CatalogKeeper {
         }
         List<Catalog> copies = context.copies.listUnimportedCopies(getLatest());
         if (fileApplied && copies.isEmpty() && !restores.hasUnrecordedRestore()) {
-            TradingStatusPublisher.publishStatuses(context, this);
+            statusPublisher.publishStatuses(context, this);
             if (!apiKeys.isStateCurrent(getLatest().keys())) {
                 storeCatalog(applySecret(getLatest()), () -> {});
             }

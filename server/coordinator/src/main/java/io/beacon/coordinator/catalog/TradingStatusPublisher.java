@@ -5,7 +5,9 @@ import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.protocol.codec.TradingStatus;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Copies the trading statuses that the owners report into the catalog, for pair lists and for a log that loses the entry. */
@@ -13,16 +15,28 @@ final class TradingStatusPublisher {
     /** For a status in the catalog of an earlier release. It is below that of every request, also a pending one. */
     static final long LEGACY_REVISION = 1;
 
-    private TradingStatusPublisher() {}
+    private long comparedVersion = -1;
 
-    static void publishStatuses(CoordinatorContext context, CatalogKeeper catalogs) {
+    /** Compares every pair with a new catalog, and afterwards only those whose reports have changed. */
+    void publishStatuses(CoordinatorContext context, CatalogKeeper catalogs) {
         Catalog catalog = catalogs.getLatest();
+        Set<PairView> changedPairs = context.view.changedStatusPairs;
+        List<PairView> pairs = List.copyOf(catalog.version() == comparedVersion ? changedPairs : context.view.pairs);
+        comparedVersion = catalog.version();
+        if (pairs.isEmpty()) {
+            return;
+        }
         Map<Integer, TradingStatus> statuses = new TreeMap<>(catalog.tradingStatusesByPairId());
         Map<Integer, Long> revisions = new TreeMap<>(catalog.statusRevisionsByPairId());
-        for (PairView pair : context.view.pairs) {
+        for (PairView pair : pairs) {
             PairCopy owner = context.failures.findOwner(pair);
             TradingStatus status = owner == null ? TradingStatus.NULL_VAL : TradingStatus.get(owner.tradingStatus);
             long revision = catalog.getStatusRevision(pair.getId());
+            if (owner == null || owner.statusRevision < revision) {
+                changedPairs.add(pair);
+            } else {
+                changedPairs.remove(pair);
+            }
             if (owner == null || status == TradingStatus.NULL_VAL) {
                 continue;
             }

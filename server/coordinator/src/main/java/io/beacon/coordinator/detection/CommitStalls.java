@@ -10,7 +10,9 @@ import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Tells an owner that is cut off from its journal group from one whose group is down or slow. */
 public final class CommitStalls {
@@ -37,6 +39,8 @@ public final class CommitStalls {
     /** The result of {@link #computeTimeoutFactor} in this round. */
     private final Map<Writer, Integer> timeoutFactorsByWriter = new HashMap<>();
 
+    private final Set<Writer> cutOffWriters = new HashSet<>();
+
     private record Writer(PartitionView partition, int group) {}
 
     public CommitStalls(CoordinatorContext context) {
@@ -57,6 +61,24 @@ public final class CommitStalls {
             }
             if (!context.failures.hasJournalQuorum(group)) {
                 quorumMissingNanos.put(group, context.clock.getNanos());
+            }
+        }
+        context.view.firstPairsByGroup.values().forEach(this::updateCutOffWriters);
+    }
+
+    /** The report of an idle pair does not change with a cut, so the start of one makes all pairs of the partition pending. */
+    private void updateCutOffWriters(PairView firstPair) {
+        int group = firstPair.definition.journalGroup();
+        for (PartitionView partition : context.view.partitions) {
+            boolean cutOff = partition.getJournalSilenceNanos(group) >= Math.min(getTimeoutNanos(), PROBE_SKEW_NANOS)
+                    && isCutOffAlone(partition, firstPair)
+                    && context.clock.hasElapsed(
+                            groupUnreachableNanos.getOrDefault(group, RunClock.NEVER),
+                            context.settings.commitStallTimeoutMillis());
+            if (!cutOff) {
+                cutOffWriters.remove(new Writer(partition, group));
+            } else if (cutOffWriters.add(new Writer(partition, group))) {
+                partition.index.ownersBySize.forEach(owner -> context.view.pendingPairs.addPair(owner.pair));
             }
         }
     }
@@ -100,11 +122,7 @@ public final class CommitStalls {
 
     /** Returns whether the owner's commits stall because it reaches no quorum, while another partition does. */
     boolean isCutOff(PairCopy owner) {
-        return owner.commitStallNanos >= Math.min(getTimeoutNanos(), PROBE_SKEW_NANOS)
-                && isCutOffAlone(owner.partition, owner.pair)
-                && context.clock.hasElapsed(
-                        groupUnreachableNanos.getOrDefault(owner.pair.definition.journalGroup(), RunClock.NEVER),
-                        context.settings.commitStallTimeoutMillis());
+        return cutOffWriters.contains(new Writer(owner.partition, owner.pair.definition.journalGroup()));
     }
 
     /** Returns whether the owner's commits stall for longer than its own rounds and the state of its journal group explain. */
@@ -112,7 +130,7 @@ public final class CommitStalls {
         long explainedNanos = Math.max(
                 getQuorumMissingNanos(owner.pair),
                 longRoundNanosByPartitionId.getOrDefault(owner.partition.getId(), RunClock.NEVER));
-        long stallNanos = Math.min(owner.commitStallNanos, context.clock.getNanos() - explainedNanos);
+        long stallNanos = Math.min(owner.getJournalWaitNanos(), context.clock.getNanos() - explainedNanos);
         return stallNanos >= getTimeoutNanos()
                 && stallNanos
                         >= getTimeoutNanos()
@@ -130,11 +148,11 @@ public final class CommitStalls {
             if (other == writer.partition() || !context.failures.isRunning(other)) {
                 continue;
             }
-            for (PairCopy copy : other.copies) {
+            for (PairCopy copy : other.index.ownersBySize) {
                 if (copy == copy.pair.lastOwner
                         && copy.role == PairRole.OWNER
                         && copy.pair.definition.journalGroup() == writer.group()) {
-                    if (copy.commitStallNanos >= recentNanos) {
+                    if (copy.getJournalWaitNanos() >= recentNanos) {
                         stallingCount++;
                     } else if (nowNanos - copy.progressNanos < recentNanos) {
                         committingCount++;

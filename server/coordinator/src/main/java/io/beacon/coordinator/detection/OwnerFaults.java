@@ -39,7 +39,7 @@ public final class OwnerFaults {
         }
         boolean cutOff = stalls.isCutOff(owner);
         if (cutOff || stalls.isStalled(owner)) {
-            return new Fault("its commits stalled for " + owner.commitStallNanos / 1_000_000 + " ms", !cutOff);
+            return new Fault("its commits stalled for " + owner.getJournalWaitNanos() / 1_000_000 + " ms", !cutOff);
         }
         if (isReplaceable(owner.partition, owner.pair) && hasWaitingCommands(owner.pair)) {
             return new Fault("the gateways get no response, so it is slow, stopped or isolated", true);

@@ -142,6 +142,6 @@ public final class LeaderIsolation {
             return true;
         }
         return !context.view.partitions.stream().allMatch(context.failures::isRunning)
-                && !context.view.pairs.stream().allMatch(context.failures::hasPossibleOwner);
+                && !context.view.firstPairsByGroup.values().stream().allMatch(context.failures::hasPossibleOwner);
     }
 }

@@ -302,7 +302,7 @@ public final class JournalLosses {
     }
 
     /** If the catalog lacks the log's pair, its own group has lost entries. */
-    private int getGroup(int logId) {
+    int getGroup(int logId) {
         PairView pair = view.findPair(logId);
         return pair == null ? CatalogLog.JOURNAL_GROUP : pair.definition.journalGroup();
     }

@@ -138,13 +138,14 @@ public final class NewestEntries {
     }
 
     private void updateEntries() {
-        for (PairView pair : context.view.pairs) {
-            LogEntry newest = entriesByGroup.get(pair.definition.journalGroup());
-            if (pair.newestEntry.sequence() > 0
+        for (LogEntry reported : context.losses.listNewestGroupEntries()) {
+            int group = context.losses.getGroup(reported.logId());
+            LogEntry newest = entriesByGroup.get(group);
+            if (reported.entry().sequence() > 0
                     && (newest == null
-                            || pair.newestEntry.timestampNanos()
+                            || reported.entry().timestampNanos()
                                     > newest.entry().timestampNanos())) {
-                entriesByGroup.put(pair.definition.journalGroup(), new LogEntry(pair.getId(), pair.newestEntry));
+                entriesByGroup.put(group, reported);
                 changed = true;
             }
         }

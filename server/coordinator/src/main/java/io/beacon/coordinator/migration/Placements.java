@@ -9,13 +9,17 @@ import io.beacon.coordinator.store.StoredRecord;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
+import io.beacon.protocol.Records;
 import io.beacon.runtime.RecordStore;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** What the leader stores about each pair: its last known owner, its surge, and where an operator has put it. */
+/**
+ * What the leader stores about the pairs that are hot, or that an operator has moved. The partitions' reports and the journal
+ * have all that a new leader needs to know about any other pair.
+ */
 public final class Placements {
     private static final String KEY = "placement";
 
@@ -34,13 +38,22 @@ public final class Placements {
             long thresholdEpochNanos,
             int operatorHomeId,
             int pinnedPartitionId,
-            boolean releaseWhenCool) {}
+            boolean releaseWhenCool) {
+        /** The registry's entry shows that the cluster has run before. */
+        boolean needsStorage() {
+            return hot
+                    || operatorHomeId != NO_PARTITION
+                    || pinnedPartitionId != NO_PARTITION
+                    || pairId == Records.SESSION_REGISTRY_PAIR_ID;
+        }
+    }
 
     private record Document(List<Placement> pairs) {}
 
     private final CoordinatorContext context;
     private final StoredRecord record;
     private final OperatorMoves moves;
+    private final boolean firstStart;
     private final Map<Integer, Placement> placements = new TreeMap<>();
 
     public Placements(
@@ -52,6 +65,7 @@ public final class Placements {
         this.context = context;
         record = new StoredRecord(store, KEY, () -> new Document(List.copyOf(placements.values())));
         Document stored = StoredRecord.parseRecord(records, KEY, Document.class);
+        firstStart = stored == null;
         Map<Integer, Move> initialMoves = new TreeMap<>();
         for (Placement placement : stored == null ? List.<Placement>of() : stored.pairs()) {
             restorePlacement(placement);
@@ -60,6 +74,11 @@ public final class Placements {
                     new Move(placement.operatorHomeId(), placement.pinnedPartitionId(), placement.releaseWhenCool()));
         }
         moves = new OperatorMoves(log, logRecords, store, records, initialMoves);
+    }
+
+    /** Returns whether no earlier leader has recorded an owner. */
+    public boolean isFirstStart() {
+        return firstStart;
     }
 
     public int getHomePartitionId(PairView pair) {
@@ -119,13 +138,18 @@ public final class Placements {
                 move.homePartitionId(),
                 move.pinnedPartitionId(),
                 move.releaseWhenCool());
-        if (!placement.equals(placements.put(pair.getId(), placement))) {
+        boolean changed = placement.needsStorage()
+                ? !placement.equals(placements.put(pair.getId(), placement))
+                : placements.remove(pair.getId()) != null;
+        if (changed) {
             record.writeDocument();
         }
     }
 
     private void restorePlacement(Placement stored) {
-        placements.put(stored.pairId(), stored);
+        if (stored.needsStorage()) {
+            placements.put(stored.pairId(), stored);
+        }
         PairView pair = context.view.findPair(stored.pairId());
         if (pair != null) {
             pair.highestEpoch = Math.max(pair.highestEpoch, stored.epoch());

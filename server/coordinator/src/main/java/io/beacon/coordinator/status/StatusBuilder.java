@@ -72,7 +72,7 @@ public final class StatusBuilder {
             PairCopy owner = failures.findOwner(pair);
             int group = pair.definition.journalGroup();
             if (owner != null && group < commitStallMicros.length) {
-                commitStallMicros[group] = Math.max(commitStallMicros[group], owner.commitStallNanos / 1000);
+                commitStallMicros[group] = Math.max(commitStallMicros[group], owner.getJournalWaitNanos() / 1000);
             }
         }
         return new Overview(
@@ -280,7 +280,7 @@ public final class StatusBuilder {
             return "journal group " + group + " has fewer than 2 ready replicas";
         }
         if (owner != null) {
-            return owner.commitStallNanos / 1_000_000 < context.settings.commitStallTimeoutMillis()
+            return owner.getJournalWaitNanos() / 1_000_000 < context.settings.commitStallTimeoutMillis()
                     ? null
                     : owner.partition.member.getName() + " cannot commit to journal group " + group;
         }

@@ -46,7 +46,7 @@ final class ClusterStart {
     }
 
     boolean isFirstPlacement(PairView pair) {
-        return pair.highestEpoch == Epochs.NONE && isStarting();
+        return pair.highestEpoch == Epochs.NONE && placements.isFirstStart() && isStarting();
     }
 
     boolean allowsOwner(PartitionView partition, PairView pair) {

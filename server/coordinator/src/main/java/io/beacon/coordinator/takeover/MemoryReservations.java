@@ -1,6 +1,7 @@
 package io.beacon.coordinator.takeover;
 
 import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
 import java.util.ArrayList;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,25 +25,36 @@ final class MemoryReservations {
     /** The full sizes of the copies other than standbys, of the ordered takeovers, and of the reservations. */
     private final Map<PartitionView, Long> chargedBytesByPartition = new HashMap<>();
 
-    /** findSuccessor returns the partition that was ordered to take a pair over. */
-    MemoryReservations(CoordinatorContext context, Function<PairView, @Nullable PartitionView> findSuccessor) {
+    /** pairs includes every pair without an owner. findSuccessor returns the partition that was ordered to take a pair over. */
+    MemoryReservations(
+            CoordinatorContext context,
+            List<PairView> pairs,
+            Function<PairView, @Nullable PartitionView> findSuccessor) {
         this.context = context;
+        for (PartitionView partition : context.view.partitions) {
+            addCharge(partition, partition.index.getOwnedBytes());
+            partition.index.transitional.forEach(copy -> addCharge(partition, copy.pair.getSizeBytes()));
+        }
         List<PairView> unassignedPairs = new ArrayList<>();
-        for (PairView pair : context.view.pairs) {
-            List<PartitionView> hosts = Stream.concat(
-                            Stream.ofNullable(findSuccessor.apply(pair)),
-                            pair.copies.stream()
-                                    .filter(copy -> !copy.isStandby())
-                                    .map(copy -> copy.partition))
-                    .filter(context.failures::isRunning)
-                    .distinct()
-                    .toList();
-            hosts.forEach(host -> addCharge(host, pair.getSizeBytes()));
-            if (hosts.isEmpty()) {
+        for (PairView pair : pairs) {
+            PartitionView successor = findSuccessor.apply(pair);
+            if (successor != null && context.failures.isRunning(successor)) {
+                PairCopy copy = pair.findCopy(successor);
+                addCharge(successor, copy == null || copy.isStandby() ? pair.getSizeBytes() : 0);
+            } else if (!hasRunningHost(pair)) {
                 unassignedPairs.add(pair);
             }
         }
         unassignedPairs.forEach(this::reserveOnLastOwner);
+    }
+
+    private boolean hasRunningHost(PairView pair) {
+        for (PairCopy copy : pair.copies) {
+            if (!copy.isStandby() && context.failures.isRunning(copy.partition)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Nullable

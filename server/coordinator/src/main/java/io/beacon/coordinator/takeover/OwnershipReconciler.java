@@ -22,6 +22,7 @@ import io.beacon.runtime.RunClock;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -89,6 +90,7 @@ public final class OwnershipReconciler {
 
     private @Nullable PlacementPlan lastResortPlan;
     private @Nullable MemoryReservations roundReservations;
+    private List<PairView> roundPairs = List.of();
     private long maxDiskGeneration;
 
     public OwnershipReconciler(CoordinatorContext context, ControlState control, Placements placements) {
@@ -121,7 +123,8 @@ public final class OwnershipReconciler {
         roundSuspectedPartitions.clear();
         if (failures.isViewReliable()) {
             dutyCycle.runIfDue(() -> {
-                for (PairView pair : selector.selectPairs(optionalTakeovers.hasMove())) {
+                roundPairs = selector.selectPairs(optionalTakeovers.hasMove());
+                for (PairView pair : roundPairs) {
                     if (!filter.test(pair) || !reconcilePair(pair)) {
                         context.view.pendingPairs.addPair(pair);
                     }
@@ -262,7 +265,7 @@ public final class OwnershipReconciler {
 
     private void orderTakeover(PairView pair, Recovery recovery, @Nullable PairCopy stalledOwner) {
         MemoryReservations reservations = Objects.requireNonNullElseGet(
-                roundReservations, () -> new MemoryReservations(context, this::findSuccessor));
+                roundReservations, () -> new MemoryReservations(context, roundPairs, this::findSuccessor));
         roundReservations = reservations;
         PartitionView target = chooseSuccessor(pair, stalledOwner, reservations);
         if (target == null) {

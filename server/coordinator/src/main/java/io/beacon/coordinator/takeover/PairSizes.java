@@ -12,7 +12,10 @@ import java.util.TreeMap;
 /** Stores each pair's size and owner, so that a leader that has never heard that owner can place the pair by memory. */
 public final class PairSizes {
     private static final String KEY = "pair-sizes";
-    private static final long UPDATE_INTERVAL_MILLIS = 1_000;
+    private static final long MIN_INTERVAL_MILLIS = 1_000;
+
+    /** An update visits and may store every pair, so this keeps its cost per second constant. */
+    private static final long INTERVAL_MILLIS_PER_PAIR = 4;
 
     public record PairSize(int ownerPartitionId, long sizeBytes, long requiredBytes) {
         public static final PairSize UNKNOWN = new PairSize(-1, 0, 0);
@@ -42,7 +45,8 @@ public final class PairSizes {
                 .mapToLong(partition -> partition.budgetBytes)
                 .filter(budgetBytes -> budgetBytes > 0)
                 .min();
-        if (minBudgetBytes.isEmpty() || !context.clock.hasElapsed(updatedNanos, UPDATE_INTERVAL_MILLIS)) {
+        long intervalMillis = Math.max(MIN_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_PAIR * context.view.pairs.size());
+        if (minBudgetBytes.isEmpty() || !context.clock.hasElapsed(updatedNanos, intervalMillis)) {
             return;
         }
         updatedNanos = context.clock.getNanos();

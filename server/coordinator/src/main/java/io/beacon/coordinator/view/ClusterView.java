@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,12 @@ public final class ClusterView {
     public final List<PairView> pairs = new ArrayList<>();
     public final PendingPairs pendingPairs = new PendingPairs();
 
+    /** The first pair of each journal group. A partition that can serve it can serve the group's other pairs too. */
+    public final Map<Integer, PairView> firstPairsByGroup = new TreeMap<>();
+
+    /** The pairs whose owner may report another trading status than the catalog has. The leader removes them. */
+    public final Set<PairView> changedStatusPairs = new LinkedHashSet<>();
+
     /** The pairs whose quarantine has recorded a failure. */
     public final Set<PairView> failedPairs = new LinkedHashSet<>();
 
@@ -34,6 +41,9 @@ public final class ClusterView {
 
     /** The highest generation of journal disks that a partition has used under a leader. */
     public long confirmedDiskGeneration;
+
+    /** The highest access revision that any copy has reported. */
+    public long maxAccessRevision;
 
     private final PolicySettings settings;
     private final RunClock clock;
@@ -83,6 +93,8 @@ public final class ClusterView {
         pairs.clear();
         pairs.addAll(pairsById.values());
         pairs.sort(Comparator.comparingInt(PairView::getId));
+        firstPairsByGroup.clear();
+        pairs.forEach(pair -> firstPairsByGroup.putIfAbsent(pair.definition.journalGroup(), pair));
     }
 
     /** A cluster file numbers pairs by position, so it can have a pairId that no committed catalog has. */

@@ -46,7 +46,7 @@ public final class CopyIndex {
         }
     }
 
-    long getOwnedBytes() {
+    public long getOwnedBytes() {
         return ownedBytes;
     }
 

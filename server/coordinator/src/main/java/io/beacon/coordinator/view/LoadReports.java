@@ -7,12 +7,17 @@ import io.beacon.coordinator.loss.JournalLosses;
 import io.beacon.coordinator.policy.OverloadDetector;
 import io.beacon.coordinator.policy.SurgeDetector;
 import io.beacon.coordinator.takeover.PartitionLosses;
+import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.CompleteLoadRequestEncoder;
 import io.beacon.protocol.codec.DisconnectedGatewaysDecoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.runtime.RunClock;
+import java.util.List;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies PartitionLoad messages to the view, and derives load samples from their cumulative counters. */
 public final class LoadReports {
@@ -46,6 +51,16 @@ public final class LoadReports {
 
     /** Returns whether a role or an epoch has changed, a pair has become hot, or a saturation has begun. */
     boolean applyReport(PartitionView partition, PartitionLoadDecoder report) {
+        boolean complete = report.complete() == BooleanType.TRUE;
+        if (complete) {
+            partition.requestConnectionNumber = 0;
+            partition.ignoredRowCatalogVersion = Long.MAX_VALUE;
+        } else if (partition.reportConnectionNumber != partition.connectionNumber) {
+            requestCompleteReport(partition);
+            return false;
+        } else if (partition.ignoredRowCatalogVersion < view.getCatalog().version()) {
+            requestCompleteReport(partition);
+        }
         long nowNanos = clock.getNanos();
         boolean first = partition.reportCount++ == 0;
         boolean restarted = first || partition.incarnation != report.incarnation();
@@ -63,28 +78,37 @@ public final class LoadReports {
 
         boolean changed = false;
         for (PartitionLoadDecoder.PairsDecoder row : report.pairs()) {
-            joinedRunningCluster |= first;
             PairView pair = view.findPair(row.pairId());
-            if (pair != null) {
-                PairCopy copy = getCopy(pair, partition);
-                boolean copyChanged = applyRow(copy, row, nowNanos);
-                if (copyChanged || copy.commitStallNanos >= CommitStalls.MIN_STALL_NANOS) {
-                    view.pendingPairs.addPair(pair);
-                }
-                changed |= copyChanged;
-                pair.detectTakeover(clock);
-                losses.recordReportedEntry(copy, row.entrySequence(), row.entryTimestampNanos());
+            if (row.role() == PairRole.NULL_VAL) {
+                changed |= removeCopy(pair == null ? null : pair.findCopy(partition));
+                continue;
             }
+            joinedRunningCluster |= first;
+            if (pair == null) {
+                partition.ignoredRowCatalogVersion = Math.min(
+                        partition.ignoredRowCatalogVersion, view.getCatalog().version());
+                continue;
+            }
+            PairCopy copy = getCopy(pair, partition);
+            boolean statusChanged =
+                    copy.tradingStatus != row.tradingStatus() || copy.statusRevision != row.statusRevision();
+            boolean copyChanged = applyRow(copy, row, nowNanos);
+            if (copyChanged || copy.commitStallNanos >= CommitStalls.MIN_STALL_NANOS) {
+                view.pendingPairs.addPair(pair);
+            }
+            if ((copyChanged || statusChanged) && copy.role == PairRole.OWNER) {
+                view.changedStatusPairs.add(pair);
+            }
+            changed |= copyChanged;
+            view.maxAccessRevision = Math.max(view.maxAccessRevision, copy.accessRevision);
+            pair.detectTakeover(clock);
+            losses.recordReportedEntry(copy, row.entrySequence(), row.entryTimestampNanos());
         }
-        for (int index = partition.copies.size() - 1; index >= 0; index--) {
-            PairCopy copy = partition.copies.get(index);
-            if (copy.reportCount != partition.reportCount) {
-                partition.copies.remove(index);
-                partition.index.removeCopy(copy);
-                partition.index.active.remove(copy);
-                copy.pair.copies.remove(copy);
-                view.pendingPairs.addPair(copy.pair);
-                changed = true;
+        partition.journalSilenceNanosByGroup.clear();
+        report.journalGroups().forEach(group -> partition.journalSilenceNanosByGroup.addLong(group.silenceNanos()));
+        if (complete) {
+            for (PairCopy copy : List.copyOf(partition.copies)) {
+                changed |= copy.reportCount != partition.reportCount && removeCopy(copy);
             }
         }
         updateBudget(partition, ownerAvailableBytes);
@@ -97,6 +121,28 @@ public final class LoadReports {
             startSample(partition, monotonicNanos, busyNanos);
         }
         return changed;
+    }
+
+    private void requestCompleteReport(PartitionView partition) {
+        if (partition.connection != null && partition.requestConnectionNumber != partition.connectionNumber) {
+            partition.requestConnectionNumber = partition.connectionNumber;
+            MessageBuffer message = new MessageBuffer();
+            message.beginMessage(new CompleteLoadRequestEncoder());
+            partition.connection.send(message.getBuffer(), message.getLength());
+        }
+    }
+
+    /** Returns false if copy is null. */
+    private boolean removeCopy(@Nullable PairCopy copy) {
+        if (copy == null) {
+            return false;
+        }
+        copy.partition.copies.remove(copy);
+        copy.partition.index.removeCopy(copy);
+        copy.partition.index.active.remove(copy);
+        copy.pair.copies.remove(copy);
+        view.pendingPairs.addPair(copy.pair);
+        return true;
     }
 
     void applyDisconnectedGateways(PartitionView partition, DirectBuffer buffer, int offset, int length) {

@@ -86,6 +86,11 @@ public final class PairCopy {
         return role == PairRole.OWNER && this == pair.lastOwner;
     }
 
+    /** Returns how long the owner's oldest uncommitted entry, or its partition's probe, has waited for the journal. */
+    public long getJournalWaitNanos() {
+        return Math.max(commitStallNanos, partition.getJournalSilenceNanos(pair.definition.journalGroup()));
+    }
+
     public boolean isStandby() {
         return role == PairRole.STANDBY || role == PairRole.LOADING;
     }

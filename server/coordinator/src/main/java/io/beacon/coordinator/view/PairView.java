@@ -84,8 +84,15 @@ public final class PairView {
     public void clearLastSize() {
         storedSize = PairSizes.PairSize.UNKNOWN;
         if (lastOwner != null) {
+            boolean indexed = copies.contains(lastOwner);
+            if (indexed) {
+                lastOwner.partition.index.removeCopy(lastOwner);
+            }
             lastOwner.sizeBytes = 0;
             lastOwner.requiredBytes = 0;
+            if (indexed) {
+                lastOwner.partition.index.addCopy(lastOwner);
+            }
         }
     }
 

@@ -12,17 +12,18 @@ import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import org.agrona.collections.LongArrayList;
 
 /** A partition's latest report. */
 public final class PartitionView extends NodeView {
     private static final long MIN_SUSPICION_NANOS = SECONDS.toNanos(10);
     private static final long MAX_SUSPICION_NANOS = SECONDS.toNanos(640);
 
-    public final List<PairCopy> copies = new ArrayList<>();
+    public final Set<PairCopy> copies = new LinkedHashSet<>();
     public final CopyIndex index = new CopyIndex();
     public final OverloadDetector overload;
     public final PeerLiveness pingResponses;
@@ -34,6 +35,14 @@ public final class PartitionView extends NodeView {
     long reportCount;
     /** The connection that delivered the latest report. */
     public long reportConnectionNumber;
+
+    /** The connection on which a CompleteLoadRequest is unanswered, or 0. */
+    long requestConnectionNumber;
+
+    /** The version of the view's catalog when it lacked the pair of a row, or Long.MAX_VALUE. */
+    long ignoredRowCatalogVersion = Long.MAX_VALUE;
+
+    final LongArrayList journalSilenceNanosByGroup = new LongArrayList();
 
     public long readyNanos;
     public long queueDelayNanos;
@@ -106,6 +115,11 @@ public final class PartitionView extends NodeView {
 
     public boolean hearsGateway() {
         return peers.getStatus(Role.GATEWAY, PeerStatuses.ANY_GATEWAY_INDEX) == PeerStatus.RESPONSIVE;
+    }
+
+    /** Returns how long its probe had waited for the group's quorum at its last report. */
+    public long getJournalSilenceNanos(int group) {
+        return group < journalSilenceNanosByGroup.size() ? journalSilenceNanosByGroup.getLong(group) : 0;
     }
 
     public boolean reachesJournal(int group) {

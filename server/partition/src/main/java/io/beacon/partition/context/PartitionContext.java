@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -170,6 +171,10 @@ public final class PartitionContext {
 
     public void sendMessage(Connection connection, DirectBuffer payload, int offset, int length) {
         connection.send(message.getBuffer(), message.getLength(), payload, offset, length);
+    }
+
+    public void forEachCoordinator(Consumer<Connection> action) {
+        coordinators.forEachConnection(action);
     }
 
     public void broadcastToCoordinators() {

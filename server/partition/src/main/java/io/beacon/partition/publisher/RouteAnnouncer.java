@@ -35,6 +35,7 @@ public final class RouteAnnouncer {
     private @Nullable AccessLists accessLists;
     private Catalog catalog = Catalog.EMPTY;
     private @Nullable CatalogFrames catalogFrames;
+    private int roundRouteCount;
 
     public RouteAnnouncer(int gatewayLossMillis) {
         this.gatewayLossMillis = gatewayLossMillis;
@@ -110,9 +111,25 @@ public final class RouteAnnouncer {
         }
         routes.put(pairId, new KnownRoute(partitionId, epoch));
         for (int index = 0; index < consumers.size(); index++) {
-            Connection connection = consumers.get(index).connection();
-            sendRoute(connection, pairId);
-            connection.flush(); // Commands wait for this message, so it ignores the write budget.
+            sendRoute(consumers.get(index).connection(), pairId);
+        }
+        if (++roundRouteCount == 1) {
+            flushConsumers();
+        }
+    }
+
+    /** Writes the routes after the round's first one together. */
+    public void finishRound() {
+        if (roundRouteCount > 1) {
+            flushConsumers();
+        }
+        roundRouteCount = 0;
+    }
+
+    /** Commands wait for a route, so it ignores the write budget. */
+    private void flushConsumers() {
+        for (int index = 0; index < consumers.size(); index++) {
+            consumers.get(index).connection().flush();
         }
     }
 
