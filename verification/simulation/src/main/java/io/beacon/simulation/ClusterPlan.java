@@ -5,6 +5,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.YamlFiles;
+import io.beacon.cluster.Zones;
 import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.feed.FeedSettings;
@@ -16,6 +17,7 @@ import io.beacon.snapshot.CheckpointSettings;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The members, pairs and settings of one simulated cluster. Every member has its own host, named like the member. */
 record ClusterPlan(
@@ -29,6 +31,7 @@ record ClusterPlan(
         CoordinatorSettings coordinator) {
 
     static final int PORT = 7000;
+    private static final int ZONE_COUNT = 3;
 
     static ClusterPlan createRandom(Choices choices) {
         return new ClusterPlan(
@@ -99,7 +102,18 @@ record ClusterPlan(
                     choices.pickInt(8, 1_000_000, 1_000_000),
                     choices.pickInt(30, 1_000_000, 1_000_000)));
         }
-        return new Catalog(0, members, pairs, choices.drawInt(1, feedCount), List.of(), List.of());
+        Catalog catalog = new Catalog(0, members, pairs, choices.drawInt(1, feedCount), List.of(), List.of());
+        return choices.drawPercent(20)
+                ? spreadOverZones(catalog, choices.drawInt(3, 4), choices.drawInt(0, 1))
+                : catalog;
+    }
+
+    /** Returns catalog with three zones, each of which has a coordinator, a feed and a gateway. It keeps the journal groups. */
+    static Catalog spreadOverZones(Catalog catalog, int partitionCount, int spareCount) {
+        List<Member> members = new ArrayList<>(catalog.getMembers(Role.JOURNAL));
+        List.of(Role.COORDINATOR, Role.FEED, Role.GATEWAY).forEach(role -> addMembers(members, role, ZONE_COUNT, 0));
+        addMembers(members, Role.PARTITION, partitionCount, spareCount);
+        return catalog.withMembers(members).withFeeds(2, Map.of()).withZones(Zones.createModulo(ZONE_COUNT));
     }
 
     private static void addMembers(List<Member> members, Role role, int regularCount, int spareCount) {

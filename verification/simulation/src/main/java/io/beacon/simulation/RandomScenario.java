@@ -66,6 +66,7 @@ final class RandomScenario {
         faultKinds.createFaults().stream()
                 .filter(fault -> choices.drawPercent(faultSharePercent))
                 .forEach(faults::add);
+        addZoneFaults();
         requestKinds.createRequests().stream()
                 .filter(request -> choices.drawPercent(50))
                 .forEach(requests::add);
@@ -104,6 +105,23 @@ final class RandomScenario {
             simulation.waitUntilReady();
             migrateUntilThrottled();
         }
+    }
+
+    /** Zones fail at random times, and just after a migration enters a phase. */
+    private void addZoneFaults() {
+        List<Action> zoneFaults = new ZoneFaults(simulation)
+                .createRandomFaults().stream()
+                        .filter(fault -> choices.drawPercent(30))
+                        .toList();
+        faults.addAll(zoneFaults);
+        cluster.addMigrationObserver((pairId, phase, sourcePartitionId, targetPartitionId) -> {
+            if (!zoneFaults.isEmpty() && choices.drawPercent(5)) {
+                injector.scheduleAction(choices.random().nextLong(300 * MICROSECOND), () -> {
+                    simulation.coverage.countEvent("zone fault in phase " + phase);
+                    choices.pickElement(zoneFaults).body().run();
+                });
+            }
+        });
     }
 
     private void runPeriodically(long meanIntervalNanos, Runnable action) {

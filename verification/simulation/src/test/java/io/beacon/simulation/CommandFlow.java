@@ -35,6 +35,7 @@ final class CommandFlow {
     final Trader trader;
 
     private final ScriptedRun run;
+    private boolean stopped;
     private final List<Long> sendTimesNanos = new ArrayList<>();
 
     /** Results arrive in submission order, so the indexes are those of sendTimesNanos. */
@@ -55,11 +56,15 @@ final class CommandFlow {
     }
 
     void sendPeriodically(Trader.Command command, int commandCount, long intervalNanos) {
-        for (int count = 0; count < commandCount && trader.canSend(); count++) {
+        for (int count = 0; count < commandCount && !stopped && trader.canSend(); count++) {
             sendTimesNanos.add(run.world.getMonotonicNanos());
             trader.sendCommand(command);
         }
         run.world.schedule(intervalNanos, () -> sendPeriodically(command, commandCount, intervalNanos));
+    }
+
+    void stopSending() {
+        stopped = true;
     }
 
     /** Covers the commands that were outstanding between startNanos and endNanos. An unresolved one counts until now. */

@@ -40,6 +40,7 @@ class SimulationTest {
                         "migration onto a standby",
                         "migration aborted: HANDOFF_UNCONFIRMED",
                         "checkpoint download",
+                        "zone fault in phase CUTOVER",
                         "feed read for a resuming session",
                         "feed read for a lagging gateway",
                         "fault: owner paused for a minute",
