@@ -133,6 +133,7 @@ final class IncomingOrder {
 
     /** Returns the part of quantity that the budget pays for at price, and deducts its cost. */
     private long spendBudgetOutOfLine(long price, long quantity) {
+        quoteBudget = findBudget(quoteBudget);
         long paidQuantity = Math.min(quantity, controls.roundDownQuantity(quoteBudget / price));
         quoteBudget -= price * paidQuantity;
         return paidQuantity;

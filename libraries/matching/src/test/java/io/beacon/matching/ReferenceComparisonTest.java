@@ -67,6 +67,36 @@ class ReferenceComparisonTest {
         compareJournal(random);
     }
 
+    @Property(tries = 300, shrinking = ShrinkingMode.OFF)
+    void shouldMatchReferenceWithFunds(@ForAll long seed) throws SnapshotException {
+        SplittableRandom random = new SplittableRandom(seed);
+        Profile profile = Profile.createRandom(random);
+        journal = new EntryGenerator(random, profile).createEntries(4_000);
+        FundsJournals.addFundsEntries(journal, random, profile);
+        compareJournal(random);
+    }
+
+    /** Orders, recalls and queries need funds that pending cancellations reserve. */
+    @Property(tries = 20, shrinking = ShrinkingMode.OFF)
+    void shouldMatchReferenceWithFundsOnLargeAccounts(@ForAll long seed) throws SnapshotException {
+        SplittableRandom random = new SplittableRandom(seed);
+        Profile profile = new Profile(6, random.nextInt(2, 4), 20_000, 1L << random.nextInt(12), 8_000);
+        journal = new EntryGenerator(random, profile).createEntriesWithRefills(51_000, 15_000, 2_000);
+        FundsJournals.addFundsEntries(journal, random, profile);
+        compareJournal(random);
+    }
+
+    @Example
+    void shouldGenerateEveryFundsReason() throws SnapshotException {
+        for (int seed = 1; seed <= 20; seed++) {
+            shouldMatchReferenceWithFunds(seed);
+        }
+
+        Set<OutcomeReason> expectedReasons = EnumSet.range(OutcomeReason.INSUFFICIENT_FUNDS, OutcomeReason.PAIR_OPEN);
+        expectedReasons.remove(OutcomeReason.TRANSFER_EXPIRED); // It needs a longer journal; see FundsTest.
+        assertThat(observedReasons).containsAll(expectedReasons);
+    }
+
     @Example
     void shouldGenerateEveryOutcomeTypeAndReason() throws SnapshotException {
         compareWithReference(new SplittableRandom(1), new Profile(12, 4, 32, 5, 50_000), 50_000);

@@ -7,9 +7,11 @@ import io.beacon.matching.PairState;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.FundsRulesEntryEncoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
@@ -25,11 +27,12 @@ import org.agrona.concurrent.UnsafeBuffer;
  * A journal generated in advance: a configuration, the orders that fill the book, then commands that keep its size
  * constant. They are 45% resting orders, 40% cancels, 10% price changes and 5% immediate-or-cancel orders. Each cancel
  * and price change names a uniformly random resting order. Takers have their own account, because exchange-core does
- * not prevent self-trades.
+ * not prevent self-trades. With the system property funds, the pair has the funds check and fees, and every account gets a grant.
  */
 public final class CommandStream {
     static final int PAIR_ID = 1;
 
+    private final int fundsEntryCount;
     private final BookShape shape;
     private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
     private final UnsafeBuffer entries;
@@ -45,6 +48,7 @@ public final class CommandStream {
 
     public CommandStream(BookShape shape, int commandCount) {
         this.shape = shape;
+        fundsEntryCount = Boolean.getBoolean("funds") ? shape.accountCount + 2 : 0;
         int entryCount = getSetupEntryCount() + commandCount;
         entries = new UnsafeBuffer(ByteBuffer.allocateDirect(Math.multiplyExact(entryCount, ENTRY_LENGTH)));
         restingIds = new int[entryCount];
@@ -55,8 +59,10 @@ public final class CommandStream {
         RecordQueue outcomes = createOutcomeQueue();
         try (PairState state = new PairState(PAIR_ID, new PageAllocator())) {
             for (int sequence = 1; sequence <= entryCount; sequence++) {
-                if (sequence > 1) {
+                if (sequence > getSettingsEntryCount()) {
                     encodeCommand(sequence);
+                } else if (sequence > 1) {
+                    encodeFundsEntry(sequence);
                 }
                 state.applyEntries(entries, getOffset(sequence), 1, Integer.MAX_VALUE, outcomes);
                 readOutcomes(sequence, outcomes);
@@ -79,7 +85,12 @@ public final class CommandStream {
 
     /** Returns the number of entries after which the book has its full size. */
     int getSetupEntryCount() {
-        return 1 + shape.restingOrderCount;
+        return getSettingsEntryCount() + shape.restingOrderCount;
+    }
+
+    /** Returns the number of entries before the first order. exchange-core has no equivalent for them. */
+    int getSettingsEntryCount() {
+        return 1 + fundsEntryCount;
     }
 
     DirectBuffer getEntries() {
@@ -103,6 +114,27 @@ public final class CommandStream {
                 .maxQuantity(Long.MAX_VALUE)
                 .maxAccountOrderCount(Integer.MAX_VALUE)
                 .maxRestingOrderCount(Integer.MAX_VALUE);
+    }
+
+    private void encodeFundsEntry(int sequence) {
+        int accountId = sequence - 2;
+        if (accountId == 0) {
+            new FundsRulesEntryEncoder()
+                    .wrap(entries, getOffset(sequence))
+                    .entryType(EntryType.FUNDS_RULES)
+                    .fundsCheck(BooleanType.TRUE)
+                    .makerFeePpm(1_000)
+                    .takerFeePpm(2_000);
+            return;
+        }
+        long amount = Long.MAX_VALUE / fundsEntryCount;
+        encoder.wrap(entries, getOffset(sequence))
+                .entryType(EntryType.GRANT_FUNDS)
+                .requestSequence(sequence)
+                .clientOrderId(accountId)
+                .relatedId(accountId)
+                .quantity(amount)
+                .price(amount);
     }
 
     private void encodeCommand(int sequence) {

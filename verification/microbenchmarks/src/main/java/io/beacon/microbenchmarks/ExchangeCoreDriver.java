@@ -44,13 +44,13 @@ final class ExchangeCoreDriver implements BookDriver {
     private final IOrderBook book;
     private final EntryDecoder entry = new EntryDecoder();
     private final OrderCommand command = new OrderCommand();
-    /** Entry 1 is the configuration, which has no equivalent. */
-    private int appliedSequence = 1;
+    private int appliedSequence;
 
     private long tradeChecksum;
 
     ExchangeCoreDriver(CommandStream stream) {
         this.stream = stream;
+        appliedSequence = stream.getSettingsEntryCount();
         Map<Integer, Integer> poolSizes = new HashMap<>();
         poolSizes.put(ObjectsPool.DIRECT_ORDER, 1 << 20);
         for (int type : new int[] {

@@ -114,6 +114,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
                 .wrap(entry, 0)
                 .entryType(EntryType.EPOCH_START)
                 .historyBreak(pairId < JournalClient.CATALOG_LOG_ID ? channel.historyBreak : HistoryBreak.NONE)
+                .historyGeneration(pairId < JournalClient.CATALOG_LOG_ID ? channel.historyGeneration : 0)
                 .epoch(promise.epoch())
                 .incarnation(incarnation)
                 .partitionId(promise.partitionId())

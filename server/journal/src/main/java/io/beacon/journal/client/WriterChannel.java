@@ -120,6 +120,8 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     /** What the writers of pairs record in EPOCH_START. */
     HistoryBreak historyBreak = HistoryBreak.NONE;
 
+    long historyGeneration;
+
     public WriterChannel(Environment environment, Supplier<List<Member>> replicas, JournalClientSettings settings) {
         this.environment = environment;
         this.settings = settings;
@@ -373,6 +375,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
                 relay.forwardVector(replicaIndex, grant.incarnationVector());
                 Endpoint endpoint = endpointsByOwnerId.get(grant.ownerId());
                 if (endpoint != null) {
+                    historyGeneration = Math.max(historyGeneration, grant.maxDiskGeneration());
                     if (grant.maxDiskGeneration() > 0 && historyBreak == HistoryBreak.NONE) {
                         historyBreak = HistoryBreak.RESTORE;
                     }

@@ -1,0 +1,137 @@
+package io.beacon.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.beacon.client.Allowance;
+import io.beacon.client.BeaconClient;
+import io.beacon.client.Order;
+import io.beacon.client.Pair;
+import io.beacon.client.Transfer;
+import io.beacon.client.TransferResult;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.Side;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import org.apache.commons.io.FileUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses docs/funds.md with the commands and the Java client. */
+@Timeout(300)
+class FundsIT {
+    private static final String CLUSTER = """
+            {zookeepers: 1, coordinators: 1, feeds: 1, partitions: 1, spares: 1, gateways: 1,
+             pairs: [{symbol: BTC-USD, lot_size: 0.001, funds_check: true, maker_fee_ppm: 1000, taker_fee_ppm: 2000}],
+             settings: {partition: {warm_up_millis: 0}, gateway: {shard_count: 1, max_queue_delay_millis: 30000}}}
+            """;
+
+    @TempDir
+    Path directory;
+
+    private TestCluster cluster;
+
+    @Test
+    void shouldKeepFundsAcrossAMigrationACrashAndARestore() throws IOException {
+        try (TestCluster started = new TestCluster(CLUSTER, directory)) {
+            cluster = started;
+            cluster.start();
+            verifyTradeAndTransfers();
+            verifyNewPair();
+            verifyRestore();
+            assertThat(runCommand("replay BTC-USD", 0)).contains("PASSED");
+        }
+    }
+
+    private void verifyTradeAndTransfers() {
+        try (BeaconClient buyer = connectClient("1");
+                BeaconClient seller = connectClient("2");
+                BeaconClient issuer = connectClient("100 --transfer")) {
+            Pair pair = buyer.getPair("BTC-USD");
+            Order buy = Order.createLimitOrder(1, Side.BUY, 5_000_000, 1_000);
+            assertThat(buyer.placeOrder(pair, buy).join().reason()).isEqualTo(OutcomeReason.INSUFFICIENT_FUNDS);
+            assertThatThrownBy(buyer.grantFunds(pair, new Transfer(1, 1, 0, 1))::join)
+                    .hasMessageContaining("NOT_PERMITTED");
+            assertThatThrownBy(buyer.queryFunds(pair, 2)::join).hasMessageContaining("NOT_PERMITTED");
+            assertThatThrownBy(issuer.placeOrder(pair, buy)::join).hasMessageContaining("NOT_PERMITTED");
+
+            runCommand("funds grant BTC-USD --account 1 --transfer-number 1 --quote 60000", 0);
+            Transfer grant = new Transfer(1, 2, 3_000, 0);
+            assertThat(issuer.grantFunds(pair, grant).join()).isEqualTo(new TransferResult(3_000, 0, false));
+            seller.placeOrder(pair, Order.createLimitOrder(1, Side.SELL, 5_000_000, 2_000))
+                    .join();
+            runCommand("pair migrate BTC-USD", 0);
+            buyer.placeMarketBuy(
+                            pair,
+                            Order.createMarketOrder(2, Side.BUY, 9_000),
+                            pair.convertToQuoteUnits(new BigDecimal("50020")))
+                    .join();
+            cluster.processes.killMember(cluster.getMembers(Role.PARTITION).get(1));
+
+            assertThat(issuer.grantFunds(pair, grant).join()).isEqualTo(new TransferResult(3_000, 0, true));
+            assertThat(buyer.queryFunds(pair).join()).isEqualTo(new Allowance(1, 998, 0, 1_000_000_000, 0, 0, 0));
+        }
+        assertThat(runCommand("funds grant BTC-USD --account 1 --transfer-number 1 --quote 60000.00", 0))
+                .contains("had already");
+        assertThat(runCommand("funds grant BTC-USD --account 1 --transfer-number 1 --quote 1", 3))
+                .contains("other contents");
+        assertThat(runCommand("funds grant BTC-USD --account 1 --transfer-number 3 --quote 1", 3))
+                .contains("is 2");
+        assertThat(runCommand("funds grant BTC-USD --account 1 --transfer-number 2 --base 0.0001", 2))
+                .contains("multiple of 0.001");
+        assertThat(runCommand("funds show BTC-USD", 0).replaceAll(" +", " "))
+                .contains("0 0.002 0 50.00000 0", "1 0.998 0 10000.00000 0", "2 1.000 1.000 49950.00000 0");
+    }
+
+    private void verifyNewPair() {
+        runCommand("pair add ETH-USD --status halted --funds-check --min-notional-units 100", 0);
+        try (BeaconClient trader = connectClient("3")) {
+            Pair pair = trader.getPair("ETH-USD");
+            Order order = Order.createLimitOrder(1, Side.BUY, 10, 10);
+            assertThat(trader.placeOrder(pair, order).join().reason()).isEqualTo(OutcomeReason.PAIR_HALTED);
+            runCommand("pair resume ETH-USD", 0);
+            assertThat(trader.placeOrder(pair, order).join().reason()).isEqualTo(OutcomeReason.INSUFFICIENT_FUNDS);
+            assertThat(trader.placeOrder(pair, Order.createLimitOrder(1, Side.BUY, 9, 11))
+                            .join()
+                            .reason())
+                    .isEqualTo(OutcomeReason.MIN_NOTIONAL);
+        }
+        assertThat(runCommand("pair set ETH-USD --funds-check false", 3)).contains("cannot be turned off");
+    }
+
+    private void verifyRestore() throws IOException {
+        String recall = "funds recall BTC-USD --account 2 --transfer-number 2 --base 5";
+        runCommand("journal backup " + directory.resolve("backup"), 0);
+        assertThat(runCommand(recall, 0)).contains("returned 1.000 base");
+        cluster.processes.stop();
+        for (Member member : cluster.file.getCatalog().members()) {
+            FileUtils.deleteDirectory(cluster.file.getDataDirectory(member).toFile());
+        }
+        runCommand("journal restore " + directory.resolve("backup"), 0);
+        cluster.confirmRestore();
+
+        assertThat(runCommand(recall, 3)).contains("funds_not_reconciled");
+        String summary = runCommand("funds show BTC-USD", 0).strip();
+        String reconcile = summary.substring(summary.indexOf("funds reconcile"));
+        assertThat(runCommand(reconcile, 3)).contains("pair halt");
+        runCommand("pair halt BTC-USD", 0);
+        runCommand(reconcile, 0);
+        runCommand("pair migrate BTC-USD", 0);
+        assertThat(runCommand(recall, 0)).contains("transfer 2 returned 1.000 base");
+    }
+
+    private BeaconClient connectClient(String keyArguments) {
+        String apiKey = runCommand("key create " + keyArguments, 0).strip();
+        return BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), apiKey, report -> {});
+    }
+
+    private String runCommand(String command, int expectedExitCode) {
+        TestCommands.CommandResult result = TestCommands.runCommand(cluster.file, command.split(" ", -1));
+        assertThat(result.exitCode()).as("%s: %s", command, result).isEqualTo(expectedExitCode);
+        return result.output();
+    }
+}
