@@ -49,6 +49,15 @@ final class CommitEvidence {
         return false;
     }
 
+    /** Returns whether {@link #checkPair} may be false for some pair. */
+    boolean hasStall(long nowNanos) {
+        long stallNanos = 0;
+        for (int group = 0; group < stallNanosByGroup.size(); group++) {
+            stallNanos = Math.max(stallNanos, stallNanosByGroup.getLong(group));
+        }
+        return !stallNanosByPairId.isEmpty() || nowNanos - responseNanos + stallNanos >= TIMEOUT_NANOS;
+    }
+
     void recordStatus(CommitStatusDecoder status, long nowNanos) {
         responseNanos = nowNanos;
         stallNanosByGroup.clear();

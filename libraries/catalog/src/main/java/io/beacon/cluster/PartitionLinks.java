@@ -231,6 +231,14 @@ public final class PartitionLinks {
         linksByPartitionId.values().forEach(partition -> partition.commitEvidence.requestPeriodically(nowNanos));
     }
 
+    /** Returns whether {@link PairSubscription#checkCommitEvidence} may be false on a connected partition. */
+    public boolean hasCommitStall() {
+        long nowNanos = environment.getMonotonicNanos();
+        return linksByPartitionId.values().stream()
+                .anyMatch(partition ->
+                        partition.link.getConnection() != null && partition.commitEvidence.hasStall(nowNanos));
+    }
+
     /** Requires a link to partitionId. */
     CommitEvidence getCommitEvidence(int partitionId) {
         return Objects.requireNonNull(linksByPartitionId.get(partitionId)).commitEvidence;

@@ -194,7 +194,7 @@ public final class GatewayShard {
 
         @Override
         public MessageBuffer drainTraffic() {
-            return resources.traffic().drainTraffic(router.getTradingChannels());
+            return resources.traffic().drainTraffic(router.listOutstandingChannels());
         }
     }
 }

@@ -29,7 +29,7 @@ final class OwnerContact {
     boolean missingOutcomes;
 
     private long lastCursor;
-    private long idleTickCount;
+    private long lastOutcomeNanos;
 
     OwnerContact(PartitionLinks links, PairSubscription subscription, RunClock clock, long nowNanos) {
         this.links = links;
@@ -55,11 +55,25 @@ final class OwnerContact {
         return subscription.isOwnerConnected();
     }
 
-    /** Counts one tick, and returns the successive ticks without a new outcome. */
-    long advanceIdleTicks() {
-        idleTickCount = subscription.getCursor() == lastCursor ? idleTickCount + 1 : 0;
-        lastCursor = subscription.getCursor();
-        return idleTickCount;
+    void recordBatch(long nowNanos) {
+        if (subscription.getCursor() != lastCursor) {
+            lastCursor = subscription.getCursor();
+            lastOutcomeNanos = nowNanos;
+        }
+    }
+
+    /** Returns the time since the cursor last advanced. */
+    long getIdleNanos(long nowNanos) {
+        return nowNanos - lastOutcomeNanos;
+    }
+
+    boolean isHealthy() {
+        return isActive() && !lost && !connection.isWaiting() && detachedTickCount == 0 && localFaultTickCount == 0;
+    }
+
+    /** A healthy channel gets no {@link #onTick}. Call this when it needs them again, with the time of the last tick. */
+    void resumeTicks(long lastTickNanos) {
+        lastSubscribedNanos = Math.max(lastSubscribedNanos, lastTickNanos);
     }
 
     /** Returns whether the pair has no subscription, and none is pending or catching up. */

@@ -56,6 +56,11 @@ final class PairChannel implements PairSubscription.Listener {
     final PairTraffic traffic = new PairTraffic();
     final OwnerContact ownerContact;
 
+    /** Consecutive within the shard. */
+    final int index;
+
+    final int journalGroup;
+
     /** Whether the router's list of channels to flush contains this channel. */
     boolean flushScheduled;
 
@@ -66,6 +71,8 @@ final class PairChannel implements PairSubscription.Listener {
         this.router = router;
         this.resources = resources;
         this.pairId = pairId;
+        this.journalGroup = journalGroup;
+        index = router.allocateChannelIndex();
         subscription = partitionLinks.subscribe(pairId, Records.NEWEST_CURSOR, this);
         gapRecovery = new GapRecovery(resources, subscription);
         queue = new AdmissionQueue(subscription, journalGroup, resources, this::forwardEntry);
@@ -106,6 +113,7 @@ final class PairChannel implements PairSubscription.Listener {
 
     void setBlocked(boolean blocked) {
         queue.blocked = blocked;
+        router.watchChannel(this);
         router.scheduleFlush(this);
     }
 
@@ -149,6 +157,16 @@ final class PairChannel implements PairSubscription.Listener {
         return oldest == null ? 0 : resources.clock().getNanos() - oldest.arrivalNanos;
     }
 
+    /** Returns whether an entry has no outcome, or the owner has not been told about a command. */
+    boolean hasOutstandingCommands() {
+        return !window.isEmpty() || offeredCount > 0;
+    }
+
+    /** Returns whether the owner serves this channel, and no timeout runs. */
+    boolean isHealthy() {
+        return !isBlocked() && !cutOff && ownerContact.isHealthy();
+    }
+
     boolean hasWaitingSessions() {
         return queue.hasWaitingSessions();
     }
@@ -165,6 +183,7 @@ final class PairChannel implements PairSubscription.Listener {
     boolean tryAdmitOrder(SessionPair sessionPair) {
         boolean admitted = queue.tryAdmitOrder(sessionPair);
         offeredCount += admitted ? 0 : 1;
+        router.addOutstandingChannel(this);
         return admitted;
     }
 
@@ -172,6 +191,7 @@ final class PairChannel implements PairSubscription.Listener {
     void submitEntry(SessionPair sessionPair, Slot slot, boolean refusable) {
         slot.refusable = refusable;
         offeredCount++;
+        router.addOutstandingChannel(this);
         if (!queue.addEntry(sessionPair, slot)) {
             router.scheduleExpiry(this);
         }
@@ -228,6 +248,11 @@ final class PairChannel implements PairSubscription.Listener {
         router.scheduleFlush(this);
     }
 
+    @Override
+    public void onInactive() {
+        router.watchChannel(this);
+    }
+
     /** The sessions' fences and acknowledged commands may be lost, so they log in again, and nothing is resent. */
     @Override
     public void onCursorLost() {
@@ -271,6 +296,7 @@ final class PairChannel implements PairSubscription.Listener {
         if (subscription.isActive()) {
             gapRecovery.endRecovery();
         }
+        ownerContact.recordBatch(resources.clock().getNanos());
         receivedOutcomes.wrap(buffer);
         for (int index = 0; index < outcomeCount; index++) {
             outcome.wrap(buffer, offset + index * OUTCOME_LENGTH);
@@ -298,6 +324,7 @@ final class PairChannel implements PairSubscription.Listener {
         resources.environment().recordLatency(LatencyStage.GATEWAY_QUEUE, slot.forwardNanos - slot.arrivalNanos, 1);
         slot.getSessionPair().forwarded = true;
         window.addLast(slot);
+        router.addOutstandingChannel(this);
         if (firstUnsent == null) {
             firstUnsent = slot;
         }

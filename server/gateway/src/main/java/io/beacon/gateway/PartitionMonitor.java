@@ -137,7 +137,7 @@ final class PartitionMonitor {
         waitingChannels.clear();
         peers.forEach(peer -> peer.resultDelayNanos = 0);
         recordResultDelay(router.getRegistryChannel());
-        router.getTradingChannels().forEach(this::recordResultDelay);
+        router.listOutstandingChannels().forEach(this::recordResultDelay);
         boolean changed = !peers.isEmpty() && updateStatuses();
         reportWaitingPairs(changed);
         if (changed) {

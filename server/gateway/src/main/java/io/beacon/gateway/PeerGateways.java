@@ -19,7 +19,9 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.Link;
 import io.beacon.runtime.network.TransportTimeouts;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -95,9 +97,19 @@ final class PeerGateways {
         tickCount++;
         missingLinkTickCount = router.getPartitionLinks().isEveryPartitionConnected() ? 0 : missingLinkTickCount + 1;
         boolean needsAnswers = checkChannel(router.getRegistryChannel());
-        for (PairChannel channel : router.getTradingChannels()) {
-            needsAnswers |= checkChannel(channel);
+        router.listOutstandingChannels().forEach(router::watchChannel);
+        boolean linkMissing = missingLinkTickCount >= TIMEOUT_TICK_COUNT;
+        if (linkMissing || router.getPartitionLinks().hasCommitStall()) {
+            needsAnswers = true;
+            if (isInMinority()) {
+                router.watchAllChannels();
+            }
         }
+        List<PairChannel> channels = router.getWatchedChannels().getChannels();
+        for (int index = 0; index < channels.size(); index++) {
+            needsAnswers |= checkChannel(channels.get(index));
+        }
+        router.getWatchedChannels().retainChannels(channel -> !channel.isHealthy() || hasNewerOwner(channel));
         checkLogins();
         checkIdleSessions();
         if (!needsAnswers) {
@@ -119,7 +131,7 @@ final class PeerGateways {
         boolean detached = contact.detachedTickCount >= TIMEOUT_TICK_COUNT;
         boolean linkMissing = missingLinkTickCount >= TIMEOUT_TICK_COUNT;
         // An idle pair looks like one that a partition without a link has taken over.
-        boolean mayHaveMoved = contact.advanceIdleTicks() >= TIMEOUT_TICK_COUNT && linkMissing;
+        boolean mayHaveMoved = linkMissing && contact.getIdleNanos(environment.getMonotonicNanos()) >= TIMEOUT_NANOS;
         boolean overdue = detached
                 || (contact.isActive()
                         && (mayHaveMoved || channel.getWaitingNanos() >= TIMEOUT_NANOS || !channel.canCommit()));
@@ -135,7 +147,8 @@ final class PeerGateways {
 
     private void checkIdleSessions() {
         if (tickCount >= nextIdleCheckTickCount
-                && router.getTradingChannels().stream().anyMatch(channel -> channel.ownerContact.missingOutcomes)) {
+                && router.getWatchedChannels().getChannels().stream()
+                        .anyMatch(channel -> channel.ownerContact.missingOutcomes)) {
             nextIdleCheckTickCount = tickCount + TIMEOUT_TICK_COUNT;
             peers.forEach(Peer::updateReachablePairs);
             sessionTable.copySessions().forEach(this::checkIdleSession);
@@ -175,7 +188,11 @@ final class PeerGateways {
 
     /** An owner with a journal quorum shows that this side of a possible split can trade, whether or not the peers run. */
     private void probeOwners() {
+        Set<List<Integer>> probedPaths = new HashSet<>();
         for (PairChannel channel : listActiveChannels()) {
+            if (!probedPaths.add(List.of(channel.getOwnerPartitionId(), channel.journalGroup))) {
+                continue;
+            }
             OwnerConfirmations owner = router.getPartitionLinks().getConfirmations(channel.getPairId());
             long requestId = owner.requestConfirmation();
             owner.awaitResponse(() -> {
@@ -188,6 +205,10 @@ final class PeerGateways {
 
     private boolean isActiveOnPeer(int pairId, long excludedEpoch) {
         return peers.stream().anyMatch(peer -> peer.isResponding() && peer.epochsByPairId.get(pairId) > excludedEpoch);
+    }
+
+    private boolean hasNewerOwner(PairChannel channel) {
+        return !peers.isEmpty() && isActiveOnPeer(channel.getPairId(), channel.ownerContact.getEpoch());
     }
 
     private List<PairChannel> listActiveChannels() {
@@ -269,7 +290,15 @@ final class PeerGateways {
                 epochsByPairId.clear();
                 Messages.wrapMessage(new ActivePairsDecoder(), buffer, offset)
                         .pairs()
-                        .forEach(pair -> epochsByPairId.put(pair.pairId(), pair.epoch()));
+                        .forEach(pair -> recordEpoch(pair.pairId(), pair.epoch()));
+            }
+        }
+
+        private void recordEpoch(int pairId, long epoch) {
+            epochsByPairId.put(pairId, epoch);
+            PairChannel channel = router.findTradingChannel(pairId);
+            if (channel != null && epoch > channel.ownerContact.getEpoch()) {
+                router.watchChannel(channel);
             }
         }
     }

@@ -8,6 +8,7 @@ import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.Records;
 import io.beacon.runtime.Connector;
 import io.beacon.runtime.RunClock;
+import io.beacon.runtime.network.TransportTimeouts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,13 +32,21 @@ final class Router {
     private final Int2ObjectHashMap<PairChannel> tradingChannelsByPairId = new Int2ObjectHashMap<>();
     private final ArrayDeque<PairChannel> channelsToFlush = new ArrayDeque<>();
     private final ArrayDeque<PairChannel> channelsToExpire = new ArrayDeque<>();
+    private final ChannelSet outstandingChannels = new ChannelSet();
+
+    /** Contains every channel that is not {@link PairChannel#isHealthy}. */
+    private final ChannelSet watchedChannels = new ChannelSet();
+
     private final ExpandableArrayBuffer batchBuffer = new ExpandableArrayBuffer();
     private Catalog appliedCatalog = Catalog.EMPTY;
     private boolean expiryTimerRunning;
     private boolean expiryDue;
+    private int channelCount;
+    private long lastTickNanos;
 
     Router(ShardResources resources, Connector connector, Catalog catalog) {
         this.resources = resources;
+        lastTickNanos = resources.environment().getMonotonicNanos();
         tickClock =
                 new RunClock(resources.environment(), TimeUnit.MILLISECONDS.toNanos(2L * SessionManager.TICK_MILLIS));
         partitionLinks = new PartitionLinks(resources.environment(), connector, catalog, resources.gatewayId());
@@ -54,6 +63,7 @@ final class Router {
                 PairChannel channel =
                         new PairChannel(this, resources, partitionLinks, pair.pairId(), pair.journalGroup());
                 tradingChannels.add(channel);
+                watchChannel(channel);
                 addedPairGate.addChannel(channel);
                 tradingChannelsByPairId.put(pair.pairId(), channel);
             }
@@ -128,7 +138,7 @@ final class Router {
         if (isCatalogOutdated()) {
             return "waiting for a newer catalog than version=" + appliedCatalog.version();
         }
-        for (PairChannel channel : tradingChannels) {
+        for (PairChannel channel : watchedChannels.getChannels()) {
             if (!channel.hasOwner()) {
                 return "no route to pairId=" + channel.getPairId();
             }
@@ -140,17 +150,52 @@ final class Router {
     }
 
     void reportOfferedCommands() {
-        tradingChannels.forEach(channel -> channel.reportOfferedCommands(batchBuffer));
+        listOutstandingChannels().forEach(channel -> channel.reportOfferedCommands(batchBuffer));
     }
 
     /** Runs at each tick. Returns true if contact with some pair's owner is lost. */
     boolean checkOwnerContacts() {
+        long nowNanos = resources.clock().getNanos();
+        if (nowNanos - lastTickNanos >= TransportTimeouts.SILENCE_TIMEOUT_NANOS) {
+            watchAllChannels(); // Any owner may have closed its connection during this pause.
+        }
+        tickClock.getNanos(); // It must be read in every tick.
         boolean lost = false;
-        for (PairChannel channel : tradingChannels) {
-            channel.ownerContact.onTick(resources.clock().getNanos());
+        for (PairChannel channel : watchedChannels.getChannels()) {
+            channel.ownerContact.onTick(nowNanos);
             lost |= channel.ownerContact.isLost();
         }
+        lastTickNanos = nowNanos;
         return lost;
+    }
+
+    int allocateChannelIndex() {
+        return channelCount++;
+    }
+
+    void watchChannel(PairChannel channel) {
+        if (channel != registryChannel && watchedChannels.addChannel(channel)) {
+            channel.ownerContact.resumeTicks(lastTickNanos);
+        }
+    }
+
+    void watchAllChannels() {
+        tradingChannels.forEach(this::watchChannel);
+    }
+
+    ChannelSet getWatchedChannels() {
+        return watchedChannels;
+    }
+
+    void addOutstandingChannel(PairChannel channel) {
+        if (channel != registryChannel) {
+            outstandingChannels.addChannel(channel);
+        }
+    }
+
+    /** Returns the trading channels that have {@link PairChannel#hasOutstandingCommands}. */
+    List<PairChannel> listOutstandingChannels() {
+        return outstandingChannels.retainChannels(PairChannel::hasOutstandingCommands);
     }
 
     void scheduleFlush(PairChannel channel) {

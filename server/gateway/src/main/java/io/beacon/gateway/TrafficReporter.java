@@ -9,7 +9,6 @@ import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.runtime.metrics.LatencyBuckets;
 import io.beacon.runtime.metrics.Metric;
 import io.beacon.runtime.metrics.MetricSink;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -30,7 +29,7 @@ final class TrafficReporter {
     private final RoundClock clock;
     private final MessageBuffer message = new MessageBuffer();
     private final GatewayTrafficEncoder encoder = new GatewayTrafficEncoder();
-    private final List<PairChannel> activeChannels = new ArrayList<>();
+    private final ChannelSet activeChannels = new ChannelSet();
     private final long[] totalAckCounts = new long[UPPER_BOUNDS_SECONDS.length];
     private final long[] refusalCounts = new long[RefusalReason.values().length];
     private double totalLatencySeconds;
@@ -42,6 +41,7 @@ final class TrafficReporter {
     /** Records a command whose ack or refusal has been passed to the transport, or whose session has ended. */
     void recordResult(Slot command) {
         if (command.state != Slot.State.REFUSED) {
+            activeChannels.addChannel(command.getSessionPair().channel);
             command.getSessionPair().channel.traffic.recordAck(clock.getNanos() - command.arrivalNanos);
             return;
         }
@@ -49,24 +49,26 @@ final class TrafficReporter {
         refusalCounts[reason.ordinal()]++;
         if (command.sessionPair != null
                 && (reason == RefusalReason.OVERLOADED || reason == RefusalReason.PAIR_UNAVAILABLE)) {
+            activeChannels.addChannel(command.getSessionPair().channel);
             command.getSessionPair().channel.traffic.refusedCount++;
         }
     }
 
-    MessageBuffer drainTraffic(List<PairChannel> channels) {
-        activeChannels.clear();
-        for (PairChannel channel : channels) {
-            if (channel.traffic.hasAcks || channel.traffic.refusedCount > 0 || channel.getWaitingNanos() > 0) {
-                activeChannels.add(channel);
+    /** Reports the channels with results since the last call, and those of outstandingChannels that wait for one. */
+    MessageBuffer drainTraffic(List<PairChannel> outstandingChannels) {
+        for (PairChannel channel : outstandingChannels) {
+            if (channel.getWaitingNanos() > 0) {
+                activeChannels.addChannel(channel);
             }
         }
-
-        GatewayTrafficEncoder.PairsEncoder rows = message.beginMessage(encoder).pairsCount(activeChannels.size());
-        for (PairChannel channel : activeChannels) {
+        List<PairChannel> channels = activeChannels.getChannels();
+        GatewayTrafficEncoder.PairsEncoder rows = message.beginMessage(encoder).pairsCount(channels.size());
+        for (PairChannel channel : channels) {
             channel.traffic.waitingNanos = channel.getWaitingNanos();
             addToMetrics(channel.traffic);
             channel.traffic.drainToRow(rows.next().pairId(channel.getPairId()));
         }
+        activeChannels.retainChannels(channel -> false);
         return message;
     }
 
