@@ -30,6 +30,7 @@
     <module>tools/cli</module>
     <module>tools/launcher</module>
     <module>tools/release</module>
+    <module>tools/sink</module>
     <module>verification/history</module>
     <module>verification/microbenchmarks</module>
     <module>verification/reference</module>
@@ -96,6 +97,11 @@
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>
@@ -240,6 +246,11 @@
       <dependency>
         <groupId>io.beacon</groupId>
         <artifactId>beacon-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.beacon</groupId>
+        <artifactId>beacon-sink</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

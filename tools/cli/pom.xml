@@ -19,6 +19,10 @@
       <artifactId>beacon-simulation</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-sink</artifactId>
+    </dependency>
+    <dependency>
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
     </dependency>

@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
             FundsCommand.class,
             AccessCommand.class,
             ExportCommand.class,
+            SinkCommand.class,
             VerifyCommand.class,
             ReplayCommand.class,
             SimulateCommand.class,

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
                 + " published one. Exits with 1 if one differs or is unavailable.")
 final class ReplayCommand implements Callable<Integer> {
     /** The command signs its own privileged key with the cluster secret. */
-    private static final ApiKeys.Identity REPLAY_IDENTITY = new ApiKeys.Identity(999_999_999, 999_999_999, true);
+    static final ApiKeys.Identity REPLAY_IDENTITY = new ApiKeys.Identity(999_999_999, 999_999_999, true);
 
     @Parameters(paramLabel = "PAIR", description = "The pair's symbol or identifier.")
     String pairName = "";

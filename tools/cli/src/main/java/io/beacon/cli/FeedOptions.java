@@ -1,0 +1,69 @@
+package io.beacon.cli;
+
+import io.beacon.client.FeedClient;
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.ClientTls;
+import io.beacon.runtime.security.ListenerOwners;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** How a command reaches the outcome streams: by the feeds' addresses and a key, or by the cluster file and its secret. */
+final class FeedOptions {
+    @Mixin
+    ClusterFileOption cluster = new ClusterFileOption();
+
+    @Option(
+            names = "--feed",
+            paramLabel = "HOST:PORT",
+            split = "\\s*,\\s*",
+            splitSynopsisLabel = ",",
+            converter = AddressConverter.class,
+            description = "Every feed's address, instead of a cluster file. BEACON_API_KEY must hold a privileged key.")
+    List<Address> addresses = new ArrayList<>();
+
+    @Option(names = "--ca-file", paramLabel = "FILE", description = "With --feed, the trusted CAs. Default: the JDK's.")
+    @Nullable
+    Path caFile;
+
+    Supplier<FeedClient> createClientFactory() throws IOException {
+        if (addresses.isEmpty()) {
+            return createClusterClientFactory();
+        }
+        String apiKey =
+                Objects.requireNonNullElse(System.getenv("BEACON_API_KEY"), "").strip();
+        if (apiKey.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "--feed needs a privileged key in the environment variable BEACON_API_KEY");
+        }
+        ClientTls tls = caFile == null ? ClientTls.createDefault() : ClientTls.trustAuthorities(caFile);
+        return () -> new FeedClient(addresses, apiKey, tls);
+    }
+
+    private Supplier<FeedClient> createClusterClientFactory() throws IOException {
+        if (caFile != null) {
+            throw new IllegalArgumentException("--ca-file needs --feed");
+        }
+        ClusterFile file = cluster.readFile();
+        Catalog catalog = PairLookup.readCatalog(file);
+        List<Address> feeds = catalog.getMembers(Role.FEED).stream()
+                .map(Member::getClientAddress)
+                .toList();
+        String apiKey = new ApiKeys(file.readSecret()).createKey(ReplayCommand.REPLAY_IDENTITY);
+        ListenerOwners owners = file.getPlaintextOwners();
+        ClientTls tls =
+                owners == null ? file.createClientSecurity(catalog).clientTls() : ClientTls.createDefault(owners);
+        return () -> new FeedClient(feeds, apiKey, tls);
+    }
+}

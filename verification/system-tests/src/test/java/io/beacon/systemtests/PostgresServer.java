@@ -1,0 +1,91 @@
+package io.beacon.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.runtime.network.FreePorts;
+import io.beacon.sink.Database;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+
+/** A temporary server from Debian's postgresql package. */
+final class PostgresServer implements AutoCloseable {
+    private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
+
+    private final int port = FreePorts.findRange(1);
+    final String url = "postgresql://beacon@127.0.0.1:" + port + "/postgres";
+    private final Path programDirectory;
+    private final Path dataDirectory;
+
+    /** dataDirectory must be empty, and other users must be able to enter its parent. */
+    PostgresServer(Path dataDirectory) throws IOException {
+        File[] versions =
+                new File("/usr/lib/postgresql").listFiles(version -> new File(version, "bin/initdb").exists());
+        Prerequisites.requireProgram(versions != null && versions.length > 0, "postgresql is not installed");
+        programDirectory = versions[0].toPath().resolve("bin");
+        this.dataDirectory = dataDirectory;
+        if (IS_ROOT) {
+            Files.setOwner(
+                    dataDirectory,
+                    dataDirectory
+                            .getFileSystem()
+                            .getUserPrincipalLookupService()
+                            .lookupPrincipalByName("postgres"));
+        }
+        runProgram("initdb", "--username=beacon", "--auth=trust", "--no-sync", "--no-locale", "--encoding=UTF8");
+        startServer();
+    }
+
+    void startServer() throws IOException {
+        runProgram(
+                "pg_ctl", "start", "--log=" + dataDirectory.resolve("log"), "--options=-h 127.0.0.1 -k '' -p " + port);
+    }
+
+    /** The next start runs crash recovery. */
+    void killServer() throws IOException {
+        runProgram("pg_ctl", "stop", "--mode=immediate");
+    }
+
+    /** Returns each row's values, separated by commas. */
+    List<String> queryRows(String sql) throws SQLException {
+        try (var connection = new Database(url, null).openConnection();
+                var statement = connection.createStatement();
+                var result = statement.executeQuery(sql)) {
+            List<String> rows = new ArrayList<>();
+            while (result.next()) {
+                StringJoiner row = new StringJoiner(",");
+                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                    row.add(result.getString(column));
+                }
+                rows.add(row.toString());
+            }
+            connection.commit();
+            return rows;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        killServer();
+    }
+
+    /** PostgreSQL does not run as root, so root uses the package's account. */
+    private void runProgram(String name, String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(
+                IS_ROOT ? List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--init-groups") : List.of());
+        command.addAll(List.of(programDirectory.resolve(name).toString(), "--pgdata=" + dataDirectory));
+        command.addAll(List.of(arguments));
+        Process process = new ProcessBuilder(command)
+                .directory(dataDirectory.toFile())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.onExit().join().exitValue()).as(output).isZero();
+    }
+}
