@@ -157,3 +157,10 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{pair="C"}', eval_time: 35m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="BeaconPairUnavailable", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 2}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_cluster_zone_survivable{zone="a"}', values: 1x11 0x480}
+      - {series: 'beacon_cluster_zone_survivable{zone="b"}', values: 1x492}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconZoneLossNotSurvivable"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconZoneLossNotSurvivable", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}

@@ -143,3 +143,10 @@ groups:
         annotations:
           summary: "A stream of {{ $labels.instance }} is more than 1 s behind its pair."
           runbook_url: docs/runbooks.md#failed-or-slow-member
+      - alert: BeaconZoneLossNotSurvivable
+        expr: max by (zone) (beacon_cluster_zone_survivable) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The other zones could not do the work of zone {{ $labels.zone }}; beacon status gives the reason."
+          runbook_url: docs/runbooks.md#zone-loss

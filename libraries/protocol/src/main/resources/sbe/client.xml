@@ -336,6 +336,10 @@
     <data name="apiKey" id="1" type="varString"/>
   </sbe:message>
 
+  <!-- Gateway to a client whose Login had requestsGatewayInfo: the gateway will be stopped, so move to another one. -->
+  <sbe:message name="GatewayDraining" id="42">
+  </sbe:message>
+
   <!-- Gateway to client: the response to Standby, and to a Login with requestsGatewayInfo. -->
   <sbe:message name="GatewayInfo" id="41">
     <!-- Empty in a cluster without zones. -->

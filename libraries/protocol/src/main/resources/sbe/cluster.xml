@@ -492,6 +492,12 @@
        runs from a command's arrival until its ack is sent; LatencyBuckets defines bucketIndex. refusedCount counts
        OVERLOADED and PAIR_UNAVAILABLE. waitingNanos is the age of the oldest forwarded entry without an outcome. -->
   <sbe:message name="GatewayTraffic" id="125">
+    <!-- Only a report to a coordinator sets the fields. busyThreadPercent is the sum over the shards' threads. -->
+    <field name="gatewayIndex" id="20" type="int32"/>
+    <field name="connectionCount" id="21" type="int32"/>
+    <field name="maxConnectionCount" id="22" type="int32"/>
+    <field name="busyThreadPercent" id="23" type="int32"/>
+    <field name="threadCount" id="24" type="int32"/>
     <group name="pairs" id="1">
       <field name="pairId" id="2" type="int32"/>
       <field name="refusedCount" id="3" type="int32"/>

@@ -6,11 +6,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,17 +22,26 @@ import org.jspecify.annotations.Nullable;
  * @param count if positive, member i of each role is in the zone named i modulo count
  * @param namesByHost the cluster file's map; a key is HOST or HOST:PORT, as {@link #formatKey} normalizes it
  * @param namesByAddedMember the zones of the members that commands have added, which override the other two
+ * @param drainingNames the zones whose gateways ask their sessions to leave
  */
-public record Zones(int count, Map<String, String> namesByHost, Map<String, String> namesByAddedMember) {
-    public static final Zones NONE = new Zones(0, Map.of(), Map.of());
+public record Zones(
+        int count,
+        Map<String, String> namesByHost,
+        Map<String, String> namesByAddedMember,
+        List<String> drainingNames) {
+    public static final Zones NONE = new Zones(0, Map.of(), Map.of(), List.of());
 
     /** The zone of every member of a cluster without zones. */
     public static final String NO_ZONE = "";
 
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][\\w.-]{0,62}");
 
+    public Zones {
+        drainingNames = Objects.requireNonNullElse(drainingNames, List.of());
+    }
+
     public static Zones createModulo(int zoneCount) {
-        return new Zones(zoneCount, Map.of(), Map.of());
+        return new Zones(zoneCount, Map.of(), Map.of(), List.of());
     }
 
     /** Throws IllegalArgumentException unless name is usable in a URL path, a metric label and a command line. */
@@ -96,21 +107,30 @@ public record Zones(int count, Map<String, String> namesByHost, Map<String, Stri
         return sorted;
     }
 
+    public Zones withDraining(String zone, boolean draining) {
+        Stream<String> otherNames = drainingNames.stream().filter(name -> !name.equals(zone));
+        return new Zones(
+                count,
+                namesByHost,
+                namesByAddedMember,
+                (draining ? Stream.concat(otherNames, Stream.of(zone)) : otherNames).toList());
+    }
+
     public Zones withAddedMember(Member member, String zone) {
         Map<String, String> names = new TreeMap<>(namesByAddedMember);
         names.put(formatKey(member.host(), member.port()), zone);
-        return new Zones(count, namesByHost, names);
+        return new Zones(count, namesByHost, names, drainingNames);
     }
 
     Zones withoutAddedMembers(List<Member> members) {
         Map<String, String> names = new TreeMap<>(namesByAddedMember);
         members.forEach(member -> names.remove(formatKey(member.host(), member.port())));
-        return new Zones(count, namesByHost, names);
+        return new Zones(count, namesByHost, names, drainingNames);
     }
 
     /** Returns the rules of a cluster file, with the zones that commands have assigned. */
     public Zones withRulesOf(Zones fileZones) {
-        return new Zones(fileZones.count, fileZones.namesByHost, namesByAddedMember);
+        return new Zones(fileZones.count, fileZones.namesByHost, namesByAddedMember, drainingNames);
     }
 
     /** Describes the first member without a zone, or journal group with two replicas in one zone, or returns null. */

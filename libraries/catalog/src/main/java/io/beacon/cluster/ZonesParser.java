@@ -29,7 +29,7 @@ final class ZonesParser {
             zones = Zones.createModulo(value.intValue());
         } else if (value.isObject() && !value.isEmpty()) {
             value.fieldNames().forEachRemaining(name -> addZone(name, value.path(name)));
-            zones = new Zones(0, namesByHost, Map.of());
+            zones = new Zones(0, namesByHost, Map.of(), List.of());
         } else {
             throw new ConfigurationException(
                     sourceName,

@@ -7,6 +7,7 @@ import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.GatewayDrainingDecoder;
 import io.beacon.protocol.codec.GatewayInfoDecoder;
 import io.beacon.protocol.codec.ListPairsEncoder;
 import io.beacon.protocol.codec.LoginAcceptedDecoder;
@@ -44,6 +45,7 @@ public final class ClientSession {
     private final SessionListener listener;
     private final FailoverLink link;
     private final GatewaySelector selector;
+    private final GatewayDeparture departure;
     private final UnresolvedCommands unresolved = new UnresolvedCommands();
     private final Long2LongHashMap cursorByPairId = new Long2LongHashMap(NO_CURSOR);
     private final Long2LongHashMap cursorTimestampsByPairId = new Long2LongHashMap(Long.MIN_VALUE);
@@ -72,6 +74,7 @@ public final class ClientSession {
         this.cancelOnDisconnect = cancelOnDisconnect;
         this.listener = listener;
         this.link = new FailoverLink(context, gateways, context.settings.idleHeartbeatMillis(), new LinkEvents());
+        departure = new GatewayDeparture(context, link, unresolved);
         selector = new GatewaySelector(context, link, unresolved, !cancelOnDisconnect);
     }
 
@@ -91,7 +94,7 @@ public final class ClientSession {
 
     /** Returns whether the session is logged in and below the gateway's limit of unresolved commands. */
     public boolean canSend() {
-        return loggedIn && unresolved.getCount() < maxUnresolvedCount;
+        return !departure.isSendingStopped() && loggedIn && unresolved.getCount() < maxUnresolvedCount;
     }
 
     public int getUnresolvedCount() {
@@ -350,6 +353,7 @@ public final class ClientSession {
         link.recordProgress();
         if (ack) {
             listener.onAck(unresolved.removeFirst(), report);
+            departure.moveIfResolved();
         } else {
             listener.onOrderReport(report);
         }
@@ -359,6 +363,7 @@ public final class ClientSession {
         if (checkResultOrder(refusal.requestSequence())) {
             link.recordProgress();
             listener.onRefusal(unresolved.removeFirst(), refusal);
+            departure.moveIfResolved();
         }
     }
 
@@ -380,6 +385,7 @@ public final class ClientSession {
         @Override
         public void onConnected() {
             hasGatewayInfo = false;
+            departure.cancelMove();
             sendLogin();
         }
 
@@ -393,6 +399,11 @@ public final class ClientSession {
                     onLoginAccepted(Messages.wrapMessage(new LoginAcceptedDecoder(), buffer, offset));
                 case PairListDecoder.TEMPLATE_ID ->
                     listener.onPairList(Messages.wrapMessage(new PairListDecoder(), buffer, offset));
+                case GatewayDrainingDecoder.TEMPLATE_ID -> {
+                    if (!cancelOnDisconnect) {
+                        departure.scheduleMove();
+                    }
+                }
                 case GatewayInfoDecoder.TEMPLATE_ID -> {
                     hasGatewayInfo = true;
                     context.recordZone(
@@ -422,6 +433,10 @@ public final class ClientSession {
 
         @Override
         public void onTick() {
+            if (loggedIn) {
+                departure.onTick();
+            }
+            // A move ends the login.
             if (loggedIn) {
                 selector.onTick();
             }

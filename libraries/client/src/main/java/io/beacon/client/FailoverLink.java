@@ -173,7 +173,11 @@ final class FailoverLink {
         return true;
     }
 
-    private void onServerFailure(String cause) {
+    boolean hasStandby() {
+        return monitor != null && monitor.getStandby().getAddress() != null;
+    }
+
+    void leaveServer(String cause) {
         if (!failOverToStandby(cause)) {
             failOver(cause);
         }
@@ -259,7 +263,7 @@ final class FailoverLink {
                 if (connection == null) {
                     attemptTimeoutCount = Math.min(attemptTimeoutCount + 1, MAX_TIMEOUT_DOUBLING_COUNT);
                 }
-                onServerFailure("no frame from " + getAddress() + " for " + silentMillis + " ms");
+                leaveServer("no frame from " + getAddress() + " for " + silentMillis + " ms");
             }
         } else if (silentMillis >= (waiting ? settings.waitingHeartbeatMillis() : idleHeartbeatMillis)) {
             sendHeartbeat();
@@ -367,7 +371,7 @@ final class FailoverLink {
         @Override
         public void onClose(Connection source) {
             if (attempt == this) {
-                onServerFailure("the connection to " + getAddress() + " closed");
+                leaveServer("the connection to " + getAddress() + " closed");
             }
         }
 

@@ -33,6 +33,16 @@ public interface Environment extends LatencyRecorder {
     /** Returns the total time that this thread has spent working instead of waiting for events. */
     long getBusyNanos();
 
+    /** Returns how many connections of the whole process have passed {@link Connection#tryAdmit} and are open. */
+    default int getAdmittedConnectionCount() {
+        return 0;
+    }
+
+    /** Returns the limit of {@link #getAdmittedConnectionCount}. */
+    default int getMaxConnectionCount() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Returns the shortest interval between two rounds. It is longer where many nodes share few cores. */
     default long getBatchNanos() {
         return 0;

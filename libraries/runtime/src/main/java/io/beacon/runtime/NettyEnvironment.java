@@ -10,6 +10,7 @@ import io.beacon.runtime.loop.ThreadWorker;
 import io.beacon.runtime.metrics.LatencyHistogram;
 import io.beacon.runtime.metrics.LatencyStage;
 import io.beacon.runtime.metrics.MetricSource;
+import io.beacon.runtime.network.ConnectionLimit;
 import io.beacon.runtime.network.NettyNetwork;
 import io.beacon.runtime.network.PortProbe;
 import io.beacon.runtime.network.SharedListener;
@@ -162,6 +163,16 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     public long getEpochNanos() {
         Instant now = Instant.now();
         return TimeUnit.SECONDS.toNanos(now.getEpochSecond()) + now.getNano();
+    }
+
+    @Override
+    public int getAdmittedConnectionCount() {
+        return ConnectionLimit.PROCESS_LIMIT.getAdmittedCount();
+    }
+
+    @Override
+    public int getMaxConnectionCount() {
+        return Math.toIntExact(ConnectionLimit.PROCESS_LIMIT.getMaxCount());
     }
 
     @Override

@@ -32,6 +32,15 @@ public final class ControlState {
         record = new StoredRecord(store, KEY, this::createDocument);
     }
 
+    /** The caller writes the record. */
+    public void setDraining(int partitionId, boolean draining) {
+        if (draining) {
+            drainingPartitionIds.add(partitionId);
+        } else {
+            drainingPartitionIds.remove(partitionId);
+        }
+    }
+
     private Document createDocument() {
         return new Document(policyEnabled, List.copyOf(drainingPartitionIds), List.copyOf(addedPartitionIds));
     }

@@ -8,6 +8,7 @@ import io.beacon.coordinator.detection.FailureDetector;
 import io.beacon.coordinator.loss.JournalLosses;
 import io.beacon.coordinator.migration.MigrationLog;
 import io.beacon.coordinator.policy.MoveBudget;
+import io.beacon.coordinator.status.FeedSets;
 import io.beacon.coordinator.status.TrafficLog;
 import io.beacon.coordinator.view.ClusterView;
 import io.beacon.coordinator.view.LoadReports;
@@ -43,6 +44,7 @@ public final class CoordinatorContext {
     public final MigrationLog migrations;
     public final MoveBudget moveBudget;
     public final TrafficLog traffic;
+    public final FeedSets feedSets = new FeedSets();
     public final Instructions instructions = new Instructions();
 
     public Supplier<List<String>> storeProblemSource = List::of;

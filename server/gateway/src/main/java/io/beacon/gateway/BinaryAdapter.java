@@ -2,6 +2,10 @@ package io.beacon.gateway;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.GatewayIds;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.cluster.Zones;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.runtime.Connection;
@@ -19,6 +23,7 @@ final class BinaryAdapter {
     private final SessionManager sessionManager;
     private final BinaryDecoder decoder = new BinaryDecoder();
     private final BinaryEncoder encoder = new BinaryEncoder();
+    private boolean draining;
     private String zone = "";
 
     BinaryAdapter(SessionManager sessionManager) {
@@ -27,6 +32,18 @@ final class BinaryAdapter {
 
     void updateCatalog(Catalog catalog) {
         encoder.updateCatalog(catalog);
+        Member self = catalog.findMember(
+                Role.GATEWAY,
+                GatewayIds.getMemberIndex(sessionManager.getResources().gatewayId()));
+        zone = self == null ? Zones.NO_ZONE : catalog.zones().getZone(self);
+        draining = catalog.zones().drainingNames().contains(zone);
+    }
+
+    /** A draining gateway still accepts logins, because a client may reach no other. */
+    private @Nullable String getNotReadyReason() {
+        return draining
+                ? "zone " + zone + " is draining"
+                : sessionManager.getRouter().getNotReadyReason();
     }
 
     ConnectionHandler createHandler() {
@@ -47,6 +64,7 @@ final class BinaryAdapter {
             sender.session.recordInput();
             try {
                 decoder.decodeFrame(buffer, offset, length, sender);
+                sender.announceDrain();
             } catch (BinaryDecoder.MalformedFrameException e) {
                 sender.session.disconnect(DisconnectReason.PROTOCOL_ERROR, String.valueOf(e.getMessage()));
             }
@@ -68,6 +86,8 @@ final class BinaryAdapter {
         private long replaySinceNanos;
         private boolean sendsCursorTimestamps;
         private boolean standby;
+        private boolean acceptsDrainMessage;
+        private boolean drainAnnounced;
 
         Client(Connection connection) {
             this.connection = connection;
@@ -101,7 +121,7 @@ final class BinaryAdapter {
 
         @Override
         public void onReadinessCheck() {
-            String reason = sessionManager.getRouter().getNotReadyReason();
+            String reason = getNotReadyReason();
             if (reason == null) {
                 encoder.sendReadinessCheck(connection);
                 session.recordOutput();
@@ -115,7 +135,7 @@ final class BinaryAdapter {
         public void onStandby(String apiKey) {
             AccessControl access = sessionManager.getAccessControl();
             ApiKeys.Identity identity = access.authenticateKey(apiKey);
-            String notReadyReason = standby ? null : sessionManager.getRouter().getNotReadyReason();
+            String notReadyReason = standby && !draining ? null : getNotReadyReason();
             if (session.isAuthenticated()) {
                 session.disconnect(DisconnectReason.PROTOCOL_ERROR, "Standby after Login");
             } else if (identity == null || identity.readOnly() || access.isSessionRevoked(identity.sessionId())) {
@@ -133,7 +153,19 @@ final class BinaryAdapter {
         @Override
         public void onGatewayInfoRequest() {
             if (session.isAuthenticated()) {
+                acceptsDrainMessage = true;
                 sendGatewayInfo();
+            }
+        }
+
+        /** Every client sends a frame within seconds, so a drain needs no pass over the sessions. */
+        private void announceDrain() {
+            if (draining != drainAnnounced && acceptsDrainMessage && !session.isClosed()) {
+                drainAnnounced = draining;
+                if (draining) {
+                    encoder.sendGatewayDraining(connection);
+                    session.recordOutput();
+                }
             }
         }
 

@@ -10,6 +10,7 @@ import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.DisconnectEncoder;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.ExecutionReportEncoder;
+import io.beacon.protocol.codec.GatewayDrainingEncoder;
 import io.beacon.protocol.codec.GatewayInfoEncoder;
 import io.beacon.protocol.codec.HeartbeatEncoder;
 import io.beacon.protocol.codec.LoginAcceptedEncoder;
@@ -59,6 +60,11 @@ final class BinaryEncoder {
     void sendHeartbeat(Connection connection) {
         message.beginMessage(heartbeat);
         sendMessage(connection);
+    }
+
+    void sendGatewayDraining(Connection connection) {
+        message.beginMessage(new GatewayDrainingEncoder());
+        connection.send(message.getBuffer(), message.getLength());
     }
 
     void sendGatewayInfo(Connection connection, String zone) {

@@ -84,8 +84,19 @@ public final class Gateway {
     }
 
     private void requestTraffic() {
-        traffic.broadcastReport(coordinators); // Has an effect only if a shard did not respond to the last request.
+        broadcastTraffic(); // Has an effect only if a shard did not respond to the last request.
         shards.forEach(ShardPipe::requestTraffic);
+    }
+
+    /** Only the assessment of zones needs the load of an idle gateway. */
+    private void broadcastTraffic() {
+        traffic.broadcastReport(coordinators, catalog.zones().isConfigured(), report -> report.gatewayIndex(
+                        self.index())
+                .connectionCount(environment.getAdmittedConnectionCount())
+                .maxConnectionCount(environment.getMaxConnectionCount())
+                .busyThreadPercent(
+                        shards.stream().mapToInt(ShardPipe::getBusyPercent).sum())
+                .threadCount(shards.size()));
     }
 
     private void onShardFrame(DirectBuffer buffer, int offset, int length) {
@@ -93,7 +104,7 @@ public final class Gateway {
             case PingDecoder.TEMPLATE_ID -> coordinators.sendHeartbeat();
             case GatewayTrafficDecoder.TEMPLATE_ID -> {
                 if (traffic.addReport(buffer, offset) == shards.size()) {
-                    traffic.broadcastReport(coordinators);
+                    broadcastTraffic();
                 }
             }
             default -> coordinators.broadcast(new UnsafeBuffer(buffer, offset, length), length);

@@ -37,6 +37,7 @@ final class ShardPipe {
     /** Every frame is periodic or repeated by a periodic one, so those for a stalled thread are discarded. */
     private static final int MAX_QUEUED_FRAME_COUNT = 256;
 
+    private final Environment shardEnvironment;
     private final Shard shard;
     private final Supplier<Catalog> catalogSource;
     private final FrameOutput shardOutput;
@@ -49,6 +50,9 @@ final class ShardPipe {
 
     // Written on the shard's thread.
     private @Nullable Catalog appliedCatalog;
+    private long sampledNanos;
+    private long sampledBusyNanos;
+    private volatile int busyPercent;
     private volatile long catalogVersion;
     private volatile @Nullable String notReadyReason;
 
@@ -58,6 +62,9 @@ final class ShardPipe {
             Environment gatewayEnvironment,
             Supplier<Catalog> catalogSource,
             PipeHandler gatewayHandler) {
+        this.shardEnvironment = shardEnvironment;
+        sampledNanos = shardEnvironment.getMonotonicNanos();
+        sampledBusyNanos = shardEnvironment.getBusyNanos();
         this.shard = shard;
         this.catalogSource = catalogSource;
         catalogVersion = catalogSource.get().version();
@@ -74,9 +81,13 @@ final class ShardPipe {
         });
     }
 
-    /** Any thread may call this method and the next two. */
+    /** Any thread may call this method and the next three. */
     CatalogAnnouncements getAnnouncements() {
         return shard.getAnnouncements();
+    }
+
+    int getBusyPercent() {
+        return busyPercent;
     }
 
     long getCatalogVersion() {
@@ -125,9 +136,18 @@ final class ShardPipe {
         queuedFrameCount.decrementAndGet();
         applyCatalog();
         if (Messages.getTemplateId(buffer, offset) == GatewayTrafficEncoder.TEMPLATE_ID) {
+            sampleBusyTime();
             MessageBuffer report = shard.drainTraffic();
             sendReport(report.getBuffer(), report.getLength());
         }
+    }
+
+    private void sampleBusyTime() {
+        long nowNanos = shardEnvironment.getMonotonicNanos();
+        long busyNanos = shardEnvironment.getBusyNanos();
+        busyPercent = (int) Math.min(100, 100 * (busyNanos - sampledBusyNanos) / Math.max(1, nowNanos - sampledNanos));
+        sampledNanos = nowNanos;
+        sampledBusyNanos = busyNanos;
     }
 
     private void sendFrame(@Nullable FrameOutput output, DirectBuffer frame, int length) {

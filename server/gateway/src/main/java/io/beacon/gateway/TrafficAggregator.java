@@ -6,6 +6,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.protocol.codec.GatewayTrafficEncoder;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
@@ -31,13 +32,17 @@ final class TrafficAggregator {
         return ++reportCount;
     }
 
-    void broadcastReport(CoordinatorClient coordinators) {
+    /** writeLoad sets the message's fields. With sendsEmptyReport, one shard's report suffices even if no pair had traffic. */
+    void broadcastReport(
+            CoordinatorClient coordinators, boolean sendsEmptyReport, UnaryOperator<GatewayTrafficEncoder> writeLoad) {
+        boolean due = !reportedPairIds.isEmpty() || (sendsEmptyReport && reportCount > 0);
         reportCount = 0;
-        if (reportedPairIds.isEmpty()) {
+        if (!due) {
             return;
         }
-        GatewayTrafficEncoder.PairsEncoder rows =
-                message.beginMessage(new GatewayTrafficEncoder()).pairsCount(reportedPairIds.size());
+        GatewayTrafficEncoder.PairsEncoder rows = writeLoad
+                .apply(message.beginMessage(new GatewayTrafficEncoder()))
+                .pairsCount(reportedPairIds.size());
         reportedPairIds.forEachInt(
                 pairId -> trafficByPairId.get(pairId).drainToRow(rows.next().pairId(pairId)));
         reportedPairIds.clear();

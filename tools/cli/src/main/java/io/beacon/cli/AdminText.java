@@ -29,7 +29,23 @@ final class AdminText {
                                 + (status.policyEnabled() ? "on." : "off.")
                         : "No leader; this is the view of " + status.coordinator() + ".");
         status.problems().forEach(problem -> summary.append("\n  ").append(problem));
+        if (!status.ready()) {
+            summary.append(status.trading() ? "\nEvery pair is available." : "\nSome or all trading has stopped.");
+        }
+        status.warnings().forEach(warning -> summary.append("\nWarning: ").append(warning));
         sections.add(summary.toString());
+        if (!status.zones().isEmpty()) {
+            sections.add(formatTable(
+                    "ZONE READY PAIRS CONNECTIONS SURVIVABLE",
+                    status.zones(),
+                    zone -> List.of(
+                            zone.name(),
+                            zone.readyMemberCount() + " of " + zone.members().size()
+                                    + (zone.draining() ? ", draining" : ""),
+                            formatCount(zone.ownedPairCount()),
+                            formatCount(zone.connectionCount()),
+                            zone.survivable() ? "yes" : "no")));
+        }
         sections.add(formatTable(
                 "PARTITION KIND STATE PAIRS STANDBYS COMMANDS/S UTILIZATION QUEUE_DELAY",
                 status.partitions(),

@@ -20,19 +20,23 @@ final class StatusCommand implements Callable<Integer> {
     @Option(names = "--wait-seconds", paramLabel = "N", description = "First wait this long for a ready cluster.")
     int waitSeconds;
 
+    @Option(names = "--trading", description = "Exit with 0 if every pair can trade, even if members have failed.")
+    boolean tradingSuffices;
+
     @Override
     public Integer call() {
         return options.runCommand(client -> {
             ClusterStatus status = readStatus(client);
             options.printResult(status, AdminText::formatStatus);
-            return status.ready() ? ExitCode.OK : ExitCode.SOFTWARE;
+            return (tradingSuffices ? status.trading() : status.ready()) ? ExitCode.OK : ExitCode.SOFTWARE;
         });
     }
 
     private ClusterStatus readStatus(AdminClient client) {
         if (waitSeconds > 0) {
             try {
-                return client.waitUntilReady(Duration.ofSeconds(waitSeconds));
+                Duration timeout = Duration.ofSeconds(waitSeconds);
+                return tradingSuffices ? client.waitUntilTrading(timeout) : client.waitUntilReady(timeout);
             } catch (AdminException e) {
                 if (e.getKind() != AdminException.Kind.TIMEOUT) {
                     throw e;

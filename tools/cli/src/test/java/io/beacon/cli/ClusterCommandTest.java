@@ -16,7 +16,19 @@ class ClusterCommandTest {
     })
     void shouldEndStartOnlyForLossThatTheLeaderReports(boolean leader, String problem, boolean expected) {
         ClusterStatus status = new ClusterStatus(
-                false, "coordinator-0", leader, true, 2, List.of(problem), List.of(), List.of(), List.of(), List.of());
+                false,
+                "coordinator-0",
+                leader,
+                true,
+                2,
+                List.of(problem),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                false,
+                List.of(),
+                List.of());
 
         assertThat(ClusterCommand.hasUnacceptedLoss(status)).isEqualTo(expected);
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.coordinator.admin.AdminMessages.ZoneRequest;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.MigrationPhase;
@@ -125,6 +126,26 @@ class ZoneFaultTest {
         assertThat(getStatus().pairs()).allMatch(pair -> pair.available() && pair.ownerPartitionId() % ZONE_COUNT != 0);
         checkLatency(flows, 2, 19);
         assertThat(getStatus().partitions().get(0).standbyPairIds()).hasSizeGreaterThan(300);
+    }
+
+    @Test
+    void shouldRefuseNoCommandWhileAZoneIsDrainedAndThenKilled() {
+        startTrading(60);
+        // This session always has an outstanding command.
+        flows.get(0).sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, MILLISECOND / 2);
+        long startNanos = run.world.getMonotonicNanos();
+
+        var unused = run.cluster.callAdmin(admin -> admin.setZoneDraining(new ZoneRequest("0", false), true));
+        run.world.runFor(7 * SECOND);
+        assertThat(List.of(0, 3)).allMatch(getStatus()::isDrained);
+        assertThat(run.simulation.workload.getLiveTraders())
+                .noneMatch(trader -> trader.session.getGatewayAddress().host().equals("gateway-0"));
+        injectFault(0, ZoneFault.KILL);
+        run.world.runFor(2 * SECOND);
+
+        assertThat(run.simulation.workload.getLiveTraders()).allMatch(trader -> trader.getRefusalCount() == 0);
+        assertThat(flows).allSatisfy(flow -> assertThat(flow.computePercentileMillis(100, startNanos, Long.MAX_VALUE))
+                .isLessThan(LATENCY_LIMIT_MILLIS));
     }
 
     private void failZoneInMigration(ZoneFault fault, MigrationPhase phase, int zoneIndex, boolean leaderInside) {

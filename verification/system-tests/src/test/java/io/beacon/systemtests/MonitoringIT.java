@@ -43,7 +43,7 @@ class MonitoringIT {
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
         cluster = new TestCluster("""
-                {gateways: 1, partitions: 1, spares: 1, journals: 3, feeds: 1, coordinators: 2, zookeepers: 1,
+                {gateways: 1, partitions: 1, spares: 1, journals: 3, feeds: 1, coordinators: 2, zookeepers: 1, zones: 3,
                  pairs: [{symbol: BTC-USD}, {symbol: ETH-USD}],
                  settings: {partition: {warm_up_millis: 500, snapshot_bytes_per_second: 50000, progress_timeout_millis: 30000},
                             coordinator: {max_standby_count_per_partition: 0}, gateway: {max_queue_delay_millis: 30000}}}

@@ -11,6 +11,7 @@ import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
 import io.beacon.coordinator.admin.ClusterStatus.PartitionStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
+import io.beacon.coordinator.admin.ZoneStatus;
 import io.beacon.coordinator.api.ConsoleFiles;
 import io.beacon.coordinator.status.FailoverLog;
 import io.beacon.monitoring.HttpResult;
@@ -135,7 +136,20 @@ final class ScriptedVenue implements AutoCloseable {
                         .mapToObj(partitionId -> createPartition(partitionId, pairs))
                         .toList(),
                 pairs,
-                migrations.stream().filter(migration -> !migration.isFinished()).toList());
+                migrations.stream().filter(migration -> !migration.isFinished()).toList(),
+                true,
+                List.of(),
+                List.of(
+                        new ZoneStatus("east-a", List.of("journal-19"), 0, false, 130, 9_000, true, List.of()),
+                        new ZoneStatus(
+                                "east-b",
+                                List.of("journal-20"),
+                                1,
+                                false,
+                                270,
+                                9_000,
+                                false,
+                                List.of("journal groups [6] would have no quorum"))));
         FailoverLog failovers = new FailoverLog();
         takeovers.forEach(failovers::addTakeover);
         return new Overview(

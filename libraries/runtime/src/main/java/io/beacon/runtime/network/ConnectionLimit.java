@@ -5,11 +5,11 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Counts the connections in all {@link ConnectionBudget}s of a process. Thread safe. */
-final class ConnectionLimit {
+public final class ConnectionLimit {
     /** Four times the heap memory of an idle WebSocket connection, which is the largest kind. */
     private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
 
-    static final ConnectionLimit PROCESS_LIMIT = new ConnectionLimit(computeMaxCount());
+    public static final ConnectionLimit PROCESS_LIMIT = new ConnectionLimit(computeMaxCount());
 
     private static final int MIN_PENDING_COUNT = 256;
 
@@ -22,7 +22,11 @@ final class ConnectionLimit {
         this.maxCount = maxCount;
     }
 
-    long getMaxCount() {
+    public int getAdmittedCount() {
+        return admittedCount.get();
+    }
+
+    public long getMaxCount() {
         return maxCount;
     }
 

@@ -25,6 +25,7 @@ import io.beacon.coordinator.admin.AdminMessages.RemoveMemberRequest;
 import io.beacon.coordinator.admin.AdminMessages.ReplaceMemberRequest;
 import io.beacon.coordinator.admin.AdminMessages.SecretStatus;
 import io.beacon.coordinator.admin.AdminMessages.TradingStatusRequest;
+import io.beacon.coordinator.admin.AdminMessages.ZoneRequest;
 import io.beacon.monitoring.ReadAccess;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
@@ -41,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 /** A blocking client of the admin API. Every method throws {@link AdminException} on failure. Thread safe. */
 public final class AdminClient {
     private static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofSeconds(10);
+    /** A session learns of a drain within 3 s, and starts to move within 5 s. */
+    private static final Duration SESSION_MOVE_DURATION = Duration.ofSeconds(10);
+
     private static final long POLL_INTERVAL_MILLIS = 50;
 
     private final AdminTransport transport;
@@ -135,6 +139,15 @@ public final class AdminClient {
                 timeout,
                 this::getStatus,
                 status -> status.ready() ? null : "the cluster is not ready: " + String.join("; ", status.problems()));
+    }
+
+    public ClusterStatus waitUntilTrading(Duration timeout) {
+        return pollUntil(
+                timeout,
+                this::getStatus,
+                status -> status.trading()
+                        ? null
+                        : "the cluster is not trading: " + String.join("; ", status.problems()));
     }
 
     /** Returns the active migrations and the retained history, oldest first. */
@@ -260,6 +273,38 @@ public final class AdminClient {
                     : "partition " + partitionId + " is not drained: pairIds=" + pairIds + ", activeMigrationCount="
                             + status.activeMigrations().size() + ", leader=" + status.leader();
         });
+    }
+
+    /** Returns once the setting is stored; the pairs and sessions move afterwards. */
+    public ZoneStatus setZoneDraining(ZoneRequest request, boolean draining) {
+        return transport.callLeader(
+                "POST", draining ? "/v1/zones/drain" : "/v1/zones/undrain", request, ZoneStatus.class);
+    }
+
+    /** Polls until the zone's partitions are drained, and its sessions have left or had the time to. */
+    public ZoneStatus waitUntilZoneDrained(String zoneName, Duration timeout) {
+        long sessionDeadlineNanos = System.nanoTime() + SESSION_MOVE_DURATION.toNanos();
+        return getZone(zoneName, pollUntil(timeout, this::getStatus, status -> {
+            ZoneStatus zone = getZone(zoneName, status);
+            List<String> partitionNames = status.nodes().stream()
+                    .filter(node -> node.role().equals(Role.PARTITION.getLabel())
+                            && zone.members().contains(node.name())
+                            && !status.isDrained(node.index()))
+                    .map(ClusterStatus.NodeStatus::name)
+                    .toList();
+            boolean sessionsMoved = zone.connectionCount() == 0 || System.nanoTime() - sessionDeadlineNanos > 0;
+            return status.leader() && partitionNames.isEmpty() && sessionsMoved
+                    ? null
+                    : "zone " + zoneName + " is not drained: partitions=" + partitionNames + ", connectionCount="
+                            + zone.connectionCount() + ", leader=" + status.leader();
+        }));
+    }
+
+    private static ZoneStatus getZone(String zoneName, ClusterStatus status) {
+        return status.zones().stream()
+                .filter(zone -> zone.name().equals(zoneName))
+                .findAny()
+                .orElseThrow(() -> new AdminException(Kind.NOT_FOUND, "no member is in zone " + zoneName));
     }
 
     public CreatedKey createKey(int accountId, boolean privileged) {

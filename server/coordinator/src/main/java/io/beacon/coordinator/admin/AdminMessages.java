@@ -60,6 +60,9 @@ public final class AdminMessages {
         }
     }
 
+    /** force drains a zone whose work the others could not do. */
+    public record ZoneRequest(@Nullable String zone, boolean force) {}
+
     public record RemoveMemberRequest(@Nullable String name) {}
 
     public record ReplaceMemberRequest(

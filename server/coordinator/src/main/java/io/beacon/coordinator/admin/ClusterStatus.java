@@ -3,6 +3,7 @@ package io.beacon.coordinator.admin;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param problems one line for each thing that is unavailable or misconfigured, with the reason
  * @param nodes every member except those of ZooKeeper
  * @param pairs every log, including the session registry
+ * @param trading whether a gateway runs, logins are not suspended and every listed pair is available, whatever else has failed
+ * @param warnings risks that do not make the cluster unready
  */
 public record ClusterStatus(
         boolean ready,
@@ -25,7 +28,10 @@ public record ClusterStatus(
         List<NodeStatus> nodes,
         List<PartitionStatus> partitions,
         List<PairStatus> pairs,
-        List<MigrationRecord> activeMigrations) {
+        List<MigrationRecord> activeMigrations,
+        boolean trading,
+        List<String> warnings,
+        List<ZoneStatus> zones) {
 
     /** Follows the symbol in the problem of a pair that is out of memory. */
     public static final String FULL_BOOK_SUFFIX =
@@ -35,6 +41,12 @@ public record ClusterStatus(
             "logins are suspended, because a restore can lose revocations:"
                     + " check `beacon access show`, repeat the missing `key revoke` and `account disable` commands,"
                     + " then run `beacon access confirm`";
+
+    /** A coordinator of release 0.3.0 omits the last three components. */
+    public ClusterStatus {
+        warnings = Objects.requireNonNullElse(warnings, List.of());
+        zones = Objects.requireNonNullElse(zones, List.of());
+    }
 
     /** Returns the problems other than full books and suspended logins. Those outlast a restart, and their remedy needs the running cluster. */
     public List<String> listStartProblems() {

@@ -13,6 +13,7 @@ import io.beacon.coordinator.admin.AdminMessages.PolicyRequest;
 import io.beacon.coordinator.admin.AdminMessages.RemoveMemberRequest;
 import io.beacon.coordinator.admin.AdminMessages.ReplaceMemberRequest;
 import io.beacon.coordinator.admin.AdminMessages.TradingStatusRequest;
+import io.beacon.coordinator.admin.AdminMessages.ZoneRequest;
 import io.beacon.coordinator.admin.MigrationRecord;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
@@ -82,6 +83,8 @@ final class AdminRoutes {
                     case "POST /v1/partitions" -> admin.addPartition(parseBody(body, AddPartitionRequest.class));
                     case "POST /v1/partitions/{id}/drain" -> admin.setDraining(shortId, true);
                     case "POST /v1/partitions/{id}/undrain" -> admin.setDraining(shortId, false);
+                    case "POST /v1/zones/drain" -> admin.setZoneDraining(parseBody(body, ZoneRequest.class), true);
+                    case "POST /v1/zones/undrain" -> admin.setZoneDraining(parseBody(body, ZoneRequest.class), false);
                     case "GET /v1/keys" -> admin.listKeysAfter(0);
                     case "GET /v1/keys/{id}/after" -> admin.listKeysAfter(shortId);
                     case "POST /v1/keys" -> admin.createKey(parseBody(body, CreateKeyRequest.class));

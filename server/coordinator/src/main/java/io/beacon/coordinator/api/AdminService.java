@@ -24,10 +24,12 @@ import io.beacon.coordinator.admin.AdminMessages.Leadership;
 import io.beacon.coordinator.admin.AdminMessages.MemberList;
 import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
 import io.beacon.coordinator.admin.AdminMessages.SecretStatus;
+import io.beacon.coordinator.admin.AdminMessages.ZoneRequest;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
 import io.beacon.coordinator.admin.UpgradeStatus;
+import io.beacon.coordinator.admin.ZoneStatus;
 import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.CommandHistory.Command;
@@ -37,6 +39,7 @@ import io.beacon.coordinator.catalog.Membership;
 import io.beacon.coordinator.catalog.TradingStatusChanges;
 import io.beacon.coordinator.status.StatusBuilder;
 import io.beacon.coordinator.status.UpgradePlanner;
+import io.beacon.coordinator.status.ZoneSurvival;
 import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
@@ -47,6 +50,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -318,13 +322,36 @@ public final class AdminService {
             throw createConflict("no other partition is ready to receive the pairs: partitionId=" + partitionId);
         }
         CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
-        if (draining) {
-            leader.control.drainingPartitionIds.add(partitionId);
-        } else {
-            leader.control.drainingPartitionIds.remove(partitionId);
-        }
+        leader.control.setDraining(partitionId, draining);
         leader.control.record.writeDocument(createAcknowledger(
                 result, partition.member.getName() + (draining ? " is draining" : " accepts pairs")));
+        return result;
+    }
+
+    /** Drains the zone's partitions, and makes its gateways ask their sessions to leave. */
+    public CompletableFuture<ZoneStatus> setZoneDraining(ZoneRequest request, boolean draining) {
+        Leader leader = requireLeader();
+        Catalog catalog = leader.catalogs.getLatest();
+        String zone = Membership.requireZone(catalog, request.zone());
+        Set<Integer> drainingIds = leader.control.drainingPartitionIds;
+        ZoneStatus status = ZoneSurvival.assessZone(context, drainingIds, zone);
+        if (draining && !status.survivable() && !status.draining() && !request.force()) {
+            throw createConflict("the other zones could not do the work of zone " + zone + ": "
+                    + String.join("; ", status.shortages()) + "; --force drains it anyway");
+        }
+        CompletableFuture<ZoneStatus> result = leader.requests.addRequest(STORE);
+        LOG.info("changing a zone: zone={}, draining={}", zone, draining);
+        for (PartitionView partition : context.view.partitions) {
+            if (partition.zone.equals(zone)) {
+                leader.control.setDraining(partition.getId(), draining);
+            }
+        }
+        leader.control.record.writeDocument(() -> {
+            Catalog latest = leader.catalogs.getLatest();
+            leader.catalogs.storeCatalog(
+                    latest.withZones(latest.zones().withDraining(zone, draining)),
+                    () -> result.complete(ZoneSurvival.assessZone(context, drainingIds, zone)));
+        });
         return result;
     }
 

@@ -9,6 +9,7 @@ import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
+import io.beacon.coordinator.admin.ZoneStatus;
 import io.beacon.protocol.Epochs;
 import io.beacon.runtime.metrics.Metric;
 import io.beacon.runtime.metrics.MetricSink;
@@ -18,6 +19,11 @@ import java.util.Objects;
 public final class CoordinatorMetrics {
     private static final Metric LEADER = createGauge("coordinator_leader", "1 on the leader.");
     private static final Metric PROBLEMS = createGauge("cluster_problems", "The problems that status lists.");
+    private static final Metric TRADING = createGauge("cluster_trading", "1 if every listed pair can trade.");
+    private static final Metric ZONE_SURVIVABLE =
+            createGauge("cluster_zone_survivable", "1 if the other zones could do the zone's work.", "zone");
+    private static final Metric ZONE_READY_MEMBERS =
+            createGauge("cluster_zone_ready_members", "The zone's ready members.", "zone");
     private static final Metric POLICY = createGauge("cluster_policy_enabled", "1 if automatic migration is on.");
     private static final Metric MEMBER_READY =
             createGauge("cluster_member_ready", "1 if the leader hears that the member is ready.", "member");
@@ -59,6 +65,11 @@ public final class CoordinatorMetrics {
 
     public static void collectCluster(CoordinatorContext context, ClusterStatus status, MetricSink sink) {
         sink.addValue(PROBLEMS, status.problems().size());
+        sink.addValue(TRADING, status.trading() ? 1 : 0);
+        for (ZoneStatus zone : status.zones()) {
+            sink.addValue(ZONE_SURVIVABLE, zone.survivable() ? 1 : 0, zone.name());
+            sink.addValue(ZONE_READY_MEMBERS, zone.readyMemberCount(), zone.name());
+        }
         sink.addValue(POLICY, status.policyEnabled() ? 1 : 0);
         for (ClusterStatus.NodeStatus node : status.nodes()) {
             sink.addValue(MEMBER_READY, node.ready() ? 1 : 0, node.name());

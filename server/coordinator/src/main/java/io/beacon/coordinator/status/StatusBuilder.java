@@ -1,5 +1,7 @@
 package io.beacon.coordinator.status;
 
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
@@ -10,6 +12,7 @@ import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
 import io.beacon.coordinator.admin.ClusterStatus.PartitionStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
+import io.beacon.coordinator.admin.ZoneStatus;
 import io.beacon.coordinator.catalog.ClusterFileChanges;
 import io.beacon.coordinator.detection.FailureDetector;
 import io.beacon.coordinator.view.NodeView;
@@ -25,12 +28,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a coordinator's view to a {@link ClusterStatus}. */
 public final class StatusBuilder {
     private static final int MAX_LISTED_PAIR_COUNT = 10;
+    private static final String CUTOVER_REASON = "in cutover";
     private static final int OVERVIEW_MIGRATION_COUNT = 50;
 
     private final CoordinatorContext context;
@@ -51,6 +56,7 @@ public final class StatusBuilder {
                 context.view.nodes.stream().map(this::buildNode).toList();
         List<PairStatus> pairs = listPairs().stream().map(this::buildPair).toList();
         List<String> problems = listProblems(nodes, pairs);
+        List<ZoneStatus> zones = assessZones();
         return new ClusterStatus(
                 problems.isEmpty(),
                 context.member.getName(),
@@ -61,7 +67,46 @@ public final class StatusBuilder {
                 nodes,
                 context.view.partitions.stream().map(this::buildPartition).toList(),
                 pairs,
-                context.migrations.getActiveRecords());
+                context.migrations.getActiveRecords(),
+                isTrading(pairs),
+                listWarnings(zones),
+                zones);
+    }
+
+    private List<ZoneStatus> assessZones() {
+        Catalog catalog = context.view.getCatalog();
+        Set<Integer> drainingPartitionIds = leader == null ? Set.of() : leader.control.drainingPartitionIds;
+        return catalog.zones().listNames(catalog.members()).stream()
+                .map(zone -> ZoneSurvival.assessZone(context, drainingPartitionIds, zone))
+                .toList();
+    }
+
+    private boolean isTrading(List<PairStatus> pairs) {
+        Catalog catalog = context.view.getCatalog();
+        return catalog.isCommitted()
+                && !catalog.keys().loginsSuspended()
+                && listGateways().anyMatch(failures::isRunning)
+                && pairs.stream()
+                        .allMatch(pair -> pair.available()
+                                || CUTOVER_REASON.equals(pair.unavailableReason())
+                                || pair.tradingStatus().equals(TradingStatus.DELISTED.name()));
+    }
+
+    private List<String> listWarnings(List<ZoneStatus> zones) {
+        List<String> warnings = new ArrayList<>();
+        for (ZoneStatus zone : zones) {
+            if (!zone.survivable()) {
+                warnings.add("the cluster would not survive the loss of zone " + zone.name() + ": "
+                        + String.join("; ", zone.shortages()));
+            }
+        }
+        Catalog catalog = context.view.getCatalog();
+        if (catalog.isCommitted() && catalog.featureLevel() < Feature.NEWEST_LEVEL) {
+            warnings.add(
+                    "the cluster is at feature level " + catalog.featureLevel()
+                            + ", so this release's fixes of the matching rules and of logins are off until `beacon upgrade finalize`");
+        }
+        return warnings;
     }
 
     public Overview buildOverview() {
@@ -285,12 +330,14 @@ public final class StatusBuilder {
                     : owner.partition.member.getName() + " cannot commit to journal group " + group;
         }
         if (isInCutover(pair)) {
-            return "in cutover";
+            return CUTOVER_REASON;
         }
         PairCopy successor = failures.findRunningCopy(pair, PairRole.TAKING_OVER);
 
         if (successor != null) {
-            return isHandoffTarget(successor) ? "in cutover" : successor.partition.member.getName() + " is taking over";
+            return isHandoffTarget(successor)
+                    ? CUTOVER_REASON
+                    : successor.partition.member.getName() + " is taking over";
         }
         String cause = pair.describeMissingSuccessor(
                 context.view.partitions.stream().filter(failures::isReady).toList());

@@ -9,12 +9,13 @@ import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.runtime.metrics.LatencyBuckets;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** What traders have received, merged from all gateways. It is for display only; no decision depends on it. */
+/** What traders have received, merged from all gateways. It is for display only; no automatic decision depends on it. */
 public final class TrafficLog {
     public static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Covers a gateway's report interval and the open second. */
@@ -28,6 +29,7 @@ public final class TrafficLog {
     final BitSet storedPairIds = new BitSet();
 
     private final CoordinatorContext context;
+    private final Map<Integer, GatewayLoad> loadsByGatewayIndex = new HashMap<>();
     private final Map<Long, MigrationImpact> impactsByMigrationId = new TreeMap<>();
 
     public TrafficLog(CoordinatorContext context) {
@@ -41,7 +43,18 @@ public final class TrafficLog {
         }
     }
 
+    GatewayLoad getGatewayLoad(int gatewayIndex) {
+        return loadsByGatewayIndex.getOrDefault(gatewayIndex, GatewayLoad.NONE);
+    }
+
     public void applyReport(GatewayTrafficDecoder report) {
+        loadsByGatewayIndex.put(
+                report.gatewayIndex(),
+                new GatewayLoad(
+                        report.connectionCount(),
+                        report.maxConnectionCount(),
+                        report.busyThreadPercent() / 100.0,
+                        report.threadCount()));
         for (GatewayTrafficDecoder.PairsDecoder row : report.pairs()) {
             PairView pair = context.view.findPair(row.pairId());
             if (pair != null) {

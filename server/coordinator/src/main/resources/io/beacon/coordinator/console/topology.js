@@ -1,6 +1,6 @@
 // The tables of pairs, partitions, journal groups and other nodes.
 import { createBadge, createElement, createTable } from "./dom.js";
-import { formatCompactCount, formatConstant, formatCount, formatEpoch, formatQuantity } from "./format.js";
+import { formatCompactCount, formatConstant, formatCount, formatEpoch, formatQuantity, formatSentence } from "./format.js";
 import { countTradingPairs, createLatency, createPairLink, formatPartition, isDegraded, listJournalGroups } from "./model.js";
 
 const LISTED_PAIR_COUNT = 8;
@@ -67,6 +67,7 @@ export function renderNodes(model) {
         hasQuorum ? createBadge(readyCount === 3 ? "good" : "warn", `${readyCount} of 3`) : createBadge("bad", "no quorum"),
         replicas.filter((node) => !node.ready).map((node) =>
           createBadge(node.connected ? "warn" : "bad", node.connected ? node.name : `${node.name} down`, node.unavailable_reason))))),
+    model.status.zones?.length > 0 && [createElement("h2", {}, "Zones"), model.status.zones.map(createZoneRow)],
     createElement("h2", {}, "Nodes ready"),
     ["gateway", "partition", "feed", "coordinator", "zookeeper"].map((role) => {
       const nodes = listNodes(role);
@@ -76,6 +77,15 @@ export function renderNodes(model) {
         createBadge(readyCount === nodes.length ? "good" : "bad", `${readyCount} of ${nodes.length}`));
     }),
   ];
+}
+
+function createZoneRow(zone) {
+  return createElement("div", { class: "node-row" },
+    createElement("span", {}, zone.name),
+    zone.draining && createBadge("warn", "draining"),
+    createBadge(zone.survivable ? "good" : "warn", zone.survivable ? "loss survivable" : "loss not survivable"),
+    createBadge(zone.ready_member_count === zone.members.length ? "good" : "bad", `${zone.ready_member_count} of ${zone.members.length}`),
+    !zone.survivable && createElement("span", { class: "muted" }, formatSentence(zone.shortages.join("; "))));
 }
 
 function createPairBadges(pair) {

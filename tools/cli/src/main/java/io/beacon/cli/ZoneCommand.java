@@ -1,0 +1,44 @@
+package io.beacon.cli;
+
+import io.beacon.coordinator.admin.AdminMessages.ZoneRequest;
+import io.beacon.coordinator.admin.ZoneStatus;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "zone", description = "Empty a zone for maintenance.")
+final class ZoneCommand {
+    private static final String ZONE_HELP = "The zone's name, as `beacon status` lists it.";
+
+    @Command(name = "drain", description = "Move all pairs, standbys and Java sessions out of a zone, until undrain.")
+    int drainZone(
+            @Mixin AdminOptions options,
+            @Parameters(paramLabel = "ZONE", description = ZONE_HELP) String zone,
+            @Option(names = "--force", description = "Drain it even if the other zones could not do its work.")
+                    boolean force,
+            @Mixin WaitOptions wait) {
+        return options.runRequest(
+                client -> {
+                    ZoneStatus started = client.setZoneDraining(new ZoneRequest(zone, force), true);
+                    return wait.noWait ? started : client.waitUntilZoneDrained(started.name(), wait.getTimeout());
+                },
+                status -> "zone " + status.name()
+                        + (wait.noWait ? " is draining" : " is drained" + describeConnections(status)));
+    }
+
+    @Command(name = "undrain", description = "Let a zone receive pairs and sessions again.")
+    int undrainZone(
+            @Mixin AdminOptions options, @Parameters(paramLabel = "ZONE", description = ZONE_HELP) String zone) {
+        return options.runRequest(
+                client -> client.setZoneDraining(new ZoneRequest(zone, false), false),
+                status -> "zone " + status.name() + " accepts pairs and sessions");
+    }
+
+    private static String describeConnections(ZoneStatus status) {
+        return status.connectionCount() == 0
+                ? ""
+                : "; these connections did not move, and end when its gateways stop: connectionCount="
+                        + status.connectionCount();
+    }
+}
