@@ -9,13 +9,11 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * The index of one archive file. It holds the directory of the index pages and the page that was used last, and reads
- * other pages on demand. One worker uses it.
+ * The index of one archive file. It holds the directory of the index pages, and reads them on demand. One worker uses it.
  */
 public final class ArchiveIndex {
     record PageLocation(int firstPairId, Extent extent) {}
@@ -30,7 +28,7 @@ public final class ArchiveIndex {
     private static final int FOOTER_CHECKSUM_OFFSET = 36;
     private static final int MAX_LABEL_LENGTH = ClusterIdentity.ID_LENGTH + Integer.BYTES;
     private static final int HEAP_BYTES_PER_PAGE = 128;
-    private static final int HEAP_BYTES_PER_ROW = 320;
+    private static final int FIXED_HEAP_BYTES = 512;
 
     private final long segmentId;
     private final int version;
@@ -42,9 +40,6 @@ public final class ArchiveIndex {
 
     /** The whole index of a version 1 file, which has no pages on disk. */
     private final List<IndexPage> convertedPages;
-
-    private int decodedPageIndex = -1;
-    private List<IndexRow> decodedRows = List.of();
 
     private ArchiveIndex(long segmentId, int version, String clusterId, ByteBuffer directory) {
         this.clusterId = clusterId;
@@ -176,7 +171,7 @@ public final class ArchiveIndex {
 
     long estimateHeapBytes() {
         return (long) HEAP_BYTES_PER_PAGE * firstPairIds.length
-                + (long) HEAP_BYTES_PER_ROW * IndexPage.MAX_ROW_COUNT
+                + FIXED_HEAP_BYTES
                 + convertedPages.stream()
                         .mapToLong(page -> page.content().capacity())
                         .sum();
@@ -191,20 +186,10 @@ public final class ArchiveIndex {
         return new IndexPage(firstPairIds[pageIndex], content, true);
     }
 
-    /** A log that did not exist yet has the empty range from 1 to 0. */
-    IndexRow readRow(JournalFiles files, int pairId) throws DamageException {
-        IndexRow absent = IndexRow.createWithoutState(pairId, 1, 0, List.of());
+    /** Returns the only page that can have the log's row, or -1. */
+    int findPageIndex(int pairId) {
         int position = Arrays.binarySearch(firstPairIds, pairId);
-        int pageIndex = position >= 0 ? position : -position - 2;
-        if (pageIndex < 0) {
-            return absent;
-        }
-        if (pageIndex != decodedPageIndex) {
-            decodedRows = readPage(files, pageIndex).decodeRows();
-            decodedPageIndex = pageIndex;
-        }
-        int rowIndex = Collections.binarySearch(decodedRows, absent, Comparator.comparingInt(IndexRow::pairId));
-        return rowIndex >= 0 ? decodedRows.get(rowIndex) : absent;
+        return position >= 0 ? position : -position - 2;
     }
 
     private static List<IndexPage> convertVersion1Rows(ByteBuffer source) {

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 import org.agrona.DirectBuffer;
@@ -29,20 +30,34 @@ public final class ArchiveReader {
         void visitRow(IndexRow row) throws IOException;
     }
 
+    private record PageKey(long segmentId, int pageIndex) {}
+
     private static final LZ4SafeDecompressor DECOMPRESSOR =
             LZ4Factory.fastestInstance().safeDecompressor();
     private static final long MAX_CACHED_INDEX_BYTES = 16 << 20;
-    private static final int MAX_RECENT_PAIR_COUNT = 4096;
+    private static final long DEFAULT_CACHED_PAGE_BYTES = 1 << 20;
+    private static final int MAX_RECENT_PAIR_COUNT = 16_384;
+
+    /** A quiet log has a few entries in each file. This bounds the time of one read. */
+    private static final int MAX_FILES_PER_READ = 32;
 
     private final JournalFiles files;
+    private final long maxCachedPageBytes;
     private final LinkedHashMap<Long, ArchiveIndex> indexCache = new LinkedHashMap<>(16, 0.75f, true);
     private final Long2LongHashMap recentSegmentIdByPairId = new Long2LongHashMap(0);
     private final EntryCodec codec = new EntryCodec();
+    private final LinkedHashMap<PageKey, IndexRows> pageCache = new LinkedHashMap<>(16, 0.75f, true);
+    private long cachedPageBytes;
     private long cachedIndexBytes;
     private ByteBuffer compressedBlock = ByteBuffer.allocate(0);
     private byte[] rawBlock = new byte[0];
 
     public ArchiveReader(JournalFiles files) {
+        this(files, DEFAULT_CACHED_PAGE_BYTES);
+    }
+
+    public ArchiveReader(JournalFiles files, long maxCachedPageBytes) {
+        this.maxCachedPageBytes = maxCachedPageBytes;
         this.files = files;
     }
 
@@ -60,8 +75,38 @@ public final class ArchiveReader {
         if (recentSegmentIdByPairId.size() >= MAX_RECENT_PAIR_COUNT) {
             recentSegmentIdByPairId.clear();
         }
-        recentSegmentIdByPairId.put(pairId, segmentId);
+        int entryCount = readFileEntries(segmentId, pairId, firstSequence, lastSequence, destination, 0);
+        long endId = Math.min(segmentId + MAX_FILES_PER_READ, range.newestId() + 1);
+        try {
+            for (long id = segmentId + 1;
+                    id < endId
+                            && firstSequence + entryCount <= lastSequence
+                            && range.skipGap(id) == id
+                            && readRow(id - 1, pairId).lastSequence() < firstSequence + entryCount;
+                    id++) {
+                entryCount += readFileEntries(
+                        id, pairId, firstSequence + entryCount, lastSequence, destination, entryCount * ENTRY_LENGTH);
+            }
+        } catch (DamageException e) {
+            return entryCount; // The next read starts in that file, and reports the damage.
+        }
+        return entryCount;
+    }
+
+    /** Returns 0 unless the file holds firstSequence. */
+    private int readFileEntries(
+            long segmentId,
+            int pairId,
+            long firstSequence,
+            long lastSequence,
+            MutableDirectBuffer destination,
+            int offset)
+            throws DamageException {
         IndexRow row = readRow(segmentId, pairId);
+        if (firstSequence < row.firstSequence() || firstSequence > row.lastSequence()) {
+            return 0;
+        }
+        recentSegmentIdByPairId.put(pairId, segmentId);
         int blockEntryCount = readIndex(segmentId).getBlockEntryCount();
         long endSequence = Math.min(lastSequence, row.lastSequence()) + 1;
         return files.readArchive(segmentId, file -> {
@@ -75,7 +120,7 @@ public final class ArchiveReader {
                 }
                 DirectBuffer block =
                         readBlock(file, segmentId, row.blocks().get(entryIndex / blockEntryCount), blockEntryCount);
-                int destinationOffset = (int) (sequence - firstSequence) * ENTRY_LENGTH;
+                int destinationOffset = offset + (int) (sequence - firstSequence) * ENTRY_LENGTH;
                 destination.putBytes(destinationOffset, block, skippedCount * ENTRY_LENGTH, count * ENTRY_LENGTH);
                 sequence += count;
             }
@@ -83,8 +128,31 @@ public final class ArchiveReader {
         });
     }
 
+    /** A log that did not exist yet has the empty range from 1 to 0. */
     public IndexRow readRow(long segmentId, int pairId) throws DamageException {
-        return readIndex(segmentId).readRow(files, pairId);
+        int pageIndex = readIndex(segmentId).findPageIndex(pairId);
+        IndexRow row = pageIndex < 0
+                ? null
+                : readRows(new PageKey(segmentId, pageIndex)).findRow(pairId);
+        return row != null ? row : IndexRow.createWithoutState(pairId, 1, 0, List.of());
+    }
+
+    private IndexRows readRows(PageKey key) throws DamageException {
+        IndexRows rows = pageCache.get(key);
+        if (rows == null) {
+            rows = new IndexRows(
+                    readIndex(key.segmentId()).readPage(files, key.pageIndex()).decompressRows());
+            cachedPageBytes += rows.getHeapBytes();
+            while (cachedPageBytes > maxCachedPageBytes && !pageCache.isEmpty()) {
+                evictPage(pageCache.keySet().iterator().next());
+            }
+            pageCache.put(key, rows);
+        }
+        return rows;
+    }
+
+    private void evictPage(PageKey key) {
+        cachedPageBytes -= Objects.requireNonNull(pageCache.remove(key)).getHeapBytes();
     }
 
     /** Visits the row of every log in ascending order of pairId. */
@@ -129,6 +197,14 @@ public final class ArchiveReader {
 
     /** Forgets what is known about a file. */
     public void evictIndex(long segmentId) {
+        pageCache.keySet().stream()
+                .filter(key -> key.segmentId() == segmentId)
+                .toList()
+                .forEach(this::evictPage);
+        evictDirectory(segmentId);
+    }
+
+    private void evictDirectory(long segmentId) {
         ArchiveIndex index = indexCache.remove(segmentId);
         cachedIndexBytes -= index == null ? 0 : index.estimateHeapBytes();
     }
@@ -174,7 +250,7 @@ public final class ArchiveReader {
             index = files.readArchive(segmentId, file -> ArchiveIndex.readIndex(files, file, segmentId));
             cachedIndexBytes += index.estimateHeapBytes();
             while (cachedIndexBytes > MAX_CACHED_INDEX_BYTES && !indexCache.isEmpty()) {
-                evictIndex(indexCache.keySet().iterator().next());
+                evictDirectory(indexCache.keySet().iterator().next());
             }
             indexCache.put(segmentId, index);
         }

@@ -30,13 +30,18 @@ public record IndexPage(int firstPairId, ByteBuffer content, boolean mayHaveEntr
         return new IndexPage(rows.get(0).pairId(), content, rows.stream().anyMatch(row -> row.getEntryCount() > 0));
     }
 
-    public List<IndexRow> decodeRows() {
+    ByteBuffer decompressRows() {
         ByteBuffer raw = JournalFiles.allocateBuffer(content.getInt(0));
         int length = LZ4.safeDecompressor()
                 .decompress(content, Integer.BYTES, content.limit() - Integer.BYTES, raw, 0, raw.capacity());
         if (length != raw.capacity()) {
             throw new LZ4Exception("index page is too short: length=" + length + ", expectedLength=" + raw.capacity());
         }
+        return raw;
+    }
+
+    public List<IndexRow> decodeRows() {
+        ByteBuffer raw = decompressRows();
         List<IndexRow> rows = new ArrayList<>();
         while (raw.hasRemaining()) {
             rows.add(IndexRow.decodeRow(raw));

@@ -19,6 +19,7 @@ public record IndexRow(
         List<LogPosition> epochStarts,
         List<Extent> blocks) {
     private static final int FIXED_LENGTH = 45;
+    private static final int EPOCH_COUNT_OFFSET = 32;
 
     public static IndexRow createWithoutState(int pairId, long firstSequence, long lastSequence, List<Extent> blocks) {
         return new IndexRow(pairId, firstSequence, lastSequence, Promise.NONE, List.of(), blocks);
@@ -33,6 +34,11 @@ public record IndexRow(
         long firstSequence = lastSequence + 1 - source.getLong();
         return new IndexRow(
                 pairId, firstSequence, lastSequence, promise, List.of(epochStarts), Extent.decodeExtents(source));
+    }
+
+    static int readEncodedLength(ByteBuffer source, int offset) {
+        int length = FIXED_LENGTH + source.get(offset + EPOCH_COUNT_OFFSET) * 2 * Long.BYTES;
+        return length + source.getInt(offset + length - Integer.BYTES) * Extent.ENCODED_LENGTH;
     }
 
     void encodeRow(ByteBuffer target) {

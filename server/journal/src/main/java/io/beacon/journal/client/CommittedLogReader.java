@@ -24,6 +24,9 @@ final class CommittedLogReader implements LogReader {
     private static final int MIN_TIMEOUT_TICKS = 2;
     private static final int MAX_TIMEOUT_TICKS = 40;
 
+    /** The timeout allows for the client's other reads at this rate. Repeating them elsewhere would only lengthen every queue. */
+    private static final int MIN_READS_PER_TICK = 32;
+
     /** With more entries in a timer interval, a batch would delay the listener's other work. */
     private static final int MAX_BATCHED_ENTRY_COUNT = 512;
 
@@ -158,7 +161,7 @@ final class CommittedLogReader implements LogReader {
         if (outstandingRequestNumber != NO_REQUEST && knownCommittedSequenceAtTimer >= getRequestSequence()) {
             if (committedSequences[replicaIndex] < getRequestSequence()) {
                 switchReplica();
-            } else if (++waitedTicks >= timeoutTicks) {
+            } else if (++waitedTicks >= timeoutTicks + channel.countDelayedRead(replicaIndex) / MIN_READS_PER_TICK) {
                 timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);
                 switchReplica();
             }

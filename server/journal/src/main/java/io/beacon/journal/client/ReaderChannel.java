@@ -65,6 +65,8 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
 
     private final ArrayDeque<CommittedLogReader> activeReaders = new ArrayDeque<>();
     private final IntToLongFunction resultGenerations = resultDecoder::diskGenerations;
+    private final int[] delayedReadCounts = new int[JOURNAL_GROUP_SIZE];
+    private final int[] previousDelayedReadCounts = new int[JOURNAL_GROUP_SIZE];
     private final int firstReplicaIndex;
     private int nextReaderId;
 
@@ -83,7 +85,15 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
         Arrays.fill(polledNanos, LogFreshness.NEVER);
     }
 
+    /** Counts a read of committed entries that has waited since the previous tick, and returns that replica's count at the previous tick. */
+    int countDelayedRead(int replicaIndex) {
+        delayedReadCounts[replicaIndex]++;
+        return previousDelayedReadCounts[replicaIndex];
+    }
+
     private void onTimer() {
+        System.arraycopy(delayedReadCounts, 0, previousDelayedReadCounts, 0, JOURNAL_GROUP_SIZE);
+        Arrays.fill(delayedReadCounts, 0);
         for (int remainingCount = activeReaders.size(); remainingCount > 0; remainingCount--) {
             activeReaders.remove().onTimer();
         }

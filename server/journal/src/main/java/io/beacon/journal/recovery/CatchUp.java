@@ -34,6 +34,8 @@ public final class CatchUp {
         private int route;
         private int failureCount;
         private long requestNanos;
+        /** At most half of a full read, so that one long log leaves room for the short ones. */
+        private long chargedEntryCount;
 
         Copy(PairLog log, LogPosition target, Runnable onComplete) {
             this.log = log;
@@ -42,7 +44,10 @@ public final class CatchUp {
         }
     }
 
-    private static final int MAX_OUTSTANDING_READ_COUNT = 4;
+    /** Beyond this many outstanding reads, all together are charged at most the entries of one full read. That bounds a peer's work. */
+    private static final int MAX_LARGE_READ_COUNT = 4;
+
+    private static final int MAX_OUTSTANDING_READ_COUNT = 64;
     private static final long MIN_READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_TIMEOUT_SHIFT = 5;
 
@@ -119,11 +124,20 @@ public final class CatchUp {
     }
 
     public void sendReads() {
-        while (!readyCopies.isEmpty()
-                && copiesByRequestId.size() < MAX_OUTSTANDING_READ_COUNT
-                && storage.hasCapacity()) {
+        while (!readyCopies.isEmpty() && canSendRead() && storage.hasCapacity()) {
             advanceCopy(readyCopies.remove());
         }
+    }
+
+    private boolean canSendRead() {
+        if (copiesByRequestId.size() >= MAX_OUTSTANDING_READ_COUNT) {
+            return false;
+        }
+        long entryCount = 0;
+        for (Copy copy : copiesByRequestId.values()) {
+            entryCount += copy.chargedEntryCount;
+        }
+        return copiesByRequestId.size() < MAX_LARGE_READ_COUNT || entryCount < readEntryCount;
     }
 
     public void onTimer() {
@@ -199,12 +213,14 @@ public final class CatchUp {
             switchRoute(copy);
         } else {
             long matchSequence = copy.matchSequence < target.sequence() ? copy.matchSequence : 0;
+            long previousSequence = Math.max(matchSequence, log.getCommittedSequence());
+            copy.chargedEntryCount = Math.min(target.sequence() - previousSequence, readEntryCount / 2);
             long requestId = routes.createRequestId(copy.route);
             message.beginMessage(readEncoder)
                     .requestId(requestId)
                     .pairId(log.getPairId())
                     .maxEntryCount(routes.isRelayed(copy.route) ? MAX_RELAYED_ENTRY_COUNT : readEntryCount)
-                    .firstSequence(Math.max(matchSequence, log.getCommittedSequence()) + 1)
+                    .firstSequence(previousSequence + 1)
                     .targetSequence(target.sequence())
                     .targetEpoch(target.epoch());
             routes.sendMessage(copy.route, log, message);

@@ -1,8 +1,6 @@
 package io.beacon.journal.replica;
 
 import io.beacon.journal.JournalSettings;
-import io.beacon.journal.archive.ArchiveRange;
-import io.beacon.journal.archive.ArchiveReader;
 import io.beacon.journal.recovery.DiskGenerations;
 import io.beacon.journal.recovery.DiskHistory;
 import io.beacon.journal.storage.EpochHistory;
@@ -21,13 +19,12 @@ import io.beacon.protocol.codec.JournalUnwatchDecoder;
 import io.beacon.protocol.codec.JournalWatchDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
-import io.beacon.runtime.Worker;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,16 +37,13 @@ public final class ReadServer {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(ReadServer.class);
-    private static final int MAX_ARCHIVE_READ_COUNT = 1 << 15;
+
     private static final long MAX_CONNECTION_QUEUE_BYTES = 16 << 20;
     private static final long MAX_TOTAL_QUEUE_BYTES = 256 << 20;
 
     private final JournalStorage storage;
     private final int readEntryCount;
-    private final Worker archiveWorker;
-    /** Used only on archiveWorker. */
-    private final ArchiveReader archiveReader;
-
+    private final ArchiveReads archiveReads;
     private final DiskHistory diskHistory;
     private final BooleanSupplier isRecovered;
     private final LongConsumer onDamagedArchive;
@@ -57,10 +51,8 @@ public final class ReadServer {
     private final EntryCodec codec = new EntryCodec();
     private final JournalReadResultEncoder resultEncoder = new JournalReadResultEncoder();
     private final ExpandableArrayBuffer memoryEntries = new ExpandableArrayBuffer();
-    private final ExpandableArrayBuffer archiveEntries = new ExpandableArrayBuffer();
+
     private final LogWatches watches = new LogWatches(this::serveCommittedEntries);
-    /** The first one is running on the worker. */
-    private final ArrayDeque<Read> archiveReads = new ArrayDeque<>();
 
     private int connectionCount;
     private boolean wasServing;
@@ -79,8 +71,7 @@ public final class ReadServer {
         this.isRecovered = isRecovered;
 
         this.storage = storage;
-        archiveWorker = environment.createWorker("journal-read");
-        archiveReader = new ArchiveReader(files);
+        archiveReads = new ArchiveReads(environment, files, storage, settings.readEntryCount(), this::onArchiveResult);
         this.onDamagedArchive = onDamagedArchive;
         readEntryCount = settings.readEntryCount();
     }
@@ -152,7 +143,7 @@ public final class ReadServer {
     }
 
     void onArchiveReplaced(long segmentId) {
-        archiveWorker.submit(() -> archiveReader.evictIndex(segmentId), failure -> {});
+        archiveReads.onArchiveReplaced(segmentId);
     }
 
     private boolean isCongested(Connection connection) {
@@ -172,54 +163,39 @@ public final class ReadServer {
             // The skip has committed the entries of a waiting read, but no file or gap has them yet.
             sendResult(read, memoryEntries, 0, BooleanType.TRUE);
         } else if (read.firstSequence() <= read.log().getArchivedSequence()) {
-            if (archiveReads.size() >= MAX_ARCHIVE_READ_COUNT) {
+            if (!archiveReads.tryAddRead(
+                    new Read(read.connection(), read.requestId(), read.log(), read.firstSequence(), entryCount))) {
                 sendResult(read, memoryEntries, 0, BooleanType.TRUE);
-                return;
-            }
-            archiveReads.add(
-                    new Read(read.connection(), read.requestId(), read.log(), read.firstSequence(), entryCount));
-            if (archiveReads.size() == 1) {
-                startArchiveRead();
             }
         } else {
             read.log()
                     .getMemoryEntries()
                     .copyRecords(read.firstSequence(), read.firstSequence() + entryCount - 1, memoryEntries);
-            sendEntries(read, memoryEntries, entryCount);
+            int length = codec.encodeEntries(memoryEntries, 0, entryCount);
+            sendEntries(read, codec.getPayload(), length);
         }
     }
 
-    private void startArchiveRead() {
-        Read read = archiveReads.element();
-        int pairId = read.log().getPairId();
-        long lastSequence = read.firstSequence() + read.maxEntryCount() - 1;
-        ArchiveRange range = storage.getArchiveRange();
-        int[] entryCount = {0};
-        archiveWorker.submit(
-                () -> entryCount[0] =
-                        archiveReader.readEntries(pairId, read.firstSequence(), lastSequence, range, archiveEntries),
-                failure -> {
-                    if (failure instanceof DamageException damage) {
-                        onDamagedArchive.accept(damage.getSegmentId());
-                    } else if (failure != null) {
-                        LOG.error("archive read failed: pairId={}, cause={}", pairId, failure.toString());
-                    }
-                    sendEntries(read, archiveEntries, entryCount[0]);
-                    archiveReads.remove();
-                    if (!archiveReads.isEmpty()) {
-                        startArchiveRead();
-                    }
-                });
+    private void onArchiveResult(ArchiveReads.Result result) {
+        if (result.failure() instanceof DamageException damage) {
+            onDamagedArchive.accept(damage.getSegmentId());
+        } else if (result.failure() != null) {
+            LOG.error(
+                    "archive read failed: pairId={}, cause={}",
+                    result.read().log().getPairId(),
+                    result.failure().toString());
+        }
+        sendEntries(result.read(), result.payload(), result.payload().capacity());
     }
 
     /** The connection's queue may have grown while the read waited. */
-    private void sendEntries(Read read, DirectBuffer entries, int entryCount) {
-        boolean failed = entryCount == 0 || isCongested(read.connection());
-        sendResult(read, entries, failed ? 0 : entryCount, failed ? BooleanType.TRUE : BooleanType.FALSE);
+    private void sendEntries(Read read, DirectBuffer payload, int length) {
+        boolean failed = length == 0 || isCongested(read.connection());
+        sendResult(read, payload, failed ? 0 : length, failed ? BooleanType.TRUE : BooleanType.FALSE);
     }
 
     /** A disk that may hold a discarded history fails the read, and reveals nothing about the log. */
-    private void sendResult(Read read, DirectBuffer entries, int entryCount, BooleanType failed) {
+    private void sendResult(Read read, DirectBuffer payload, int length, BooleanType failed) {
         boolean serving = diskHistory.canServeReads();
         EpochHistory history = serving ? read.log().getEpochHistory() : new EpochHistory();
         long committedSequence = serving ? read.log().getCommittedSequence() : -1;
@@ -235,7 +211,7 @@ public final class ReadServer {
                 .epochCommittedSequence(history.getEpochEnd(read.firstSequence(), committedSequence))
                 .isolated(diskHistory.isIsolated() ? BooleanType.TRUE : BooleanType.FALSE)
                 .putDiskGenerations(generations.first(), generations.second(), generations.third());
-        int length = codec.encodeEntries(entries, 0, serving ? entryCount : 0);
-        read.connection().send(message.getBuffer(), message.getLength(), codec.getPayload(), 0, length);
+
+        read.connection().send(message.getBuffer(), message.getLength(), payload, 0, serving ? length : 0);
     }
 }

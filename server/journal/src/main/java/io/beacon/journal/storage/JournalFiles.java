@@ -75,7 +75,9 @@ public record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId, S
     public static final String RESTORED_MARKER_PATH = WAL_DIRECTORY + "/restored";
 
     private static final String GAP_SUFFIX = ".gap";
-    private static final Pattern ID_NAME = Pattern.compile("\\d{12}\\.\\w+");
+    private static final int ID_DIGIT_COUNT = 12;
+private static final int DIRECTORY_DIGIT_COUNT = 9;
+private static final Pattern ID_NAME = Pattern.compile("\\d{12}\\.\\w+");
     public static final int FILES_PER_DIRECTORY = 1000;
 
     public JournalFiles(Disk disk, int memberIndex) {
@@ -83,8 +85,8 @@ public record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId, S
     }
 
     public static String getSegmentPath(long segmentId) {
-        return String.format(Locale.ROOT, "%s/%012d%s", WAL_DIRECTORY, segmentId, SEGMENT_SUFFIX);
-    }
+        return WAL_DIRECTORY + formatName(segmentId, ID_DIGIT_COUNT) + SEGMENT_SUFFIX;
+}
 
     /** Returns the path of an archive file that is not offloaded. */
     public static String getArchivePath(long segmentId) {
@@ -92,13 +94,18 @@ public record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId, S
     }
 
     public static String getArchivePath(String root, long segmentId) {
-        return String.format(
-                Locale.ROOT, "%s/%012d%s", getArchiveDirectory(root, segmentId), segmentId, ARCHIVE_SUFFIX);
-    }
+        return getArchiveDirectory(root, segmentId) + formatName(segmentId, ID_DIGIT_COUNT) + ARCHIVE_SUFFIX;
+}
 
     public static String getArchiveDirectory(String root, long segmentId) {
-        return String.format(Locale.ROOT, "%s/%09d", root, segmentId / FILES_PER_DIRECTORY);
-    }
+        return root + formatName(segmentId / FILES_PER_DIRECTORY, DIRECTORY_DIGIT_COUNT);
+}
+
+/** String.format would take a third of the time of a small archive read. */
+private static String formatName(long number, int digitCount) {
+String digits = Long.toString(number);
+return "/" + "0".repeat(Math.max(0, digitCount - digits.length())) + digits;
+}
 
     public String locateArchive(long segmentId) {
         return getArchivePath(locateRoot(segmentId), segmentId);
@@ -294,8 +301,8 @@ public record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId, S
     }
 
     private static String getGapMarkerPath(long endId) {
-        return String.format(Locale.ROOT, "%s/%012d%s", WAL_DIRECTORY, endId, GAP_SUFFIX);
-    }
+        return WAL_DIRECTORY + formatName(endId, ID_DIGIT_COUNT) + GAP_SUFFIX;
+}
 
     public List<Long> listIds(String directory, String suffix) throws IOException {
         List<Long> ids = new ArrayList<>();

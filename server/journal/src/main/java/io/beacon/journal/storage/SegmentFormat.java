@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class SegmentFormat {
     private static final int BATCH_LENGTH_OFFSET = 4;
     private static final int BATCH_SALT_OFFSET = 8;
     private static final int BATCH_LAST_OFFSET = 16;
+    private static final int SEARCH_WINDOW_BYTES = 256 << 10;
 
     private SegmentFormat() {}
 
@@ -109,12 +111,37 @@ public final class SegmentFormat {
             offset += length;
         }
         // A batch is written only after its predecessor is synced, so a valid batch never follows a torn one.
-        for (int later = offset + 1; later < content.limit(); later++) {
-            if (isValidBatch(content, later, salt)) {
-                return new Scan(batches, false, path + ": invalid batch before a valid one, offset=" + offset);
-            }
+        return new Scan(
+                batches,
+                false,
+                hasValidBatchAfter(content, offset, salt)
+                        ? path + ": invalid batch before a valid one, offset=" + offset
+                        : null);
+    }
+
+    /** Horspool's search for the salt. It reads about one byte in eight of the unused space, which can be two whole segments. */
+    private static boolean hasValidBatchAfter(ByteBuffer content, int offset, long salt) {
+        int[] shiftsByByte = new int[1 << Byte.SIZE];
+        Arrays.fill(shiftsByByte, Long.BYTES);
+        for (int index = 0; index < Long.BYTES - 1; index++) {
+            shiftsByByte[(int) (salt >>> (Byte.SIZE * index)) & 0xFF] = Long.BYTES - 1 - index;
         }
-        return new Scan(batches, false, null);
+        byte lastSaltByte = (byte) (salt >>> (Long.SIZE - Byte.SIZE));
+        int lastSaltByteOffset = BATCH_SALT_OFFSET + Long.BYTES - 1;
+        // This loop runs before most code is compiled, when an array is far faster than a buffer.
+        byte[] window = new byte[Math.min(content.limit(), SEARCH_WINDOW_BYTES)];
+        for (int start = offset + 1 + lastSaltByteOffset; start < content.limit(); ) {
+            int length = Math.min(window.length, content.limit() - start);
+            content.get(start, window, 0, length);
+            int index = 0;
+            for (; index < length; index += shiftsByByte[window[index] & 0xFF]) {
+                if (window[index] == lastSaltByte && isValidBatch(content, start + index - lastSaltByteOffset, salt)) {
+                    return true;
+                }
+            }
+            start += index;
+        }
+        return false;
     }
 
     private static boolean isValidBatch(ByteBuffer content, int offset, long salt) {
