@@ -8,10 +8,12 @@ import io.beacon.cluster.Json;
 import io.beacon.cluster.LegacyCatalog;
 import io.beacon.runtime.disk.Disk;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** The format of a member's copy of the catalog: a header line with the version and a checksum, and then JSON. */
 final class CatalogFile {
@@ -19,6 +21,11 @@ final class CatalogFile {
 
     private static final String VERSION_1_HEADER = "beacon-catalog 1\n";
     private static final String VERSION_2_HEADER = "beacon-catalog 2\n";
+
+    private record ParsedText(String text, Catalog catalog) {}
+
+    /** A start reads the copy of each member on the machine several times, and they are usually equal. */
+    private static volatile SoftReference<@Nullable ParsedText> lastParsed = new SoftReference<>(null);
 
     private CatalogFile() {}
 
@@ -30,13 +37,24 @@ final class CatalogFile {
 
     static Catalog readFile(Path file) throws IOException {
         try {
-            return parseText(Files.readString(file));
+            String text = Files.readString(file);
+            Catalog catalog = findParsedCatalog(text);
+            if (catalog == null) {
+                catalog = parseText(text);
+                lastParsed = new SoftReference<>(new ParsedText(text, catalog));
+            }
+            return catalog;
         } catch (IOException | IllegalArgumentException e) {
             throw new IOException(
                     "cannot read the stored catalog, which lists the revoked keys: path=" + file + ", cause="
                             + e.getMessage() + "; delete it and start the node while a coordinator is reachable",
                     e);
         }
+    }
+
+    private static @Nullable Catalog findParsedCatalog(String text) {
+        ParsedText parsed = lastParsed.get();
+        return parsed != null && parsed.text().equals(text) ? parsed.catalog() : null;
     }
 
     private static Catalog parseText(String text) {

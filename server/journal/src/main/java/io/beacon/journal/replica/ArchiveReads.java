@@ -1,7 +1,5 @@
 package io.beacon.journal.replica;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import org.agrona.DirectBuffer;
 import io.beacon.journal.archive.ArchiveRange;
 import io.beacon.journal.archive.ArchiveReader;
 import io.beacon.journal.replica.ReadServer.Read;
@@ -15,7 +13,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -12,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -76,8 +75,8 @@ public record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId, S
 
     private static final String GAP_SUFFIX = ".gap";
     private static final int ID_DIGIT_COUNT = 12;
-private static final int DIRECTORY_DIGIT_COUNT = 9;
-private static final Pattern ID_NAME = Pattern.compile("\\d{12}\\.\\w+");
+    private static final int DIRECTORY_DIGIT_COUNT = 9;
+    private static final Pattern ID_NAME = Pattern.compile("\\d{12}\\.\\w+");
     public static final int FILES_PER_DIRECTORY = 1000;
 
     public JournalFiles(Disk disk, int memberIndex) {
@@ -86,7 +85,7 @@ private static final Pattern ID_NAME = Pattern.compile("\\d{12}\\.\\w+");
 
     public static String getSegmentPath(long segmentId) {
         return WAL_DIRECTORY + formatName(segmentId, ID_DIGIT_COUNT) + SEGMENT_SUFFIX;
-}
+    }
 
     /** Returns the path of an archive file that is not offloaded. */
     public static String getArchivePath(long segmentId) {
@@ -95,17 +94,17 @@ private static final Pattern ID_NAME = Pattern.compile("\\d{12}\\.\\w+");
 
     public static String getArchivePath(String root, long segmentId) {
         return getArchiveDirectory(root, segmentId) + formatName(segmentId, ID_DIGIT_COUNT) + ARCHIVE_SUFFIX;
-}
+    }
 
     public static String getArchiveDirectory(String root, long segmentId) {
         return root + formatName(segmentId / FILES_PER_DIRECTORY, DIRECTORY_DIGIT_COUNT);
-}
+    }
 
-/** String.format would take a third of the time of a small archive read. */
-private static String formatName(long number, int digitCount) {
-String digits = Long.toString(number);
-return "/" + "0".repeat(Math.max(0, digitCount - digits.length())) + digits;
-}
+    /** String.format would take a third of the time of a small archive read. */
+    private static String formatName(long number, int digitCount) {
+        String digits = Long.toString(number);
+        return "/" + "0".repeat(Math.max(0, digitCount - digits.length())) + digits;
+    }
 
     public String locateArchive(long segmentId) {
         return getArchivePath(locateRoot(segmentId), segmentId);
@@ -302,7 +301,7 @@ return "/" + "0".repeat(Math.max(0, digitCount - digits.length())) + digits;
 
     private static String getGapMarkerPath(long endId) {
         return WAL_DIRECTORY + formatName(endId, ID_DIGIT_COUNT) + GAP_SUFFIX;
-}
+    }
 
     public List<Long> listIds(String directory, String suffix) throws IOException {
         List<Long> ids = new ArrayList<>();
