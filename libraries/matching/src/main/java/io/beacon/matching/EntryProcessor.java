@@ -81,7 +81,8 @@ final class EntryProcessor {
         return precedingReports.isActive()
                 || incomingOrder.isActive()
                 || scans.isActive()
-                || sessionProcessor.isActive();
+                || sessionProcessor.isActive()
+                || registry.isActive();
     }
 
     /** Applies up to entryCount entries from the address firstEntry, until a short page must grow. Returns the unused budget. */
@@ -113,7 +114,7 @@ final class EntryProcessor {
         int remainingBudget =
                 incomingOrder.resume(precedingReports.isActive() ? resumeHeldCommand(workBudget) : workBudget);
         while (remainingBudget > 0 && isActive()) {
-            remainingBudget = sessionProcessor.resume(scans.resume(remainingBudget));
+            remainingBudget = sessionProcessor.resume(scans.resume(registry.resume(remainingBudget)));
         }
         return remainingBudget;
     }

@@ -240,7 +240,7 @@ public final class PairState implements AutoCloseable {
     SnapshotVersion getSnapshotVersion() {
         return getRulesVersion() >= 4
                         || controls.historyBounds.hasAmbiguousSequence()
-                        || pairSets.getPageCount() > 0
+                        || pairSets.getEndIndex() > 0
                         || funds.getStateHash() != 0
                 ? SnapshotVersion.VERSION_9
                 : SnapshotVersion.VERSION_8;

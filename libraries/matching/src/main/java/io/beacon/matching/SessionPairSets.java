@@ -37,6 +37,14 @@ final class SessionPairSets extends RecordPool {
         return getInt(getAddress(index) + NEXT_RECORD);
     }
 
+    int countRecords(int sessionIndex) {
+        int recordCount = 0;
+        for (int index = getFirstRecord(sessionIndex); index != NO_RECORD; index = getNextRecord(index)) {
+            recordCount++;
+        }
+        return recordCount;
+    }
+
     long getBlockIndex(int index) {
         return getLong(getAddress(index) + BLOCK_INDEX);
     }

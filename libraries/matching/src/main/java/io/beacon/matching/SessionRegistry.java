@@ -5,6 +5,7 @@ import static io.beacon.protocol.RequestSequences.getCounter;
 import static io.beacon.protocol.RequestSequences.getGeneration;
 
 import io.beacon.protocol.PairBitmaps;
+import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.OutcomeReason;
 
 /** Applies the section "Session registry" of docs/matching-rules.md. */
@@ -12,6 +13,8 @@ final class SessionRegistry {
     private final SessionTable sessions;
     private final SessionPairSets pairSets;
     private final OutcomeWriter outcomes;
+    private int reportedSessionIndex;
+    private int nextPairRecord = RecordPool.NO_RECORD;
 
     SessionRegistry(SessionTable sessions, SessionPairSets pairSets, OutcomeWriter outcomes) {
         this.pairSets = pairSets;
@@ -44,8 +47,11 @@ final class SessionRegistry {
         }
         int previousGeneration = getGeneration(SessionTable.getRequestSequence(session));
         int previousGatewayId = SessionTable.getGatewayId(session);
-        long requestSequence = createRequestSequence(previousGeneration + 1, 0);
         sessions.prepareWrite(session);
+        int restoreCount = EntryRecord.getSide(entry) & RequestSequences.MAX_RESTORE_COUNT;
+        int skippedCount =
+                sessions.raiseRestoreCount(session, restoreCount) * RequestSequences.RESTORE_GENERATION_COUNT;
+        long requestSequence = createRequestSequence(previousGeneration + skippedCount + 1, 0);
         sessions.setLoginNonce(session, nonce, EntryRecord.getRelatedId(entry) != 0);
         sessions.setRequestSequence(session, requestSequence);
         sessions.setConnection(session, EntryRecord.getGatewayId(entry), SessionTable.hasCancelOnDisconnect(session));
@@ -66,7 +72,9 @@ final class SessionRegistry {
         }
         if (recordsPairs) {
             OutcomeWriter.setHistoryId(outcome, sessions.getHistoryId(index));
-            OutcomeWriter.setRemainingQuantity(outcome, appendUsedPairs(index, session));
+            OutcomeWriter.setRemainingQuantity(outcome, pairSets.countRecords(index));
+            reportedSessionIndex = index;
+            nextPairRecord = pairSets.getFirstRecord(index);
         }
     }
 
@@ -86,16 +94,22 @@ final class SessionRegistry {
         }
     }
 
-    /** Returns the number of outcomes. */
-    private int appendUsedPairs(int sessionIndex, long session) {
-        int blockCount = 0;
-        for (int index = pairSets.getFirstRecord(sessionIndex);
-                index != RecordPool.NO_RECORD;
-                index = pairSets.getNextRecord(index)) {
-            outcomes.appendUsedPairs(session, pairSets.getBlockIndex(index), pairSets.getBitmapAddress(index));
-            blockCount++;
+    /** Returns whether the last login has USED_PAIRS outcomes left. */
+    boolean isActive() {
+        return nextPairRecord != RecordPool.NO_RECORD;
+    }
+
+    /** Returns the unused part of workBudget. */
+    int resume(int workBudget) {
+        int remainingBudget = workBudget;
+        for (; isActive() && remainingBudget > 0; remainingBudget--) {
+            outcomes.appendUsedPairs(
+                    sessions.getAddress(reportedSessionIndex),
+                    pairSets.getBlockIndex(nextPairRecord),
+                    pairSets.getBitmapAddress(nextPairRecord));
+            nextPairRecord = pairSets.getNextRecord(nextPairRecord);
         }
-        return blockCount;
+        return remainingBudget;
     }
 
     /** relatedId is the client's previous generation plus 1. A resume must not end the login that has superseded its client. */

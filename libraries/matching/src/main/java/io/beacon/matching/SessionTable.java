@@ -6,6 +6,7 @@ import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.NativeMemory.putLong;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
+import io.beacon.protocol.RequestSequences;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -48,6 +49,8 @@ final class SessionTable extends RecordPool {
     private static final int FLAG_REVOKED = 4;
     private static final int FLAG_DISABLED = 8;
     private static final int FLAG_INSTANCE_KNOWN = 16;
+    /** FLAGS has the restore count of the session's logins in the 7 bits from this one. */
+    private static final int RESTORE_COUNT_SHIFT = 24;
     /** The account's. It is not in the state hash. */
     private static final int FLAG_LISTING_PARITY = Integer.MIN_VALUE;
 
@@ -253,6 +256,15 @@ final class SessionTable extends RecordPool {
                 * LOGIN_SEQUENCE_FACTOR
                 * (outcomeSequence - getLoginSequence(index));
         putLong(extensions.getWritableAddress(index) + SessionExtensions.LOGIN_SEQUENCE, outcomeSequence);
+    }
+
+    /** Raises the session's restore count to at least restoreCount, and returns the increase. */
+    int raiseRestoreCount(long session, int restoreCount) {
+        int flags = getInt(session + FLAGS);
+        int increase =
+                Math.max(0, restoreCount - ((flags >>> RESTORE_COUNT_SHIFT) & RequestSequences.MAX_RESTORE_COUNT));
+        replaceInt(session, FLAGS, FLAGS_FACTOR, flags + (increase << RESTORE_COUNT_SHIFT));
+        return increase;
     }
 
     int getHistoryId(int index) {

@@ -245,6 +245,7 @@ final class EntryGenerator {
                 int combination = random.nextInt(60);
                 long nonce = ((combination % 4 - 1L) << Integer.SIZE) | (combination % 3);
                 yield entry.entryType(EntryType.SESSION_LOGIN)
+                        .side(Side.NONE)
                         .clientOrderId(nonce)
                         .relatedId(combination % 5 - 1L)
                         .price(combination % 7 == 0 ? 0 : 1L << (3 * (combination % 7)))

@@ -86,6 +86,14 @@ class ReferenceComparisonTest {
         compareJournal(random);
     }
 
+    @Property(tries = 30, shrinking = ShrinkingMode.OFF)
+    void shouldMatchReferenceOnRegistry(@ForAll long seed) throws SnapshotException {
+        SplittableRandom random = new SplittableRandom(seed);
+        journal = RegistryJournals.createEntries(random, 3_000);
+        compareJournal(random);
+        assertThat(observedTypes).contains(OutcomeType.USED_PAIRS);
+    }
+
     @Example
     void shouldGenerateEveryFundsReason() throws SnapshotException {
         for (int seed = 1; seed <= 20; seed++) {

@@ -10,6 +10,11 @@ public final class RequestSequences {
     public static final long MAX_COUNTER = (1L << COUNTER_BITS) - 1;
     public static final int MAX_GENERATION = (1 << (63 - COUNTER_BITS)) - 1;
 
+    /** How many generations a session skips for each restore of the registry, which may have lost that many logins. */
+    public static final int RESTORE_GENERATION_COUNT = 1 << 19;
+
+    public static final int MAX_RESTORE_COUNT = 127;
+
     private RequestSequences() {}
 
     public static long createRequestSequence(int generation, long counter) {

@@ -37,9 +37,10 @@ final class RegistryEntries {
         return login.reason() == OutcomeReason.DISCONNECTED && login.previousSessionSequence() > 0;
     }
 
-    /** The registry stores historyId only at the session's first login. */
-    static void setFirstHistoryId(CommandFields login, int historyId) {
-        login.requestSequence = historyId;
+    /** The registry uses the historyId only at the session's first login. */
+    static void setHistory(CommandFields login, RegistryHistory history, int sessionId) {
+        login.requestSequence = history.getFirstHistoryId(sessionId);
+        login.side = (short) history.countRestores(sessionId);
     }
 
     /** Returns the history in which the session's recorded pairs are complete. */

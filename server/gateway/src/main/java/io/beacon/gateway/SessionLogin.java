@@ -36,6 +36,7 @@ final class SessionLogin {
     private final ShardResources resources;
     private final Session session;
     private final LoginRequest request;
+    private final RegistryHistory history;
     private final Int2ObjectHashMap<PairCursor> cursorsByPairId = new Int2ObjectHashMap<>();
     private final List<PairCursor> unnamedCursors = new ArrayList<>();
     private final List<MissedOutcomes.Range> missedRanges = new ArrayList<>();
@@ -65,6 +66,7 @@ final class SessionLogin {
         this.session = session;
         this.request = request;
         resources = manager.getResources();
+        history = manager.getRegistryHistory();
         for (PairCursor cursor : request.cursors()) {
             cursorsByPairId.put(cursor.pairId(), cursor);
         }
@@ -103,8 +105,7 @@ final class SessionLogin {
         RegistryEntries.setLoginNonce(fields, session.getTransport().selectLoginNonce(nonce), request);
         if (manager.getRouter().isEnabled(Feature.LOGIN_POSITIONS)) {
             RegistryEntries.setConnectionPosition(fields, connectionPosition, request);
-            RegistryEntries.setFirstHistoryId(
-                    fields, manager.getRegistryHistory().getFirstHistoryId(session.getSessionId()));
+            RegistryEntries.setHistory(fields, history, session.getSessionId());
             usedPairs = session.startRecordingPairs();
         }
         session.submitRegistryEntry(fields);
@@ -150,12 +151,20 @@ final class SessionLogin {
      */
     void sendFences() {
         Router router = manager.getRouter();
-        boolean everyUsedPair = searchingCommand || request.previousGeneration() != session.getGeneration() - 1;
-        int historyId = manager.getRegistryHistory().historyId();
+        // Below feature level 2, a restored registry repeats generations, and only a fence keeps the login from reusing
+        // one.
+        boolean mayRepeatGeneration = usedPairs == null && history.countRestores(session.getSessionId()) > 0;
+        boolean everyUsedPair =
+                searchingCommand || mayRepeatGeneration || request.previousGeneration() != session.getGeneration() - 1;
+        int historyId = history.historyId();
         boolean everyPair = everyUsedPair && recordedHistoryId != historyId;
         boolean needsEveryPair = everyUsedPair || session.getTransport().needsEveryPair();
         if (router.isCatalogOutdated() || (needsEveryPair && !session.hasEveryPair())) {
             session.runWithEveryPair(() -> manager.getLoginScheduler().scheduleFences(this));
+            return;
+        }
+        if (!history.equals(manager.getRegistryHistory())) {
+            session.disconnect(DisconnectReason.UNAVAILABLE, "a restore has changed the catalog during the login");
             return;
         }
         everyUsedPairFenced = everyUsedPair;

@@ -124,6 +124,10 @@ final class ScriptedCluster {
         getPair(Records.SESSION_REGISTRY_PAIR_ID).uncommittedEntries.add(entry);
     }
 
+    void loseRegistry() {
+        pairs.put(Records.SESSION_REGISTRY_PAIR_ID, new ScriptedPair(Records.SESSION_REGISTRY_PAIR_ID, 0));
+    }
+
     void addPair(int pairId, int ownerPartitionId) {
         pairs.put(pairId, new ScriptedPair(pairId, ownerPartitionId));
         definitions.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, ownerPartitionId));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.KeyState;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.Side;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -149,5 +150,25 @@ class UsedPairsTest {
         cluster.catalogKeys =
                 KeyState.EMPTY.withLostRange(new KeyState.LostRange(new KeyState.SessionIdRange(10, 20), 5));
         cluster.publishCatalog();
+    }
+
+    @Test
+    void shouldNotRepeatTheGenerationsThatTheRegistryHasLost() {
+        for (int loginIndex = 0; loginIndex < 3; loginIndex++) {
+            client.logIn(0);
+            client.sendOrder(1, Side.BUY, 100, 1);
+            client.waitForResults();
+        }
+        cluster.loseRegistry();
+        recordRestore();
+        cluster.gatewayProcesses[1].kill();
+        cluster.startGateway(1);
+        cluster.runForMillis(100);
+
+        TestClient restarted = TestClient.createLoggedIn(cluster, 1, 1);
+
+        assertThat(restarted.cursors).isEqualTo(client.cursors);
+        restarted.sendCancel(1, 1);
+        assertThat(restarted.waitForResults()).startsWith("ACCEPTED 1");
     }
 }

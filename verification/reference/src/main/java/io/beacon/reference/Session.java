@@ -23,6 +23,7 @@ final class Session {
     boolean lastLoginHasRelatedId;
     long loginSequence;
     int historyId;
+    int restoreCount;
     /** The blocks of the bitmap of used pairs, most recently created first. */
     final List<UsedPairBlock> usedPairBlocks = new ArrayList<>(0);
 

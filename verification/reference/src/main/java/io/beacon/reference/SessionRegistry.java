@@ -57,7 +57,11 @@ final class SessionRegistry {
         session.lastLoginNonce = entry.clientOrderId();
         session.lastLoginHasRelatedId = entry.relatedId() != 0;
         session.gatewayId = entry.gatewayId();
-        session.highestRequestSequence = RequestSequences.createRequestSequence(previousGeneration + 1, 0);
+        int generation = previousGeneration + 1;
+        for (; session.restoreCount < entry.sideRaw() % 128; session.restoreCount++) {
+            generation += 524_288;
+        }
+        session.highestRequestSequence = RequestSequences.createRequestSequence(generation, 0);
         if (!hasPosition) {
             session.historyId = 0;
         } else if (previousGeneration == 0) {
