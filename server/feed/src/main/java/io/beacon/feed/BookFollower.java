@@ -146,6 +146,11 @@ public final class BookFollower {
         return replay == null ? 0 : replay.state.getOutcomeSequence();
     }
 
+    /** Returns the timestamp of the last applied entry. */
+    public long getTimestampNanos() {
+        return replay == null ? 0 : replay.state.getLastEntryMark().timestampNanos();
+    }
+
     public void close() {
         if (checkpointReplay != null) {
             checkpointReplay.close();

@@ -1,5 +1,7 @@
 package io.beacon.feed;
 
+import io.beacon.feed.statistics.SharedStatistics;
+
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
@@ -41,6 +43,7 @@ public final class FeedNode {
     private Consumer<Catalog> catalogListener = catalog -> {};
     private final CatalogFreshness catalogFreshness = new CatalogFreshness();
     private Supplier<@Nullable String> marketDataProblem = () -> null;
+    private SharedStatistics sharedStatistics = new SharedStatistics();
     private @Nullable Services services;
 
     public FeedNode(Environment environment, Catalog catalog, Member member, ApiKeys apiKeys, FeedSettings settings) {
@@ -75,6 +78,11 @@ public final class FeedNode {
         marketDataProblem = source;
     }
 
+    /** Sets where the trade statistics are published. Call it before {@link #start}. */
+    public void setStatistics(SharedStatistics statistics) {
+        sharedStatistics = statistics;
+    }
+
     /** Returns the highest outcome sequence that this feed can serve for a pair, or 0. */
     public long getLastSequence(int pairId) {
         PairStream stream = services == null ? null : services.streams.findStream(pairId);
@@ -95,6 +103,7 @@ public final class FeedNode {
         private final FeedResources resources;
         private final Regenerator regenerator;
         private final Predicate<Block> isPinned;
+        private final StatisticsService statistics;
         private final PairStreams streams;
         private final SubscriberServer subscribers;
         private final ChainRegenerator chainRegenerator;
@@ -122,7 +131,8 @@ public final class FeedNode {
                     new StreamMonitor(environment, clock, this::onPause),
                     relay,
                     this::disconnectReaders);
-            streams = new PairStreams(environment, catalogSource.get(), member, shared);
+            statistics = new StatisticsService(shared, settings, sharedStatistics);
+ streams = new PairStreams(environment, catalogSource.get(), member, shared, statistics::onStreamChange);
             gateways = new RecoveryServer(environment, streams);
             subscribers = new SubscriberServer(environment, streams, apiKeys, settings.maxSubscriberCount());
             environment.addPoller(this::poll);
@@ -140,6 +150,7 @@ public final class FeedNode {
         private void disconnectReaders(int pairId) {
             subscribers.disconnectAfterLoss(pairId);
             gateways.closeConnections();
+            statistics.discardStatistics(pairId);
         }
 
         /** Readers run between the producers and the eviction, so that they see each new block at least once. */
@@ -148,6 +159,7 @@ public final class FeedNode {
             hasMore |= gateways.poll();
             hasMore |= chainRegenerator.poll();
             hasMore |= subscribers.poll();
+            hasMore |= statistics.poll();
             store.getLog().submitBatches();
             store.trimCache(isPinned);
             return hasMore || regenerator.hasNewRequest();

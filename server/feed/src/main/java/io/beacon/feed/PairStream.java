@@ -1,5 +1,7 @@
 package io.beacon.feed;
 
+import java.util.function.Consumer;
+
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.journal.client.JournalClient;
@@ -30,6 +32,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     private final StreamIndex index;
     private final BlockAppender appender;
     private final StreamVerifier verifier;
+    private final Consumer<PairStream> changeListener;
     private final Set<OutcomeSubscription> subscriptions = new LinkedHashSet<>();
     private long lastArrivalNanos;
     private long lastEpoch;
@@ -42,7 +45,9 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     /** null while the stored outcomes are not known to agree with the journal. */
     private @Nullable LiveSource source;
 
-    PairStream(PairDefinition pair, StreamServices services, PartitionLinks links, VerificationQueue verifications) {
+    /** changeListener is called whenever the subscriptions are activated. */
+    PairStream(PairDefinition pair, StreamServices services, PartitionLinks links, VerificationQueue verifications, Consumer<PairStream> changeListener) {
+        this.changeListener = changeListener;
         this.pair = pair;
         this.services = services;
         this.links = links;
@@ -231,6 +236,7 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
 
     private void wakeSubscriptions() {
         subscriptions.forEach(OutcomeSubscription::activate);
+        changeListener.accept(this);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.beacon.feed;
 
+import java.util.function.Consumer;
+
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
@@ -29,6 +31,7 @@ final class PairStreams {
     private final Member member;
     private final StreamServices services;
     private final PartitionLinks links;
+    private final Consumer<PairStream> changeListener;
 
     private final MessageBuffer message = new MessageBuffer();
     private final Int2ObjectHashMap<PairStream> streamsByPairId = new Int2ObjectHashMap<>();
@@ -36,7 +39,8 @@ final class PairStreams {
     private final Map<Member, PeerFeed> peersByFeed = new LinkedHashMap<>();
     private Catalog catalog;
 
-    PairStreams(Environment environment, Catalog catalog, Member member, StreamServices services) {
+    PairStreams(Environment environment, Catalog catalog, Member member, StreamServices services, Consumer<PairStream> changeListener) {
+        this.changeListener = changeListener;
         this.catalog = catalog;
         this.member = member;
         this.services = services;
@@ -114,7 +118,7 @@ final class PairStreams {
     /** The pair's first feed relays to the others. */
     private void connectStream(PairDefinition pair, List<Member> feeds) {
         PairStream stream = streamsByPairId.computeIfAbsent(
-                pair.pairId(), (int pairId) -> new PairStream(pair, services, links, getVerifications(pair)));
+                pair.pairId(), (int pairId) -> new PairStream(pair, services, links, getVerifications(pair), changeListener));
         List<PeerFeed> peers = feeds.stream()
                 .filter(feed -> feed.index() != member.index())
                 .map(this::getPeer)

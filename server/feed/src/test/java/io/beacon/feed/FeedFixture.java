@@ -1,5 +1,9 @@
 package io.beacon.feed;
 
+import java.util.LongSummaryStatistics;
+
+import io.beacon.feed.statistics.SharedStatistics;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -66,6 +70,7 @@ final class FeedFixture {
     final List<SimulatedProcess> journals = new ArrayList<>();
     TestPartition partition;
     FeedNode feed;
+    SharedStatistics statistics;
     SimulatedProcess feedProcess;
     FeedSettings settings = createSettings(1000);
 
@@ -111,6 +116,8 @@ final class FeedFixture {
     void startFeed(Catalog catalog) {
         feedProcess = world.startProcess(FEED.host(), environment -> {
             feed = new FeedNode(environment, catalog, FEED, API_KEYS, settings);
+            statistics = new SharedStatistics();
+            feed.setStatistics(statistics);
             feed.start();
         });
         runMillis(300);

@@ -1,5 +1,7 @@
 package io.beacon.node;
 
+import io.beacon.feed.statistics.SharedStatistics;
+
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
 import io.beacon.feed.FeedNode;
@@ -45,12 +47,14 @@ final class FeedRole implements NodeRole {
         CompletableFuture<FeedNode> startedNode = new CompletableFuture<>();
         AtomicReference<@Nullable MarketDataServer> marketData = new AtomicReference<>();
 
+        SharedStatistics statistics = new SharedStatistics();
         context.startRestartingEnvironment("market-data", environment -> {
             MarketDataServer server =
                     new MarketDataServer(environment, context::getCatalog, context.getMember(), marketDataSettings);
             server.setCatalogCheck(
                     () -> startedNode.isDone() && startedNode.join().isCatalogCurrent());
 
+            server.setStatistics(statistics);
             server.start();
             marketData.set(server);
         });
@@ -63,6 +67,7 @@ final class FeedRole implements NodeRole {
                 MarketDataServer server = marketData.get();
                 return server == null ? null : server.getDegradedReason();
             });
+            node.setStatistics(statistics);
             node.start();
             startedNode.complete(node);
         });

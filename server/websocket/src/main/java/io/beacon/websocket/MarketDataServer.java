@@ -1,5 +1,8 @@
 package io.beacon.websocket;
 
+import io.beacon.feed.statistics.SharedStatistics;
+import io.beacon.feed.statistics.TradeStatistics;
+
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.Member;
@@ -29,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves public trades and level-2 books (docs/market-data.md). It runs in a feed process on an environment of its own,
+ * Serves public trades, level-2 books, tickers and candles (docs/market-data.md). It runs in a feed process on an environment of its own,
  * so that it never delays the outcome stream, and it maintains a book only while the pair has subscribers.
  */
 public final class MarketDataServer {
@@ -45,6 +48,7 @@ public final class MarketDataServer {
     final JsonOutput output = new JsonOutput();
     final DeferredRequests deferredRequests = new DeferredRequests();
     final PairIndex pairs;
+    final Topics topics = new Topics(this);
     int subscriptionCount;
 
     final MessageLog.Retention retention;
@@ -56,6 +60,12 @@ public final class MarketDataServer {
     private final List<PublishedBook> books = new ArrayList<>();
     private final ArrayDeque<PublishedBook> unstartedBooks = new ArrayDeque<>();
     private final List<SubscriberConnection> connections = new ArrayList<>();
+
+    /** The connections that have subscribed to the updates or trades of a book. */
+    private final List<SubscriberConnection> logReaders = new ArrayList<>();
+
+    private SharedStatistics statistics = new SharedStatistics();
+    private @Nullable List<DecimalPair> servedPairs;
     private int nextConnectionIndex;
     private long publishedCatalogVersion;
     private BooleanSupplier catalogCheck = () -> true;
@@ -78,6 +88,22 @@ public final class MarketDataServer {
     /** Sets the source of {@link io.beacon.feed.FeedNode#isCatalogCurrent}. */
     public void setCatalogCheck(BooleanSupplier check) {
         catalogCheck = check;
+    }
+
+    /** Sets the statistics that the {@link io.beacon.feed.FeedNode} of this process maintains. */
+    public void setStatistics(SharedStatistics newStatistics) {
+        statistics = newStatistics;
+    }
+
+    /** Returns null unless the pair's statistics are current. */
+    @Nullable
+    TradeStatistics requestStatistics(DecimalPair pair) {
+        return isPairIdCurrent(pair) ? statistics.requestStatistics(pair.getPairId(), environment.getMonotonicNanos()) : null;
+    }
+
+    /** See {@link SharedStatistics#getDiscardCount}. */
+    int getDiscardCount(DecimalPair pair) {
+        return statistics.getDiscardCount(pair.getPairId());
     }
 
     /** See {@link FeedResources#getDegradedReason}. */
@@ -103,6 +129,8 @@ public final class MarketDataServer {
     public void start() {
         environment.addPoller(deferredRequests::handleRequests);
         environment.addPoller(this::poll);
+        environment.addPoller(topics::sendChanges);
+        environment.scheduleRepeating(Topics.SAMPLE_NANOS, topics::sampleTopics);
         environment.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), this::onSecond);
         environment.scheduleRepeating(CATALOG_POLL_NANOS, this::publishStatuses);
         environment.listen(
@@ -122,10 +150,32 @@ public final class MarketDataServer {
 
     void removeConnection(SubscriberConnection connection) {
         connections.remove(connection);
+        logReaders.remove(connection);
+    }
+
+    void addLogReader(SubscriberConnection connection) {
+        logReaders.add(connection);
+    }
+
+    List<Member> listFeeds(PairDefinition pair) {
+        return catalogSource.get().getFeeds(pair.pairId());
+    }
+
+    List<DecimalPair> listServedPairs() {
+        if (servedPairs == null) {
+            servedPairs = pairs.listPairs().stream().filter(pair -> isPairServed(pair.definition())).toList();
+        }
+        return servedPairs;
+    }
+
+    void requirePairServed(DecimalPair pair) throws MessageException {
+        if (!isPairServed(pair.definition())) {
+            throw MessageException.createForField(ErrorCode.PAIR_ON_OTHER_FEED, Field.SYMBOL, "is served by other feeds");
+        }
     }
 
     boolean isPairServed(PairDefinition pair) {
-        return catalogSource.get().getFeeds(pair.pairId()).stream().anyMatch(feed -> feed.index() == member.index());
+        return listFeeds(pair).stream().anyMatch(feed -> feed.index() == member.index());
     }
 
     PublishedBook openBook(DecimalPair pair) throws MessageException {
@@ -134,10 +184,7 @@ public final class MarketDataServer {
                 return book;
             }
         }
-        if (!isPairServed(pair.definition())) {
-            throw MessageException.createForField(
-                    ErrorCode.PAIR_ON_OTHER_FEED, Field.SYMBOL, "is served by other feeds");
-        }
+        requirePairServed(pair);
         if (!followerResources.canStartReplay(pair.getPairId())) {
             throw new MessageException(ErrorCode.UNAVAILABLE, null, "the book does not fit in the memory of this feed");
         }
@@ -170,14 +217,14 @@ public final class MarketDataServer {
         boolean hasMore = true;
         if (unservedCount == 0) {
             hasMore = pollBooks();
-            unservedCount = connections.size();
+            unservedCount = logReaders.size();
         }
         int sentBytes = 0;
-        for (unservedCount = Math.min(unservedCount, connections.size());
+        for (unservedCount = Math.min(unservedCount, logReaders.size());
                 unservedCount > 0 && sentBytes < MAX_BYTES_PER_POLL;
                 unservedCount--) {
-            nextConnectionIndex = (nextConnectionIndex + 1) % connections.size();
-            sentBytes += connections.get(nextConnectionIndex).sendMessages();
+            nextConnectionIndex = (nextConnectionIndex + 1) % logReaders.size();
+            sentBytes += logReaders.get(nextConnectionIndex).sendMessages();
         }
         return hasMore || sentBytes > 0;
     }
@@ -224,12 +271,14 @@ public final class MarketDataServer {
     private void endSubscriptions(PublishedBook book, String description) {
         MessageException cause = new MessageException(ErrorCode.UNAVAILABLE, null, description);
         connections.forEach(connection -> connection.endSubscriptions(book, cause));
+        topics.endSubscriptions(book, cause);
     }
 
     private void publishStatuses() {
         long version = catalogSource.get().version();
         if (version != publishedCatalogVersion || !isCatalogCurrent()) {
             publishedCatalogVersion = version;
+            servedPairs = null;
             partitions.updateCatalog(catalogSource.get());
             connections.forEach(SubscriberConnection::sendStatusChanges);
         }

@@ -36,7 +36,7 @@ public record MarketDataSettings(
     }
 
     public static MarketDataSettings createDefault() {
-        return new MarketDataSettings(5000, 64L << 20, 2_500_000, 4096, 262_144, 10, 60, 2000);
+        return new MarketDataSettings(5000, 64L << 20, 2_500_000, 16_384, 262_144, 10, 60, 2000);
     }
 
     /** Returns these settings with the heap budgets multiplied by scale, which is at most 1. */

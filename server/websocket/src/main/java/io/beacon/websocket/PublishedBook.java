@@ -1,5 +1,7 @@
 package io.beacon.websocket;
 
+import io.beacon.feed.statistics.Trade;
+
 import io.beacon.cluster.DecimalPair;
 import io.beacon.feed.BookFollower;
 import io.beacon.protocol.Cursors;
@@ -21,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * of any sequence in between, which is what lets a client continue on a feed that batches differently.
  */
 final class PublishedBook implements BookFollower.Listener {
-    private record Trade(long sequence, long timestampNanos, boolean takerBuys, long price, long quantity) {}
 
     /** Levels or trades at which a batch is published without waiting, and levels per side in a snapshot message. */
     private static final int BATCH_SIZE = 500;
@@ -171,6 +172,24 @@ final class PublishedBook implements BookFollower.Listener {
         return nextPrice;
     }
 
+    boolean isInsideCommand() {
+        return !closed && (!follower.isBetweenEntries() || follower.isCancelling());
+    }
+
+    /** Returns the best levels, or null if the book is not current or a command is partly applied. */
+    @Nullable
+    BookTop readTop(int depth) {
+        return current && !isInsideCommand()
+                ? new BookTop(getSequence(), follower.getTimestampNanos(), listLevels(bids, depth), listLevels(asks, depth))
+                : null;
+    }
+
+    private static List<BookTop.Level> listLevels(LevelTable table, int depth) {
+        List<BookTop.Level> levels = new ArrayList<>();
+        table.visitLevels(0, depth, (price, quantity) -> levels.add(new BookTop.Level(price, quantity)));
+        return levels;
+    }
+
     void close() {
         closed = true;
         follower.close();
@@ -224,13 +243,7 @@ final class PublishedBook implements BookFollower.Listener {
     }
 
     private void writeTrade(Trade trade) {
-        output.beginObject()
-                .writeInteger(Field.SEQUENCE, trade.sequence)
-                .writeIdentifier(Field.TIMESTAMP_NANOS, trade.timestampNanos)
-                .writeLabel(Field.TAKER_SIDE, Labels.SIDES.getLabel((trade.takerBuys ? Side.BUY : Side.SELL).value()))
-                .writeString(Field.PRICE, pair.tick().formatCount(trade.price))
-                .writeString(Field.QUANTITY, pair.lot().formatCount(trade.quantity))
-                .endObject();
+        TradeMessages.writeTrade(output.beginObject(), pair, trade).endObject();
     }
 
     private void writeTouchedLevels(boolean buy, LevelTable levels, LongHashSet touchedPrices) {
@@ -247,7 +260,7 @@ final class PublishedBook implements BookFollower.Listener {
         output.endArray();
     }
 
-    private void writeLevel(long price, BigInteger quantity) {
+    void writeLevel(long price, BigInteger quantity) {
         output.writeLevel(pair.tick().formatCount(price), pair.lot().formatCount(quantity));
     }
 }

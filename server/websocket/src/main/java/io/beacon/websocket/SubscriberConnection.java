@@ -1,5 +1,8 @@
 package io.beacon.websocket;
 
+import io.beacon.cluster.Member;
+import io.beacon.runtime.Address;
+
 import io.beacon.cluster.DecimalPair;
 import io.beacon.feed.FeedResources;
 import io.beacon.gateway.RateLimiter;
@@ -34,8 +37,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     private static final int MAX_QUEUED_BYTES = 512 << 10;
 
     private static final Set<Field> TYPE_FIELD = EnumSet.of(Field.TYPE);
-    private static final Set<Field> SUBSCRIPTION_FIELDS =
-            EnumSet.of(Field.TYPE, Field.SYMBOL, Field.CHANNEL, Field.AFTER_SEQUENCE, Field.HISTORY_ID);
+    private static final Set<Field> SYMBOL_FIELDS = EnumSet.of(Field.TYPE, Field.SYMBOL);
 
     private final MarketDataServer server;
     private final JsonInput input;
@@ -45,6 +47,8 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     private final RateLimiter pairListLimiter;
     private final ArrayList<Subscription> subscriptions = new ArrayList<>();
     private final StatusSubscriptions statuses;
+    private final TopicSubscriptions topics;
+    private boolean readsLogs;
     private int nextIndex;
     private int pendingResponseCount;
 
@@ -66,6 +70,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
         pairListLimiter = new RateLimiter(MAX_PAIR_LISTS_PER_SECOND, nowNanos);
         stream = new WebSocketStream(server.environment, Handshake.createForServer(MAX_MESSAGE_BYTES), this);
         statuses = new StatusSubscriptions(server, stream);
+        topics = new TopicSubscriptions(server, stream, () -> sentInSecond = true);
     }
 
     WebSocketStream getStream() {
@@ -122,6 +127,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
                 case "subscribe" -> changeSubscription(true);
                 case "unsubscribe" -> changeSubscription(false);
                 case "heartbeat" -> output.beginMessage("heartbeat").sendMessage(stream);
+                case "list_feeds" -> sendFeedList();
                 case "list_pairs" -> {
                     input.requireOnlyFields(TYPE_FIELD);
                     checkLimits(pairListLimiter, MAX_PAIR_LISTS_PER_SECOND);
@@ -132,7 +138,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
                     throw MessageException.createForField(
                             ErrorCode.INVALID_FIELD,
                             Field.TYPE,
-                            "must be one of subscribe, unsubscribe, list_pairs, heartbeat");
+                            "must be one of subscribe, unsubscribe, list_pairs, list_feeds, heartbeat");
             }
         } catch (MessageException e) {
             disconnect(e);
@@ -219,7 +225,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     }
 
     private boolean hasSubscription() {
-        return !subscriptions.isEmpty() || !statuses.isEmpty();
+        return !subscriptions.isEmpty() || !statuses.isEmpty() || !topics.isEmpty();
     }
 
     private void checkLimits(RateLimiter limiter, int maxPerSecond) throws MessageException {
@@ -236,33 +242,53 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     /** A second subscription to a channel replaces the first. An error affects only this request. */
     private void changeSubscription(boolean subscribe) {
         try {
-            input.requireOnlyFields(SUBSCRIPTION_FIELDS);
-            DecimalPair pair = PairMessages.decodePair(input, server.pairs);
-            String channel = input.getString(Field.CHANNEL);
-            if (!channel.equals("book") && !channel.equals("trades") && !channel.equals(StatusSubscriptions.CHANNEL)) {
-                throw MessageException.createForField(
-                        ErrorCode.INVALID_FIELD, Field.CHANNEL, "must be book, trades or status");
+            SubscriptionRequest request = SubscriptionRequest.decodeRequest(input, server.pairs);
+            topics.removeSubscription(request.key());
+            if (request.pair() != null) {
+                removeSubscription(request.pair(), request.key().channel());
             }
-            long afterSequence = input.hasField(Field.AFTER_SEQUENCE)
-                    ? input.getInteger(Field.AFTER_SEQUENCE, JsonInput.MAX_SAFE_INTEGER)
-                    : Subscription.NO_SEQUENCE;
-            long historyId = input.getOptionalIdentifier(Field.HISTORY_ID);
-            removeSubscription(pair, channel);
-            if (subscribe && channel.equals(StatusSubscriptions.CHANNEL)) {
-                requireSubscriptionCapacity();
-                statuses.requireCurrentCatalog();
-                beginAnswer("subscribed", pair, channel).sendMessage(stream);
-                statuses.addSubscription(pair);
-            } else if (subscribe) {
-                requireSubscriptionCapacity();
-                PublishedBook book = server.openBook(pair);
-                server.subscriptionCount++;
-                book.subscriberCount++;
-                subscriptions.add(
-                        new Subscription(book, channel.equals("book"), afterSequence, historyId, output, stream));
+            if (subscribe) {
+                addSubscription(request);
             } else {
-                beginAnswer("unsubscribed", pair, channel).sendMessage(stream);
+                SubscriptionRequest.beginAnswer(output, "unsubscribed", request.key(), request.pair()).sendMessage(stream);
             }
+        } catch (MessageException e) {
+            refuseRequest(e);
+        }
+    }
+
+    private void addSubscription(SubscriptionRequest request) throws MessageException {
+        requireSubscriptionCapacity();
+        DecimalPair pair = request.pair();
+        String channel = request.key().channel();
+        if (pair == null || request.isTopic()) {
+            topics.addSubscription(request.key(), pair);
+        } else if (channel.equals(StatusSubscriptions.CHANNEL)) {
+            statuses.requireCurrentCatalog();
+            beginAnswer("subscribed", pair, channel).sendMessage(stream);
+            statuses.addSubscription(pair);
+        } else {
+            PublishedBook book = server.openBook(pair);
+            server.subscriptionCount++;
+            book.subscriberCount++;
+            subscriptions.add(new Subscription(book, channel.equals("book"), request.afterSequence(), request.historyId(), output, stream));
+            if (!readsLogs) {
+                readsLogs = true;
+                server.addLogReader(this);
+            }
+        }
+    }
+
+    private void sendFeedList() {
+        try {
+            input.requireOnlyFields(SYMBOL_FIELDS);
+            DecimalPair pair = PairMessages.decodePair(input, server.pairs);
+            output.beginMessage("feeds").writeString(Field.SYMBOL, pair.getSymbol()).beginArray(Field.FEEDS);
+            for (Member feed : server.listFeeds(pair.definition())) {
+                Address address = feed.getWebSocketAddress();
+                output.beginObject().writeString(Field.NAME, feed.getName()).writeString(Field.HOST, address.host()).writeInteger(Field.PORT, address.port()).endObject();
+            }
+            output.endArray().sendMessage(stream);
         } catch (MessageException e) {
             refuseRequest(e);
         }
@@ -271,10 +297,12 @@ final class SubscriberConnection implements WebSocketStream.Listener {
     private void refuseRequest(MessageException error) {
         String symbol = input.findString(Field.SYMBOL);
         String channel = input.findString(Field.CHANNEL);
+        String interval = input.findString(Field.INTERVAL);
         Consumer<Boolean> sendRefusal = confirmed -> {
             output.beginMessage("refused");
             echoField(Field.SYMBOL, symbol);
             echoField(Field.CHANNEL, channel);
+            echoField(Field.INTERVAL, interval);
             output.writeError(PairMessages.qualifyError(error, confirmed)).sendMessage(stream);
         };
         if (error.code == ErrorCode.UNKNOWN_PAIR) {
@@ -352,6 +380,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
         subscriptions.forEach(this::releaseSubscription);
         subscriptions.clear();
         statuses.removeSubscriptions();
+        topics.removeSubscriptions();
     }
 
     private void disconnect(MessageException cause) {

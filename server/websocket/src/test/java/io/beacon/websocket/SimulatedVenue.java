@@ -1,5 +1,7 @@
 package io.beacon.websocket;
 
+import io.beacon.feed.statistics.SharedStatistics;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -50,6 +52,7 @@ final class SimulatedVenue {
 
     private final Map<Member, SimulatedProcess> processes = new HashMap<>();
     private final Map<Member, Catalog> feedCatalogs = new HashMap<>();
+    private final Map<Member, SharedStatistics> statisticsByMember = new HashMap<>();
     private final InMemoryEnsemble ensemble = new InMemoryEnsemble();
     private final String webSocketOverrides;
     private final String marketDataOverrides;
@@ -151,6 +154,7 @@ final class SimulatedVenue {
     }
 
     void startMember(Member member) {
+        statisticsByMember.put(member, new SharedStatistics());
         SimulatedProcess process = world.startProcess(member.host(), environment -> startNode(environment, member));
         processes.put(member, process);
         if (member.role() == Role.JOURNAL) {
@@ -161,6 +165,7 @@ final class SimulatedVenue {
             process.startEnvironment(environment -> {
                 marketDataServers[member.index()] = new MarketDataServer(
                         environment, () -> feedCatalogs.getOrDefault(member, catalog), member, settings);
+                marketDataServers[member.index()].setStatistics(statisticsByMember.get(member));
                 marketDataServers[member.index()].start();
             });
         }
@@ -182,6 +187,7 @@ final class SimulatedVenue {
                     MarketDataServer server = marketDataServers[member.index()];
                     return server == null ? null : server.getDegradedReason();
                 });
+                feed.setStatistics(statisticsByMember.get(member));
                 feed.start();
             }
             case COORDINATOR -> {
