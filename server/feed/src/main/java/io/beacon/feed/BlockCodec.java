@@ -1,5 +1,7 @@
 package io.beacon.feed;
 
+import io.beacon.protocol.OutcomeCodec;
+
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
@@ -19,9 +21,11 @@ final class BlockCodec {
     /** The ASCII bytes "BFBK". */
     private static final int MAGIC = 0x4B424642;
 
-    private static final short VERSION = 1;
+    private static final short COLUMNS_VERSION = 1;
+    private static final short VERSION = 2;
     private static final short COLUMNS = 1;
     private static final short COLUMNS_LZ4 = 2;
+    private static final short RECORDS = 3;
     private static final int CHECKSUM_OFFSET = 4;
     private static final int VERSION_OFFSET = 8;
     private static final int ENCODING_OFFSET = 10;
@@ -31,15 +35,27 @@ final class BlockCodec {
     private static final int EPOCH_OFFSET = 24;
     private static final int FIRST_SEQUENCE_OFFSET = 32;
     private static final int OUTCOME_COUNT_OFFSET = 40;
-    private static final int MAX_LENGTH = HEADER_LENGTH + ColumnCodec.getMaxEncodedLength(Block.MAX_OUTCOME_COUNT);
+
+    /** No encoding doubles the size of the outcomes. */
+    private static final int MAX_LENGTH = HEADER_LENGTH + 2 * Block.MAX_OUTCOME_COUNT * OUTCOME_LENGTH;
 
     private final ColumnCodec columnCodec = new ColumnCodec();
     private final ExpandableArrayBuffer columns = new ExpandableArrayBuffer();
     private final ExpandableArrayBuffer stored = new ExpandableArrayBuffer();
+    private final OutcomeCodec.Encoder recordEncoder = new OutcomeCodec.Encoder();
+    private final OutcomeCodec.Decoder recordDecoder = new OutcomeCodec.Decoder();
     private final CRC32C checksum = new CRC32C();
 
     /** Writes block at offset in destination, and returns the stored length. */
     int encodeBlock(Block block, ExpandableArrayBuffer destination, int offset) {
+        recordEncoder.reset();
+        recordEncoder.appendOutcomes(block.outcomes, 0, block.outcomeCount);
+        destination.putBytes(offset + HEADER_LENGTH, recordEncoder.getBuffer(), 0, recordEncoder.getLength());
+        return writeHeader(block, RECORDS, recordEncoder.getLength(), destination, offset);
+    }
+
+    /** Like {@link #encodeBlock}, in the slower version 1, which release 0.3.0 reads. */
+    int encodeColumnBlock(Block block, ExpandableArrayBuffer destination, int offset) {
         columns.checkLimit(ColumnCodec.getMaxEncodedLength(block.outcomeCount));
         int columnsLength = columnCodec.encodeColumns(block.outcomes, block.outcomeCount, columns);
         LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
@@ -52,10 +68,14 @@ final class BlockCodec {
         if (!compressed) {
             destination.putBytes(payloadOffset, columns, 0, columnsLength);
         }
-        int length = HEADER_LENGTH + (compressed ? compressedLength : columnsLength);
+        return writeHeader(block, compressed ? COLUMNS_LZ4 : COLUMNS, Math.min(compressedLength, columnsLength), destination, offset);
+    }
+
+    private int writeHeader(Block block, short encoding, int payloadLength, ExpandableArrayBuffer destination, int offset) {
+        int length = HEADER_LENGTH + payloadLength;
         destination.putInt(offset, MAGIC, LITTLE_ENDIAN);
-        destination.putShort(offset + VERSION_OFFSET, VERSION, LITTLE_ENDIAN);
-        destination.putShort(offset + ENCODING_OFFSET, compressed ? COLUMNS_LZ4 : COLUMNS, LITTLE_ENDIAN);
+        destination.putShort(offset + VERSION_OFFSET, encoding == RECORDS ? VERSION : COLUMNS_VERSION, LITTLE_ENDIAN);
+        destination.putShort(offset + ENCODING_OFFSET, encoding, LITTLE_ENDIAN);
         destination.putInt(offset + LENGTH_OFFSET, length, LITTLE_ENDIAN);
         destination.putInt(offset + PAIR_ID_OFFSET, block.pairId, LITTLE_ENDIAN);
         destination.putInt(offset + PARTITION_ID_OFFSET, block.partitionId, LITTLE_ENDIAN);
@@ -66,12 +86,12 @@ final class BlockCodec {
         return length;
     }
 
-    /** Reads and checks the stored block at position. Returns null if no intact block of this version is there. */
+    /** Reads and checks the stored block at position. Returns null if no intact block of a known version is there. */
     @Nullable
     BlockLocation readLocation(DiskFile file, long segmentNumber, int position) throws IOException {
         if (!readBytes(file, position, 0, HEADER_LENGTH)
                 || stored.getInt(0, LITTLE_ENDIAN) != MAGIC
-                || stored.getShort(VERSION_OFFSET, LITTLE_ENDIAN) != VERSION) {
+                || stored.getShort(VERSION_OFFSET, LITTLE_ENDIAN) > VERSION) {
             return null;
         }
         int length = stored.getInt(LENGTH_OFFSET, LITTLE_ENDIAN);
@@ -103,6 +123,27 @@ final class BlockCodec {
         if (block.outcomes.capacity() < block.outcomeCount * OUTCOME_LENGTH) {
             block.outcomes.wrap(new byte[block.outcomeCount * OUTCOME_LENGTH]);
         }
+        if (stored.getShort(ENCODING_OFFSET, LITTLE_ENDIAN) == RECORDS) {
+            decodeRecords(location, block);
+        } else {
+            decodeColumns(location, block);
+        }
+    }
+
+    private void decodeRecords(BlockLocation location, Block block) throws IOException {
+        int recordCount;
+        try {
+            recordCount = recordDecoder.decodePayload(stored, HEADER_LENGTH, location.length() - HEADER_LENGTH);
+        } catch (IllegalArgumentException e) {
+            throw new IOException("block is damaged: " + location, e);
+        }
+        if (recordCount != block.outcomeCount) {
+            throw new IOException("block is damaged: recordCount=" + recordCount + ", " + location);
+        }
+        block.outcomes.putBytes(0, recordDecoder.getOutcomes(), 0, recordCount * OUTCOME_LENGTH);
+    }
+
+    private void decodeColumns(BlockLocation location, Block block) throws IOException {
         int columnsLength = decompressColumns(location);
         if (!ColumnCodec.hasExactLength(columns, columnsLength, block.outcomeCount)) {
             throw new IOException("block is damaged: columnsLength=" + columnsLength + ", " + location);

@@ -1,5 +1,7 @@
 package io.beacon.feed;
 
+import io.beacon.cluster.Feature;
+
 import io.beacon.feed.statistics.SharedStatistics;
 
 import io.beacon.cluster.ApiKeys;
@@ -62,6 +64,7 @@ public final class FeedNode {
                 new CoordinatorClient(environment, initialCatalog, member, incarnation, events);
         events.coordinators = coordinators;
         OutcomeStore store = new OutcomeStore(environment, settings);
+        store.getLog().setVersionCheck(() -> coordinators.getCatalog().isEnabled(Feature.FEED_BLOCK_2));
         store.getLog().openSegments(initialCatalog.clusterId(), () -> {
             services = new Services(store, coordinators::getCatalog);
             coordinators.sendHeartbeat();

@@ -1,5 +1,7 @@
 package io.beacon.feed;
 
+import java.util.function.BooleanSupplier;
+
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import io.beacon.runtime.disk.Disk;
@@ -55,6 +57,7 @@ final class SegmentLog {
     private long queuedBytes;
     private long indexBytes;
     private @Nullable SegmentWriter writer;
+    private BooleanSupplier newestVersionEnabled = () -> false;
     private boolean suspended;
     private boolean overflowed;
     private boolean submissionScheduled;
@@ -71,6 +74,10 @@ final class SegmentLog {
         for (int i = 0; i < BATCH_COUNT; i++) {
             freeBatches.add(new WriteBatch());
         }
+    }
+
+    void setVersionCheck(BooleanSupplier isNewestVersionEnabled) {
+        newestVersionEnabled = isNewestVersionEnabled;
     }
 
     /** Reports the blocks of earlier processes to the listener, then runs onOpened. */
@@ -128,8 +135,9 @@ final class SegmentLog {
                 queuedBytes -= queuedBlocks.getFirst().getSizeBytes();
                 batch.blocks.add(queuedBlocks.removeFirst());
             }
+            boolean newestVersion = newestVersionEnabled.getAsBoolean();
             encodeWorker.submit(
-                    () -> batch.encodeBlocks(encoder),
+                    () -> batch.encodeBlocks(encoder, newestVersion),
                     unused -> writeWorker.submit(
                             () -> segmentWriter.writeBatch(batch), failure -> onBatchWritten(batch, failure)));
         }

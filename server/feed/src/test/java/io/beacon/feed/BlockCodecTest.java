@@ -30,6 +30,13 @@ class BlockCodecTest {
         Block restored = new Block(1);
 
         try (DiskFile file = disk.openDisk().openFile(PATH)) {
+            ExpandableArrayBuffer encoded = new ExpandableArrayBuffer();
+            int length = codec.encodeColumnBlock(block, encoded, 0);
+            file.write(ByteBuffer.wrap(encoded.byteArray(), 0, length), 0);
+            Block fromColumns = new Block(1);
+            codec.readBlock(file, codec.readLocation(file, 1, 0), fromColumns);
+            assertThat(fromColumns.outcomes).isEqualTo(block.outcomes);
+
             codec.readBlock(file, writeBlock(file, block), restored);
         }
 
@@ -55,11 +62,11 @@ class BlockCodecTest {
 
     /** The header of the stored block, with a valid checksum, claims more outcomes than its payload has. */
     @ParameterizedTest
-    @CsvSource({"1", "40"})
-    void shouldRejectAPayloadThatIsShorterThanItsColumns(int nonZeroByteInterval) throws IOException {
+    @CsvSource({"1, true", "40, true", "40, false"})
+    void shouldRejectAPayloadThatIsShorterThanItsHeaderClaims(int nonZeroByteInterval, boolean columns) throws IOException {
         ExpandableArrayBuffer encoded = new ExpandableArrayBuffer();
         Block block = createBlock(300, nonZeroByteInterval);
-        int length = codec.encodeBlock(block, encoded, 0);
+        int length = columns ? codec.encodeColumnBlock(block, encoded, 0) : codec.encodeBlock(block, encoded, 0);
         encoded.putInt(40, 301, ByteOrder.LITTLE_ENDIAN);
         CRC32C checksum = new CRC32C();
         checksum.update(encoded.byteArray(), 8, length - 8);
@@ -71,8 +78,18 @@ class BlockCodecTest {
 
             assertThatThrownBy(() -> codec.readBlock(file, location, new Block(1)))
                     .isInstanceOf(IOException.class)
-                    .hasMessageContaining("columnsLength=");
+                    .hasMessageContaining(columns ? "columnsLength=" : "recordCount=");
         }
+    }
+
+    /** The payload is also that of a message between nodes, whose encoding may not change without a new block version. */
+    @Test
+    void shouldKeepTheStoredBytesOfVersion2() {
+        ExpandableArrayBuffer encoded = new ExpandableArrayBuffer();
+
+        codec.encodeBlock(createBlock(300, 3), encoded, 0);
+
+        assertThat(encoded.getInt(4, ByteOrder.LITTLE_ENDIAN)).as("checksum").isEqualTo(-188940253);
     }
 
     private static Block createBlock(int outcomeCount, int nonZeroByteInterval) {

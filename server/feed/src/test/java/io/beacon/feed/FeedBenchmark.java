@@ -87,7 +87,8 @@ public final class FeedBenchmark {
         measureEncoding("copy", block, block.outcomes::capacity);
         measureEncoding("lz4", block, () -> lz4.compress(block.outcomes.byteArray(), encoded.byteArray()));
         measureEncoding("columns", block, () -> columns.encodeColumns(block.outcomes, block.outcomeCount, encoded));
-        measureEncoding("columns+lz4", block, () -> blocks.encodeBlock(block, encoded, 0));
+        measureEncoding("columns+lz4", block, () -> blocks.encodeColumnBlock(block, encoded, 0));
+        measureEncoding("records", block, () -> blocks.encodeBlock(block, encoded, 0));
     }
 
     private void measureEncoding(String name, Block block, IntSupplier encoder) {
