@@ -110,3 +110,15 @@ Keeping only the sessions' outcomes would cost one replay per 8,192 outcomes of 
 Rejected, and not built: a second log with a long retention for undelivered reports. It needs no replay, but it must guess what was
 delivered, and it is gone with the feed's disk. Archiving checkpoints in the server's memory instead of in directories would
 have grown with the history.
+
+## The link's encoding on disk
+
+The encoder took as much CPU per command as the matcher. `OutcomeCodec`, which was written later for the link, is as compact and twice as fast, so block version 2 uses it.
+`FeedBenchmark`, three runs on a loaded 32-core VM, with the checksum:
+
+| Encoding | Bytes per outcome | ns per outcome |
+|---|---|---|
+| Columns, then LZ4 | 21.2 | 94, 95, 87 |
+| `OutcomeCodec` | 21.0 | 41, 56, 42 |
+
+Not built: storing the received payloads without encoding them again. It would save the rest, but blocks would have to end where the owner's batches do.

@@ -35,3 +35,19 @@ snapshot messages and updates in order is exact from the last snapshot message o
 By object layout, a `TreeMap` entry with a boxed price and a 128-bit total takes about 120 bytes without compressed
 pointers: 240 MB of a feed's 512 MB heap if 2M orders have distinct prices. `LevelTable` uses 24 bytes per level in arrays
 that are usually at least half full. Encoded messages of all pairs share one 64 MiB log, into which subscribers hold an index.
+
+## Tickers and candles
+
+| Source of the statistics | Result |
+|---|---|
+| The followed book's trades | Not built. A book is followed only while it has subscribers, and its checkpoint has no trades. |
+| A subscriber of the outcome stream, on the market data thread | Not built. It would send 116 bytes per outcome through a socket. |
+| **A cursor in each stored stream, on the feed's thread** | Every 40 ms it reads one byte of each new outcome. Gaps are copied or regenerated as for any reader, but only once someone has subscribed. |
+
+The statistics are immutable, so the market data thread and the thread that writes the file need no lock. A day of one-minute candles would take about 400 MB for 4,000
+pairs. A pair therefore has 60 minutes and 101 quarter hours, about 12 KB, and the 24-hour window starts at a quarter hour that the message names.
+
+The ticker of all pairs has no bid or offer. Outcomes do not determine them without an index of all orders, so one thread would match the whole venue's commands.
+
+A state is sampled every 100 ms and encoded when its first subscriber needs it. A subscriber holds a version number per message and no bytes. The first design gave
+each slow subscriber its own list of all tickers, 1.2 MB for 4,000 pairs; pages of 100 pairs with their own versions replaced it before it was built.

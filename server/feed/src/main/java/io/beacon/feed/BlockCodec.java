@@ -1,10 +1,9 @@
 package io.beacon.feed;
 
-import io.beacon.protocol.OutcomeCodec;
-
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import io.beacon.protocol.OutcomeCodec;
 import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -68,10 +67,16 @@ final class BlockCodec {
         if (!compressed) {
             destination.putBytes(payloadOffset, columns, 0, columnsLength);
         }
-        return writeHeader(block, compressed ? COLUMNS_LZ4 : COLUMNS, Math.min(compressedLength, columnsLength), destination, offset);
+        return writeHeader(
+                block,
+                compressed ? COLUMNS_LZ4 : COLUMNS,
+                Math.min(compressedLength, columnsLength),
+                destination,
+                offset);
     }
 
-    private int writeHeader(Block block, short encoding, int payloadLength, ExpandableArrayBuffer destination, int offset) {
+    private int writeHeader(
+            Block block, short encoding, int payloadLength, ExpandableArrayBuffer destination, int offset) {
         int length = HEADER_LENGTH + payloadLength;
         destination.putInt(offset, MAGIC, LITTLE_ENDIAN);
         destination.putShort(offset + VERSION_OFFSET, encoding == RECORDS ? VERSION : COLUMNS_VERSION, LITTLE_ENDIAN);

@@ -1,13 +1,11 @@
 package io.beacon.feed;
 
-import io.beacon.cluster.Feature;
-
-import io.beacon.feed.statistics.SharedStatistics;
-
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
+import io.beacon.feed.statistics.SharedStatistics;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
@@ -135,7 +133,7 @@ public final class FeedNode {
                     relay,
                     this::disconnectReaders);
             statistics = new StatisticsService(shared, settings, sharedStatistics);
- streams = new PairStreams(environment, catalogSource.get(), member, shared, statistics::onStreamChange);
+            streams = new PairStreams(environment, catalogSource.get(), member, shared, statistics::onStreamChange);
             gateways = new RecoveryServer(environment, streams);
             subscribers = new SubscriberServer(environment, streams, apiKeys, settings.maxSubscriberCount());
             environment.addPoller(this::poll);

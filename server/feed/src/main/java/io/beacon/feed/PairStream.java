@@ -1,7 +1,5 @@
 package io.beacon.feed;
 
-import java.util.function.Consumer;
-
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.journal.client.JournalClient;
@@ -11,6 +9,7 @@ import io.beacon.runtime.Environment;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +45,12 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
     private @Nullable LiveSource source;
 
     /** changeListener is called whenever the subscriptions are activated. */
-    PairStream(PairDefinition pair, StreamServices services, PartitionLinks links, VerificationQueue verifications, Consumer<PairStream> changeListener) {
+    PairStream(
+            PairDefinition pair,
+            StreamServices services,
+            PartitionLinks links,
+            VerificationQueue verifications,
+            Consumer<PairStream> changeListener) {
         this.changeListener = changeListener;
         this.pair = pair;
         this.services = services;

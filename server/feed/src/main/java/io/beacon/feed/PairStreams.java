@@ -1,7 +1,5 @@
 package io.beacon.feed;
 
-import java.util.function.Consumer;
-
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
@@ -20,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -39,7 +38,12 @@ final class PairStreams {
     private final Map<Member, PeerFeed> peersByFeed = new LinkedHashMap<>();
     private Catalog catalog;
 
-    PairStreams(Environment environment, Catalog catalog, Member member, StreamServices services, Consumer<PairStream> changeListener) {
+    PairStreams(
+            Environment environment,
+            Catalog catalog,
+            Member member,
+            StreamServices services,
+            Consumer<PairStream> changeListener) {
         this.changeListener = changeListener;
         this.catalog = catalog;
         this.member = member;
@@ -118,7 +122,8 @@ final class PairStreams {
     /** The pair's first feed relays to the others. */
     private void connectStream(PairDefinition pair, List<Member> feeds) {
         PairStream stream = streamsByPairId.computeIfAbsent(
-                pair.pairId(), (int pairId) -> new PairStream(pair, services, links, getVerifications(pair), changeListener));
+                pair.pairId(),
+                (int pairId) -> new PairStream(pair, services, links, getVerifications(pair), changeListener));
         List<PeerFeed> peers = feeds.stream()
                 .filter(feed -> feed.index() != member.index())
                 .map(this::getPeer)

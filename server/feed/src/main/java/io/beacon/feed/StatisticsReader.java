@@ -47,7 +47,8 @@ final class StatisticsReader {
     private long requestNanos = RunClock.NEVER;
 
     /** Of a gap above maxReplayCount outcomes, it skips the part before the last 24 hours. */
-    StatisticsReader(PairStream stream, StreamServices services, int maxReplayCount, StatisticsFile.@Nullable Row stored) {
+    StatisticsReader(
+            PairStream stream, StreamServices services, int maxReplayCount, StatisticsFile.@Nullable Row stored) {
         this.stream = stream;
         this.services = services;
         this.maxReplayCount = maxReplayCount;
@@ -62,7 +63,9 @@ final class StatisticsReader {
     /** Returns null unless the statistics have every trade of a current stream. */
     @Nullable
     TradeStatistics findCurrentStatistics() {
-        return !unverified && stream.isServable() && stream.isCurrent() && cursor >= stream.getLastSequence() ? statistics : null;
+        return !unverified && stream.isServable() && stream.isCurrent() && cursor >= stream.getLastSequence()
+                ? statistics
+                : null;
     }
 
     StatisticsFile.Row createRow() {
@@ -128,8 +131,10 @@ final class StatisticsReader {
             long gapEnd = Math.min(index.getMissingEnd(sequence), index.getLastSequence());
             if (gapEnd - cursor > maxReplayCount && cursor >= searchedSequence) {
                 searchedSequence = gapEnd;
-                long startNanos = TradeStatistics.computeWindowStart(services.clock().getEpochNanos());
-                search = new WindowStartSearch(stream.getPair(), services.resources().replays, startNanos, cursor, gapEnd, maxReplayCount);
+                long startNanos =
+                        TradeStatistics.computeWindowStart(services.clock().getEpochNanos());
+                search = new WindowStartSearch(
+                        stream.getPair(), services.resources().replays, startNanos, cursor, gapEnd, maxReplayCount);
                 return Progress.WAITING;
             }
         }
@@ -145,7 +150,12 @@ final class StatisticsReader {
         for (long sequence = cursor + 1; sequence < block.getEndSequence(); sequence++) {
             outcome.wrap(block.outcomes, block.getOffset(sequence));
             if (outcome.outcomeTypeRaw() == OutcomeType.FILL.value() && outcome.placement() == Placement.RESTING) {
-                trades.add(new Trade(sequence, outcome.timestampNanos(), outcome.side() == Side.SELL, outcome.price(), outcome.quantity()));
+                trades.add(new Trade(
+                        sequence,
+                        outcome.timestampNanos(),
+                        outcome.side() == Side.SELL,
+                        outcome.price(),
+                        outcome.quantity()));
             }
         }
         cursor = block.getEndSequence() - 1;
@@ -153,12 +163,14 @@ final class StatisticsReader {
     }
 
     private void verifyCursor() {
-        verification = services.resources().getJournal(stream.getPair()).verifyEntry(stream.getPair().pairId(), cursorEntry, found -> {
-            unverified = false;
-            if (!found) {
-                discardStatistics();
-            }
-        });
+        verification = services.resources()
+                .getJournal(stream.getPair())
+                .verifyEntry(stream.getPair().pairId(), cursorEntry, found -> {
+                    unverified = false;
+                    if (!found) {
+                        discardStatistics();
+                    }
+                });
     }
 
     private boolean tryFinishSearch(WindowStartSearch running) {

@@ -105,7 +105,8 @@ final class StatisticsService {
     private boolean updateStream(PairStream stream) {
         StatisticsReader reader = readersByPairId.computeIfAbsent(
                 stream.getPair().pairId(),
-                (int pairId) -> new StatisticsReader(stream, services, settings.regenerationReadAheadCount(), storedRowsByPairId.remove(pairId)));
+                (int pairId) -> new StatisticsReader(
+                        stream, services, settings.regenerationReadAheadCount(), storedRowsByPairId.remove(pairId)));
         if (runStep(reader, false) != StatisticsReader.Progress.IDLE && !loadingReaders.contains(reader)) {
             queuedReaders.add(reader);
         }

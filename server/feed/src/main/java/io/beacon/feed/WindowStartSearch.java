@@ -19,7 +19,13 @@ final class WindowStartSearch {
     private boolean loaded;
 
     /** The search of (cursor, lastSequence] ends when at most precisionCount outcomes remain. */
-    WindowStartSearch(PairDefinition pair, ReplayResources replays, long startNanos, long cursor, long lastSequence, int precisionCount) {
+    WindowStartSearch(
+            PairDefinition pair,
+            ReplayResources replays,
+            long startNanos,
+            long cursor,
+            long lastSequence,
+            int precisionCount) {
         this.pair = pair;
         this.replays = replays;
         this.startNanos = startNanos;
@@ -60,7 +66,9 @@ final class WindowStartSearch {
 
     private void onCheckpoint(long maxSequence, PairState state) {
         loaded = true;
-        if (state.getLastEntryMark().timestampNanos() + state.getTimestampBounds().getMaxDecreaseNanos() < startNanos) {
+        if (state.getLastEntryMark().timestampNanos()
+                        + state.getTimestampBounds().getMaxDecreaseNanos()
+                < startNanos) {
             cursor = Math.max(cursor, state.getOutcomeSequence());
             lowSequence = maxSequence;
         } else {

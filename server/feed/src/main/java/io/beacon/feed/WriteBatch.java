@@ -19,7 +19,9 @@ final class WriteBatch {
         lengths.clear();
         encodedLength = 0;
         for (Block block : blocks) {
-            int length = newestVersion ? codec.encodeBlock(block, encoded, encodedLength) : codec.encodeColumnBlock(block, encoded, encodedLength);
+            int length = newestVersion
+                    ? codec.encodeBlock(block, encoded, encodedLength)
+                    : codec.encodeColumnBlock(block, encoded, encodedLength);
             lengths.addInt(length);
             encodedLength += length;
         }

@@ -63,7 +63,8 @@ class BlockCodecTest {
     /** The header of the stored block, with a valid checksum, claims more outcomes than its payload has. */
     @ParameterizedTest
     @CsvSource({"1, true", "40, true", "40, false"})
-    void shouldRejectAPayloadThatIsShorterThanItsHeaderClaims(int nonZeroByteInterval, boolean columns) throws IOException {
+    void shouldRejectAPayloadThatIsShorterThanItsHeaderClaims(int nonZeroByteInterval, boolean columns)
+            throws IOException {
         ExpandableArrayBuffer encoded = new ExpandableArrayBuffer();
         Block block = createBlock(300, nonZeroByteInterval);
         int length = columns ? codec.encodeColumnBlock(block, encoded, 0) : codec.encodeBlock(block, encoded, 0);

@@ -1,9 +1,5 @@
 package io.beacon.feed;
 
-import java.util.LongSummaryStatistics;
-
-import io.beacon.feed.statistics.SharedStatistics;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +13,7 @@ import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.feed.statistics.SharedStatistics;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.protocol.MessageBuffer;

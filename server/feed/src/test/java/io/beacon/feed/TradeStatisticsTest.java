@@ -1,7 +1,5 @@
 package io.beacon.feed;
 
-import java.util.LongSummaryStatistics;
-
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -40,8 +38,11 @@ class TradeStatisticsTest {
 
         BigInteger quantity = BigInteger.valueOf(Long.MAX_VALUE);
         assertThat(statistics.listCandles(HOURS.toNanos(1)))
-                .containsExactly(new Candle(0, 1, 2, 10, 30, 10, 30, 2, quantity.add(quantity), quantity.multiply(BigInteger.valueOf(40))));
-        assertThat(statistics.listCandles(MINUTES.toNanos(1))).extracting(Candle::open).containsExactly(30L, 10L);
+                .containsExactly(new Candle(
+                        0, 1, 2, 10, 30, 10, 30, 2, quantity.add(quantity), quantity.multiply(BigInteger.valueOf(40))));
+        assertThat(statistics.listCandles(MINUTES.toNanos(1)))
+                .extracting(Candle::open)
+                .containsExactly(30L, 10L);
     }
 
     @Test
@@ -55,8 +56,14 @@ class TradeStatisticsTest {
         long startNanos = statistics.getWindowStart(MINUTES.toNanos(lastMinute));
         assertThat(startNanos).isEqualTo(DAYS.toNanos(2));
         assertThat(statistics.summarizeWindow(startNanos).tradeCount()).isEqualTo(1448);
-        assertThat(statistics.listCandles(DAYS.toNanos(1))).extracting(Candle::tradeCount).containsExactly(1440L, 8L);
-        assertThat(statistics.listCandles(MINUTES.toNanos(5))).extracting(Candle::tradeCount).hasSize(12).startsWith(5L).endsWith(3L);
+        assertThat(statistics.listCandles(DAYS.toNanos(1)))
+                .extracting(Candle::tradeCount)
+                .containsExactly(1440L, 8L);
+        assertThat(statistics.listCandles(MINUTES.toNanos(5)))
+                .extracting(Candle::tradeCount)
+                .hasSize(12)
+                .startsWith(5L)
+                .endsWith(3L);
     }
 
     @Test
@@ -80,8 +87,12 @@ class TradeStatisticsTest {
     @ValueSource(booleans = {false, true})
     void shouldIgnoreAFileOfAnotherHistory(boolean damaged) throws IOException {
         fixture.addEntries(1000);
-        TradeStatistics foreign = TradeStatistics.EMPTY.addTrades(List.of(new Trade(1, Long.MAX_VALUE / 2, true, 1, 1)));
-        StatisticsFile.writeRows(fixture.getFeedDisk().openDisk(), SegmentFiles.DIRECTORY, List.of(new StatisticsFile.Row(PAIR_ID, 1, new EntryMark(1, 77), foreign)));
+        TradeStatistics foreign =
+                TradeStatistics.EMPTY.addTrades(List.of(new Trade(1, Long.MAX_VALUE / 2, true, 1, 1)));
+        StatisticsFile.writeRows(
+                fixture.getFeedDisk().openDisk(),
+                SegmentFiles.DIRECTORY,
+                List.of(new StatisticsFile.Row(PAIR_ID, 1, new EntryMark(1, 77), foreign)));
         if (damaged) {
             fixture.getFeedDisk().flipBit("outcomes/statistics", 30);
         }
@@ -108,20 +119,29 @@ class TradeStatisticsTest {
         assertThat(replayedPairIds).as("the backfill").hasSize(1);
 
         assertThat(waitForTradeCount()).isPositive().isEqualTo(countTrades() - oldTradeCount);
-        assertThat(requestStatistics().listCandles(DAYS.toNanos(1))).as("the replayed days").hasSize(1);
+        assertThat(requestStatistics().listCandles(DAYS.toNanos(1)))
+                .as("the replayed days")
+                .hasSize(1);
     }
 
     private long countTrades() {
-        return fixture.partition.outcomes.stream().filter(outcome -> outcome.decodeOutcome().outcomeType() == OutcomeType.FILL).count() / 2;
+        return fixture.partition.outcomes.stream()
+                        .filter(outcome -> outcome.decodeOutcome().outcomeType() == OutcomeType.FILL)
+                        .count()
+                / 2;
     }
 
     private long waitForTradeCount() {
         fixture.waitUntil(() -> requestStatistics() != null);
         TradeStatistics statistics = requestStatistics();
-        return statistics.summarizeWindow(statistics.getWindowStart(fixture.feedProcess.getEnvironment().getEpochNanos())).tradeCount();
+        return statistics
+                .summarizeWindow(statistics.getWindowStart(
+                        fixture.feedProcess.getEnvironment().getEpochNanos()))
+                .tradeCount();
     }
 
     private TradeStatistics requestStatistics() {
-        return fixture.statistics.requestStatistics(PAIR_ID, fixture.feedProcess.getEnvironment().getMonotonicNanos());
+        return fixture.statistics.requestStatistics(
+                PAIR_ID, fixture.feedProcess.getEnvironment().getMonotonicNanos());
     }
 }

@@ -1,11 +1,10 @@
 package io.beacon.node;
 
-import io.beacon.feed.statistics.SharedStatistics;
-
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
 import io.beacon.feed.FeedNode;
 import io.beacon.feed.FeedSettings;
+import io.beacon.feed.statistics.SharedStatistics;
 import io.beacon.websocket.MarketDataServer;
 import io.beacon.websocket.MarketDataSettings;
 import java.util.concurrent.CompletableFuture;

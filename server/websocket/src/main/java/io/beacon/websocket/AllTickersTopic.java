@@ -29,7 +29,9 @@ final class AllTickersTopic extends Topic {
             return false;
         }
         if (callCount++ % SAMPLE_DIVISOR == 0) {
-            List<TickerStatistics> samples = server.listServedPairs().stream().map((DecimalPair pair) -> TickerStatistics.sampleStatistics(server, pair)).toList();
+            List<TickerStatistics> samples = server.listServedPairs().stream()
+                    .map((DecimalPair pair) -> TickerStatistics.sampleStatistics(server, pair))
+                    .toList();
             for (int pageIndex = 0; pageIndex * PAGE_PAIR_COUNT < samples.size(); pageIndex++) {
                 publishPage(pageIndex, samples);
             }
@@ -45,7 +47,8 @@ final class AllTickersTopic extends Topic {
         int startIndex = pageIndex * PAGE_PAIR_COUNT;
         int endIndex = Math.min(startIndex + PAGE_PAIR_COUNT, samples.size());
         List<TickerStatistics> changed = IntStream.range(startIndex, endIndex)
-                .filter(index -> index >= published.size() || !published.get(index).equals(samples.get(index)))
+                .filter(index ->
+                        index >= published.size() || !published.get(index).equals(samples.get(index)))
                 .mapToObj(samples::get)
                 .toList();
         if (!changed.isEmpty()) {

@@ -28,11 +28,12 @@ final class CandlesTopic extends Topic {
         this.interval = interval;
         candlePair = pair;
         discardCount = server.getDiscardCount(pair);
-        TimeUnit unit = switch (interval.charAt(interval.length() - 1)) {
-            case 'm' -> TimeUnit.MINUTES;
-            case 'h' -> TimeUnit.HOURS;
-            default -> TimeUnit.DAYS;
-        };
+        TimeUnit unit =
+                switch (interval.charAt(interval.length() - 1)) {
+                    case 'm' -> TimeUnit.MINUTES;
+                    case 'h' -> TimeUnit.HOURS;
+                    default -> TimeUnit.DAYS;
+                };
         intervalNanos = unit.toNanos(Long.parseLong(interval.substring(0, interval.length() - 1)));
     }
 
@@ -45,17 +46,25 @@ final class CandlesTopic extends Topic {
         if (statistics != null && !statistics.equals(publishedStatistics)) {
             TradeStatistics previous = publishedStatistics == null ? TradeStatistics.EMPTY : publishedStatistics;
             publishedStatistics = statistics;
-            pages.get(0).publishChange(() -> encodeChanges(TradeStatistics.EMPTY, statistics), () -> encodeChanges(previous, statistics));
+            pages.get(0)
+                    .publishChange(
+                            () -> encodeChanges(TradeStatistics.EMPTY, statistics),
+                            () -> encodeChanges(previous, statistics));
         }
         return statistics != null;
     }
 
     private byte[] encodeChanges(TradeStatistics previous, TradeStatistics statistics) {
         Set<Candle> previousCandles = Set.copyOf(previous.listCandles(intervalNanos));
-        JsonOutput output = server.output.beginMessage("candles").writeString(Field.SYMBOL, candlePair.getSymbol()).writeString(Field.INTERVAL, interval).beginArray(Field.CANDLES);
+        JsonOutput output = server.output
+                .beginMessage("candles")
+                .writeString(Field.SYMBOL, candlePair.getSymbol())
+                .writeString(Field.INTERVAL, interval)
+                .beginArray(Field.CANDLES);
         for (Candle candle : statistics.listCandles(intervalNanos)) {
             if (!previousCandles.contains(candle)) {
-                TradeMessages.writeCandle(output.beginObject(), candlePair, candle.startNanos(), candle).endObject();
+                TradeMessages.writeCandle(output.beginObject(), candlePair, candle.startNanos(), candle)
+                        .endObject();
             }
         }
         return output.endArray().copyMessage();

@@ -1,8 +1,5 @@
 package io.beacon.websocket;
 
-import io.beacon.feed.statistics.SharedStatistics;
-import io.beacon.feed.statistics.TradeStatistics;
-
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.Member;
@@ -10,6 +7,8 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairIndex;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.feed.FeedResources;
+import io.beacon.feed.statistics.SharedStatistics;
+import io.beacon.feed.statistics.TradeStatistics;
 import io.beacon.protocol.Records;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
@@ -98,7 +97,9 @@ public final class MarketDataServer {
     /** Returns null unless the pair's statistics are current. */
     @Nullable
     TradeStatistics requestStatistics(DecimalPair pair) {
-        return isPairIdCurrent(pair) ? statistics.requestStatistics(pair.getPairId(), environment.getMonotonicNanos()) : null;
+        return isPairIdCurrent(pair)
+                ? statistics.requestStatistics(pair.getPairId(), environment.getMonotonicNanos())
+                : null;
     }
 
     /** See {@link SharedStatistics#getDiscardCount}. */
@@ -163,14 +164,17 @@ public final class MarketDataServer {
 
     List<DecimalPair> listServedPairs() {
         if (servedPairs == null) {
-            servedPairs = pairs.listPairs().stream().filter(pair -> isPairServed(pair.definition())).toList();
+            servedPairs = pairs.listPairs().stream()
+                    .filter(pair -> isPairServed(pair.definition()))
+                    .toList();
         }
         return servedPairs;
     }
 
     void requirePairServed(DecimalPair pair) throws MessageException {
         if (!isPairServed(pair.definition())) {
-            throw MessageException.createForField(ErrorCode.PAIR_ON_OTHER_FEED, Field.SYMBOL, "is served by other feeds");
+            throw MessageException.createForField(
+                    ErrorCode.PAIR_ON_OTHER_FEED, Field.SYMBOL, "is served by other feeds");
         }
     }
 

@@ -1,14 +1,11 @@
 package io.beacon.websocket;
 
-import io.beacon.feed.statistics.Trade;
-
 import io.beacon.cluster.DecimalPair;
 import io.beacon.feed.BookFollower;
+import io.beacon.feed.statistics.Trade;
 import io.beacon.protocol.Cursors;
-import io.beacon.protocol.codec.Side;
 import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.JsonOutput;
-import io.beacon.websocketprotocol.Labels;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -180,7 +177,8 @@ final class PublishedBook implements BookFollower.Listener {
     @Nullable
     BookTop readTop(int depth) {
         return current && !isInsideCommand()
-                ? new BookTop(getSequence(), follower.getTimestampNanos(), listLevels(bids, depth), listLevels(asks, depth))
+                ? new BookTop(
+                        getSequence(), follower.getTimestampNanos(), listLevels(bids, depth), listLevels(asks, depth))
                 : null;
     }
 

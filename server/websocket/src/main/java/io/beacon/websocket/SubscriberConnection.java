@@ -1,11 +1,10 @@
 package io.beacon.websocket;
 
-import io.beacon.cluster.Member;
-import io.beacon.runtime.Address;
-
 import io.beacon.cluster.DecimalPair;
+import io.beacon.cluster.Member;
 import io.beacon.feed.FeedResources;
 import io.beacon.gateway.RateLimiter;
+import io.beacon.runtime.Address;
 import io.beacon.websocketprotocol.ErrorCode;
 import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.Handshake;
@@ -250,7 +249,8 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             if (subscribe) {
                 addSubscription(request);
             } else {
-                SubscriptionRequest.beginAnswer(output, "unsubscribed", request.key(), request.pair()).sendMessage(stream);
+                SubscriptionRequest.beginAnswer(output, "unsubscribed", request.key(), request.pair())
+                        .sendMessage(stream);
             }
         } catch (MessageException e) {
             refuseRequest(e);
@@ -271,7 +271,8 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             PublishedBook book = server.openBook(pair);
             server.subscriptionCount++;
             book.subscriberCount++;
-            subscriptions.add(new Subscription(book, channel.equals("book"), request.afterSequence(), request.historyId(), output, stream));
+            subscriptions.add(new Subscription(
+                    book, channel.equals("book"), request.afterSequence(), request.historyId(), output, stream));
             if (!readsLogs) {
                 readsLogs = true;
                 server.addLogReader(this);
@@ -283,10 +284,16 @@ final class SubscriberConnection implements WebSocketStream.Listener {
         try {
             input.requireOnlyFields(SYMBOL_FIELDS);
             DecimalPair pair = PairMessages.decodePair(input, server.pairs);
-            output.beginMessage("feeds").writeString(Field.SYMBOL, pair.getSymbol()).beginArray(Field.FEEDS);
+            output.beginMessage("feeds")
+                    .writeString(Field.SYMBOL, pair.getSymbol())
+                    .beginArray(Field.FEEDS);
             for (Member feed : server.listFeeds(pair.definition())) {
                 Address address = feed.getWebSocketAddress();
-                output.beginObject().writeString(Field.NAME, feed.getName()).writeString(Field.HOST, address.host()).writeInteger(Field.PORT, address.port()).endObject();
+                output.beginObject()
+                        .writeString(Field.NAME, feed.getName())
+                        .writeString(Field.HOST, address.host())
+                        .writeInteger(Field.PORT, address.port())
+                        .endObject();
             }
             output.endArray().sendMessage(stream);
         } catch (MessageException e) {

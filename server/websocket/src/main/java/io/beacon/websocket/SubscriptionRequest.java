@@ -21,7 +21,14 @@ record SubscriptionRequest(Topic.Key key, @Nullable DecimalPair pair, long after
     /** Few values, so that many subscribers share each encoding. */
     private static final List<Long> DEPTHS = List.of(1L, 5L, 10L, 20L, 50L, 100L);
 
-    private static final Set<Field> FIELDS = EnumSet.of(Field.TYPE, Field.SYMBOL, Field.CHANNEL, Field.AFTER_SEQUENCE, Field.HISTORY_ID, Field.DEPTH, Field.INTERVAL);
+    private static final Set<Field> FIELDS = EnumSet.of(
+            Field.TYPE,
+            Field.SYMBOL,
+            Field.CHANNEL,
+            Field.AFTER_SEQUENCE,
+            Field.HISTORY_ID,
+            Field.DEPTH,
+            Field.INTERVAL);
 
     static SubscriptionRequest decodeRequest(JsonInput input, PairIndex pairs) throws MessageException {
         input.requireOnlyFields(FIELDS);
@@ -30,14 +37,23 @@ record SubscriptionRequest(Topic.Key key, @Nullable DecimalPair pair, long after
         String channel = requireValue(Field.CHANNEL, input.getString(Field.CHANNEL), CHANNELS);
         rejectField(input, Field.DEPTH, !channel.equals("book"), "applies only to the channel book");
         rejectField(input, Field.INTERVAL, !channel.equals("candles"), "applies only to the channel candles");
-        long depth = input.hasField(Field.DEPTH) ? requireValue(Field.DEPTH, input.getInteger(Field.DEPTH, JsonInput.MAX_SAFE_INTEGER), DEPTHS) : 0;
-        String interval = channel.equals("candles") ? requireValue(Field.INTERVAL, input.getString(Field.INTERVAL), CandlesTopic.INTERVALS) : null;
+        long depth = input.hasField(Field.DEPTH)
+                ? requireValue(Field.DEPTH, input.getInteger(Field.DEPTH, JsonInput.MAX_SAFE_INTEGER), DEPTHS)
+                : 0;
+        String interval = channel.equals("candles")
+                ? requireValue(Field.INTERVAL, input.getString(Field.INTERVAL), CandlesTopic.INTERVALS)
+                : null;
         SubscriptionRequest request = new SubscriptionRequest(
-                new Topic.Key(channel, pair == null ? Records.SESSION_REGISTRY_PAIR_ID : pair.getPairId(), interval, (int) depth),
+                new Topic.Key(
+                        channel, pair == null ? Records.SESSION_REGISTRY_PAIR_ID : pair.getPairId(), interval, (int)
+                                depth),
                 pair,
-                input.hasField(Field.AFTER_SEQUENCE) ? input.getInteger(Field.AFTER_SEQUENCE, JsonInput.MAX_SAFE_INTEGER) : Subscription.NO_SEQUENCE,
+                input.hasField(Field.AFTER_SEQUENCE)
+                        ? input.getInteger(Field.AFTER_SEQUENCE, JsonInput.MAX_SAFE_INTEGER)
+                        : Subscription.NO_SEQUENCE,
                 input.getOptionalIdentifier(Field.HISTORY_ID));
-        rejectField(input, Field.AFTER_SEQUENCE, request.isTopic(), "applies only to trades, and to book without depth");
+        rejectField(
+                input, Field.AFTER_SEQUENCE, request.isTopic(), "applies only to trades, and to book without depth");
         return request;
     }
 
@@ -60,12 +76,19 @@ record SubscriptionRequest(Topic.Key key, @Nullable DecimalPair pair, long after
 
     private static <T> T requireValue(Field field, T value, List<T> allowedValues) throws MessageException {
         if (!allowedValues.contains(value)) {
-            throw MessageException.createForField(ErrorCode.INVALID_FIELD, field, "must be one of " + String.join(", ", allowedValues.stream().map(String::valueOf).toList()));
+            throw MessageException.createForField(
+                    ErrorCode.INVALID_FIELD,
+                    field,
+                    "must be one of "
+                            + String.join(
+                                    ", ",
+                                    allowedValues.stream().map(String::valueOf).toList()));
         }
         return value;
     }
 
-    private static void rejectField(JsonInput input, Field field, boolean rejected, String description) throws MessageException {
+    private static void rejectField(JsonInput input, Field field, boolean rejected, String description)
+            throws MessageException {
         if (rejected && input.hasField(field)) {
             throw MessageException.createForField(ErrorCode.INVALID_FIELD, field, description);
         }

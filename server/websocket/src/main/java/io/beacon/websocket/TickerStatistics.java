@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 record TickerStatistics(DecimalPair pair, @Nullable TradeStatistics statistics, long windowStartNanos) {
     static TickerStatistics sampleStatistics(MarketDataServer server, DecimalPair pair) {
         TradeStatistics statistics = server.requestStatistics(pair);
-        return new TickerStatistics(pair, statistics, statistics == null ? 0 : statistics.getWindowStart(server.environment.getEpochNanos()));
+        return new TickerStatistics(
+                pair,
+                statistics,
+                statistics == null ? 0 : statistics.getWindowStart(server.environment.getEpochNanos()));
     }
 
     JsonOutput writeFields(JsonOutput output) {
@@ -21,8 +24,14 @@ record TickerStatistics(DecimalPair pair, @Nullable TradeStatistics statistics, 
         }
         Trade lastTrade = statistics.getLastTrade();
         if (lastTrade != null) {
-            TradeMessages.writeTrade(output.beginObject(Field.LAST_TRADE), pair, lastTrade).endObject();
+            TradeMessages.writeTrade(output.beginObject(Field.LAST_TRADE), pair, lastTrade)
+                    .endObject();
         }
-        return TradeMessages.writeCandle(output.beginObject(Field.DAY), pair, windowStartNanos, statistics.summarizeWindow(windowStartNanos)).endObject();
+        return TradeMessages.writeCandle(
+                        output.beginObject(Field.DAY),
+                        pair,
+                        windowStartNanos,
+                        statistics.summarizeWindow(windowStartNanos))
+                .endObject();
     }
 }

@@ -48,9 +48,14 @@ final class TickerTopic extends Topic {
 
     private void writeBestLevel(Field field, List<BookTop.Level> levels) {
         if (!levels.isEmpty()) {
-            server.output.beginObject(field)
-                    .writeString(Field.PRICE, book.pair.tick().formatCount(levels.get(0).price()))
-                    .writeString(Field.QUANTITY, book.pair.lot().formatCount(levels.get(0).quantity()))
+            server.output
+                    .beginObject(field)
+                    .writeString(
+                            Field.PRICE,
+                            book.pair.tick().formatCount(levels.get(0).price()))
+                    .writeString(
+                            Field.QUANTITY,
+                            book.pair.lot().formatCount(levels.get(0).quantity()))
                     .endObject();
         }
     }

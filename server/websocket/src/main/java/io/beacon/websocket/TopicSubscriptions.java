@@ -64,7 +64,9 @@ final class TopicSubscriptions {
     /** Sends up to about SEND_LIMIT_BYTES, one message per subscription in turn. Returns the number of bytes. */
     int sendMessages() {
         int sentBytes = 0;
-        while (!changedPositions.isEmpty() && sentBytes < SEND_LIMIT_BYTES && stream.pollSendableBytes(SEND_LIMIT_BYTES) > 0) {
+        while (!changedPositions.isEmpty()
+                && sentBytes < SEND_LIMIT_BYTES
+                && stream.pollSendableBytes(SEND_LIMIT_BYTES) > 0) {
             Position position = changedPositions.iterator().next();
             changedPositions.remove(position);
             if (position.hasMessage()) {
@@ -99,7 +101,9 @@ final class TopicSubscriptions {
 
         void endSubscription(MessageException cause) {
             removeSubscription(topic.key);
-            SubscriptionRequest.beginAnswer(server.output, "refused", topic.key, topic.pair).writeError(cause).sendMessage(stream);
+            SubscriptionRequest.beginAnswer(server.output, "refused", topic.key, topic.pair)
+                    .writeError(cause)
+                    .sendMessage(stream);
         }
 
         private boolean hasMessage() {
@@ -124,7 +128,8 @@ final class TopicSubscriptions {
         private byte[] takeMessage() {
             if (!confirmed) {
                 confirmed = true;
-                return SubscriptionRequest.beginAnswer(server.output, "subscribed", topic.key, topic.pair).copyMessage();
+                return SubscriptionRequest.beginAnswer(server.output, "subscribed", topic.key, topic.pair)
+                        .copyMessage();
             }
             Topic.Page page = topic.pages.get(pageIndex);
             byte[] message = page.getMessage(sentVersions[pageIndex]);

@@ -38,7 +38,8 @@ final class Topics {
         Topic topic = topics.get(key);
         if (topic == null) {
             topic = createTopic(key, pair);
-            topic.deadlineNanos = server.environment.getMonotonicNanos() + TimeUnit.SECONDS.toNanos(server.settings.timeoutSeconds());
+            topic.deadlineNanos =
+                    server.environment.getMonotonicNanos() + TimeUnit.SECONDS.toNanos(server.settings.timeoutSeconds());
             topics.put(key, topic);
             countBookSubscriber(topic, 1);
         }
@@ -57,7 +58,10 @@ final class Topics {
     }
 
     void endSubscriptions(PublishedBook book, MessageException cause) {
-        topics.values().stream().filter(topic -> topic.getBook() == book).toList().forEach(topic -> endSubscriptions(topic, cause));
+        topics.values().stream()
+                .filter(topic -> topic.getBook() == book)
+                .toList()
+                .forEach(topic -> endSubscriptions(topic, cause));
     }
 
     private static void endSubscriptions(Topic topic, MessageException cause) {
@@ -84,16 +88,21 @@ final class Topics {
 
     private void sampleTopic(Topic topic) {
         long nowNanos = server.environment.getMonotonicNanos();
-            long previousVersion = topic.current ? sumVersions(topic) : -1;
-            topic.current = topic.sampleState();
-            if (topic.current) {
-                topic.deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(server.settings.maxStalenessMillis());
-                if (sumVersions(topic) != previousVersion) {
-                    topic.subscribers.forEach(TopicSubscriptions.Position::queueChanges);
-                }
-            } else if (nowNanos - topic.deadlineNanos >= 0) {
-                endSubscriptions(topic, new MessageException(ErrorCode.UNAVAILABLE, null, "the feed cannot confirm that the channel is current, or is recomputing it"));
+        long previousVersion = topic.current ? sumVersions(topic) : -1;
+        topic.current = topic.sampleState();
+        if (topic.current) {
+            topic.deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(server.settings.maxStalenessMillis());
+            if (sumVersions(topic) != previousVersion) {
+                topic.subscribers.forEach(TopicSubscriptions.Position::queueChanges);
             }
+        } else if (nowNanos - topic.deadlineNanos >= 0) {
+            endSubscriptions(
+                    topic,
+                    new MessageException(
+                            ErrorCode.UNAVAILABLE,
+                            null,
+                            "the feed cannot confirm that the channel is current, or is recomputing it"));
+        }
     }
 
     /** Returns true if more connections wait. */
@@ -107,7 +116,9 @@ final class Topics {
             }
         }
         int sentBytes = 0;
-        for (int count = 0; count < MAX_CONNECTIONS_PER_POLL && sentBytes < MAX_BYTES_PER_POLL && !sendQueue.isEmpty(); count++) {
+        for (int count = 0;
+                count < MAX_CONNECTIONS_PER_POLL && sentBytes < MAX_BYTES_PER_POLL && !sendQueue.isEmpty();
+                count++) {
             TopicSubscriptions subscriptions = sendQueue.remove();
             int length = subscriptions.sendMessages();
             sentBytes += length;

@@ -3,10 +3,10 @@ package io.beacon.websocket;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.feed.statistics.Candle;
 import io.beacon.feed.statistics.Trade;
+import io.beacon.protocol.codec.Side;
 import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.JsonOutput;
 import io.beacon.websocketprotocol.Labels;
-import io.beacon.protocol.codec.Side;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
@@ -26,15 +26,20 @@ final class TradeMessages {
     static JsonOutput writeCandle(JsonOutput output, DecimalPair pair, long startNanos, @Nullable Candle candle) {
         output.writeIdentifier(Field.START_NANOS, startNanos);
         if (candle == null) {
-            return output.writeString(Field.VOLUME, "0").writeString(Field.QUOTE_VOLUME, "0").writeInteger(Field.TRADE_COUNT, 0);
+            return output.writeString(Field.VOLUME, "0")
+                    .writeString(Field.QUOTE_VOLUME, "0")
+                    .writeInteger(Field.TRADE_COUNT, 0);
         }
-        BigDecimal quoteUnit = pair.definition().tickSize().multiply(pair.definition().lotSize());
+        BigDecimal quoteUnit =
+                pair.definition().tickSize().multiply(pair.definition().lotSize());
         return output.writeString(Field.OPEN, pair.tick().formatCount(candle.open()))
                 .writeString(Field.HIGH, pair.tick().formatCount(candle.high()))
                 .writeString(Field.LOW, pair.tick().formatCount(candle.low()))
                 .writeString(Field.CLOSE, pair.tick().formatCount(candle.close()))
                 .writeString(Field.VOLUME, pair.lot().formatCount(candle.volume()))
-                .writeString(Field.QUOTE_VOLUME, quoteUnit.multiply(new BigDecimal(candle.quoteVolume())).toPlainString())
+                .writeString(
+                        Field.QUOTE_VOLUME,
+                        quoteUnit.multiply(new BigDecimal(candle.quoteVolume())).toPlainString())
                 .writeInteger(Field.TRADE_COUNT, candle.tradeCount());
     }
 }

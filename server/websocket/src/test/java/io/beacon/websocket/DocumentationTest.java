@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the transcripts of the reference pages. A page must show every message in full, except for volatile values. */
 class DocumentationTest {
-    private static final List<String> VOLATILE_FIELDS = List.of("timestamp_nanos", "start_nanos", "gateway_id", "history_id");
+    private static final List<String> VOLATILE_FIELDS =
+            List.of("timestamp_nanos", "start_nanos", "gateway_id", "history_id");
 
     private final SimulatedVenue venue = new SimulatedVenue(1);
 

@@ -1,7 +1,5 @@
 package io.beacon.websocket;
 
-import io.beacon.feed.statistics.SharedStatistics;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +16,7 @@ import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.feed.FeedNode;
 import io.beacon.feed.FeedSettings;
+import io.beacon.feed.statistics.SharedStatistics;
 import io.beacon.gateway.GatewaySettings;
 import io.beacon.gateway.GatewayShard;
 import io.beacon.journal.JournalNode;

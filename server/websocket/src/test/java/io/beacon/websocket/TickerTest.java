@@ -55,18 +55,27 @@ class TickerTest {
 
         Map<Long, List<String>> tradesByMinute = new TreeMap<>();
         for (String trade : traders.tradesBySequence.values()) {
-            tradesByMinute.computeIfAbsent(readField(trade, 3).longValue() / MINUTE_NANOS * MINUTE_NANOS, start -> new ArrayList<>()).add(trade);
+            tradesByMinute
+                    .computeIfAbsent(
+                            readField(trade, 3).longValue() / MINUTE_NANOS * MINUTE_NANOS, start -> new ArrayList<>())
+                    .add(trade);
         }
         Map<Long, String> expectedCandles = new TreeMap<>();
         tradesByMinute.forEach((start, trades) -> expectedCandles.put(start, summarizeTrades(trades)));
         Map<Long, String> candles = new TreeMap<>();
         for (JsonNode message : listMessages(client, "candles")) {
-            message.required("candles").forEach(candle -> candles.put(candle.required("start_nanos").asLong(), formatCandle(candle)));
+            message.required("candles")
+                    .forEach(
+                            candle -> candles.put(candle.required("start_nanos").asLong(), formatCandle(candle)));
         }
         assertThat(candles).hasSizeGreaterThan(1).isEqualTo(expectedCandles);
-        for (JsonNode ticker : List.of(getLastMessage(client, "ticker"), getLastMessage(client, "tickers").required("tickers").required(0))) {
-            assertThat(formatCandle(ticker.required("day"))).isEqualTo(summarizeTrades(traders.tradesBySequence.values()));
-            assertThat(MarketView.formatTrade(ticker.required("last_trade"), "taker_side")).isEqualTo(traders.tradesBySequence.get(Collections.max(traders.tradesBySequence.keySet())));
+        for (JsonNode ticker : List.of(
+                getLastMessage(client, "ticker"),
+                getLastMessage(client, "tickers").required("tickers").required(0))) {
+            assertThat(formatCandle(ticker.required("day")))
+                    .isEqualTo(summarizeTrades(traders.tradesBySequence.values()));
+            assertThat(MarketView.formatTrade(ticker.required("last_trade"), "taker_side"))
+                    .isEqualTo(traders.tradesBySequence.get(Collections.max(traders.tradesBySequence.keySet())));
         }
     }
 
@@ -100,27 +109,38 @@ class TickerTest {
 
     @Test
     void shouldEndTheSubscriptionsOfAFeedThatIsCutOff() {
-        JsonClient client = subscribe("'channel':'ticker'", "'channel':'candles','interval':'1h'", "'channel':'book','depth':5");
+        JsonClient client =
+                subscribe("'channel':'ticker'", "'channel':'candles','interval':'1h'", "'channel':'book','depth':5");
         client.sendText("{'type':'subscribe','channel':'ticker'}");
         venue.runForMillis(2000);
         assertThat(listMessages(client, "subscribed")).hasSize(4);
 
         venue.catalog.members().forEach(member -> venue.world.getNetwork().cut(member.host(), "feed-1"));
         venue.runForMillis(5000);
-        assertThat(getLastMessage(client, "tickers").required("tickers").required(0).has("unavailable")).isTrue();
+        assertThat(getLastMessage(client, "tickers")
+                        .required("tickers")
+                        .required(0)
+                        .has("unavailable"))
+                .isTrue();
         venue.marketDataServers[1].setCatalogCheck(() -> false);
         venue.runForMillis(2200);
 
-        assertThat(listMessages(client, "refused")).hasSize(4).allMatch(message -> message.required("code").asText().equals("unavailable"));
+        assertThat(listMessages(client, "refused"))
+                .hasSize(4)
+                .allMatch(message -> message.required("code").asText().equals("unavailable"));
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '"', value = {
-        "'channel':'book','depth':7 | invalid_field | depth",
-        "'channel':'trades','depth':5 | invalid_field | depth",
-        "'channel':'candles' | missing_field | interval",
-        "'channel':'candles','interval':'1M' | invalid_field | interval",
-        "'channel':'ticker','after_sequence':3 | invalid_field | after_sequence"})
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "'channel':'book','depth':7 | invalid_field | depth",
+                "'channel':'trades','depth':5 | invalid_field | depth",
+                "'channel':'candles' | missing_field | interval",
+                "'channel':'candles','interval':'1M' | invalid_field | interval",
+                "'channel':'ticker','after_sequence':3 | invalid_field | after_sequence"
+            })
     void shouldNameTheInvalidField(String fields, String code, String field) {
         subscribe(fields).expectMessage("{'type':'refused','code':'" + code + "','field':'" + field + "'}");
     }
@@ -134,7 +154,9 @@ class TickerTest {
     }
 
     private static List<JsonNode> listMessages(JsonClient client, String type) {
-        return client.messages.stream().filter(message -> message.required("type").asText().equals(type)).toList();
+        return client.messages.stream()
+                .filter(message -> message.required("type").asText().equals(type))
+                .toList();
     }
 
     private static JsonNode getLastMessage(JsonClient client, String type) {
@@ -147,14 +169,23 @@ class TickerTest {
     }
 
     private static String summarizeTrades(Collection<String> trades) {
-        List<BigDecimal> prices = trades.stream().map(trade -> readField(trade, 1)).toList();
+        List<BigDecimal> prices =
+                trades.stream().map(trade -> readField(trade, 1)).toList();
         BigDecimal volume = BigDecimal.ZERO;
         BigDecimal quoteVolume = BigDecimal.ZERO;
         for (String trade : trades) {
             volume = volume.add(readField(trade, 2));
             quoteVolume = quoteVolume.add(readField(trade, 1).multiply(readField(trade, 2)));
         }
-        return List.of(prices.get(0), Collections.max(prices), Collections.min(prices), prices.get(prices.size() - 1), volume, quoteVolume, BigDecimal.valueOf(prices.size())).toString();
+        return List.of(
+                        prices.get(0),
+                        Collections.max(prices),
+                        Collections.min(prices),
+                        prices.get(prices.size() - 1),
+                        volume,
+                        quoteVolume,
+                        BigDecimal.valueOf(prices.size()))
+                .toString();
     }
 
     private static String formatCandle(JsonNode candle) {

@@ -1,7 +1,5 @@
 package io.beacon.feed.statistics;
 
-import org.jspecify.annotations.Nullable;
-
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -10,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The newest candles of one interval. It is immutable, and encoded because a feed holds over 100 candles of thousands of pairs. */
 final class CandleSeries {
@@ -25,7 +25,12 @@ final class CandleSeries {
 
     private final @Nullable Candle lastCandle;
 
-    private CandleSeries(long intervalNanos, int maxCandleCount, long startNanos, byte[] encodedCandles, @Nullable Candle lastCandle) {
+    private CandleSeries(
+            long intervalNanos,
+            int maxCandleCount,
+            long startNanos,
+            byte[] encodedCandles,
+            @Nullable Candle lastCandle) {
         this.lastCandle = lastCandle;
         this.intervalNanos = intervalNanos;
         this.maxCandleCount = maxCandleCount;
@@ -50,12 +55,13 @@ final class CandleSeries {
         if (lastCandle != null && addedCandles.size() == 1) {
             Candle added = addedCandles.iterator().next();
             if (truncateTime(added.startNanos(), intervalNanos) == lastCandle.startNanos()) {
-                return new CandleSeries(intervalNanos, maxCandleCount, startNanos, encodedCandles, lastCandle.mergeCandle(added));
+                return new CandleSeries(
+                        intervalNanos, maxCandleCount, startNanos, encodedCandles, lastCandle.mergeCandle(added));
             }
         }
         List<Candle> candles = decodeCandles();
         candles.addAll(addedCandles);
-        TreeMap<Long, Candle> merged = mergeCandles(candles, intervalNanos);
+        NavigableMap<Long, Candle> merged = mergeCandles(candles, intervalNanos);
         long newStartNanos = startNanos;
         while (merged.size() > maxCandleCount) {
             newStartNanos = merged.pollFirstEntry().getKey() + intervalNanos;
@@ -75,8 +81,8 @@ final class CandleSeries {
             candles.add(Candle.decodeCandle(buffer));
         }
         if (lastCandle != null) {
- candles.add(lastCandle);
-}
+            candles.add(lastCandle);
+        }
         return candles;
     }
 
@@ -102,7 +108,7 @@ final class CandleSeries {
         return Arrays.copyOf(buffer.array(), buffer.position());
     }
 
-    private TreeMap<Long, Candle> mergeCandles(List<Candle> candles, long resultIntervalNanos) {
+    private NavigableMap<Long, Candle> mergeCandles(List<Candle> candles, long resultIntervalNanos) {
         TreeMap<Long, Candle> merged = new TreeMap<>();
         for (Candle candle : candles) {
             long candleStartNanos = truncateTime(candle.startNanos(), resultIntervalNanos);

@@ -31,7 +31,8 @@ public final class StatisticsFile {
 
     public static void writeRows(Disk disk, String directory, List<Row> rows) throws IOException {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-        try (DataOutputStream output = new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(compressed)))) {
+        try (DataOutputStream output =
+                new DataOutputStream(new BufferedOutputStream(new GZIPOutputStream(compressed)))) {
             output.writeInt(VERSION);
             output.writeInt(rows.size());
             for (Row row : rows) {
@@ -47,7 +48,8 @@ public final class StatisticsFile {
         try (DiskFile file = disk.openFile(path + ".tmp")) {
             file.truncate(0);
             for (int offset = 0; offset < bytes.length; offset += SYNC_INTERVAL_BYTES) {
-                file.write(ByteBuffer.wrap(bytes, offset, Math.min(SYNC_INTERVAL_BYTES, bytes.length - offset)), offset);
+                file.write(
+                        ByteBuffer.wrap(bytes, offset, Math.min(SYNC_INTERVAL_BYTES, bytes.length - offset)), offset);
                 file.sync();
             }
         }
@@ -64,14 +66,19 @@ public final class StatisticsFile {
             bytes = new byte[(int) file.getSize()];
             file.read(ByteBuffer.wrap(bytes), 0);
         }
-        try (DataInputStream input = new DataInputStream(new BufferedInputStream(new GZIPInputStream(new ByteArrayInputStream(bytes))))) {
+        try (DataInputStream input =
+                new DataInputStream(new BufferedInputStream(new GZIPInputStream(new ByteArrayInputStream(bytes))))) {
             int version = input.readInt();
             if (version != VERSION) {
                 throw new IOException("unknown format: expectedVersion=" + VERSION + ", actualVersion=" + version);
             }
             List<Row> rows = new ArrayList<>();
             for (int remaining = input.readInt(); remaining > 0; remaining--) {
-                rows.add(new Row(input.readInt(), input.readLong(), new EntryMark(input.readLong(), input.readLong()), TradeStatistics.readStatistics(input)));
+                rows.add(new Row(
+                        input.readInt(),
+                        input.readLong(),
+                        new EntryMark(input.readLong(), input.readLong()),
+                        TradeStatistics.readStatistics(input)));
             }
             if (input.read() >= 0) { // Reading the end also verifies the checksum.
                 throw new IOException("the file continues after rowCount=" + rows.size());

@@ -35,7 +35,10 @@ public final class TradeStatistics {
 
     /** Returns statistics that ignore the trades before startNanos, which is 0 or a result of {@link #computeWindowStart}. */
     public static TradeStatistics createEmpty(long startNanos) {
-        return new TradeStatistics(null, CandleSeries.createEmpty(MINUTE_NANOS, MAX_MINUTE_COUNT, startNanos), CandleSeries.createEmpty(QUARTER_HOUR_NANOS, MAX_QUARTER_HOUR_COUNT, startNanos));
+        return new TradeStatistics(
+                null,
+                CandleSeries.createEmpty(MINUTE_NANOS, MAX_MINUTE_COUNT, startNanos),
+                CandleSeries.createEmpty(QUARTER_HOUR_NANOS, MAX_QUARTER_HOUR_COUNT, startNanos));
     }
 
     /** Returns the start of the quarter hour that contains the time 24 hours before nowNanos. */
@@ -53,7 +56,10 @@ public final class TradeStatistics {
             long startNanos = truncateTime(trade.timestampNanos(), MINUTE_NANOS);
             candles.merge(startNanos, Candle.createForTrade(startNanos, trade), Candle::mergeCandle);
         }
-        return new TradeStatistics(trades.get(trades.size() - 1), minutes.addCandles(candles.values()), quarterHours.addCandles(candles.values()));
+        return new TradeStatistics(
+                trades.get(trades.size() - 1),
+                minutes.addCandles(candles.values()),
+                quarterHours.addCandles(candles.values()));
     }
 
     public @Nullable Trade getLastTrade() {
@@ -93,7 +99,9 @@ public final class TradeStatistics {
     }
 
     static TradeStatistics readStatistics(DataInput input) throws IOException {
-        Trade lastTrade = input.readBoolean() ? new Trade(input.readLong(), input.readLong(), input.readBoolean(), input.readLong(), input.readLong()) : null;
+        Trade lastTrade = input.readBoolean()
+                ? new Trade(input.readLong(), input.readLong(), input.readBoolean(), input.readLong(), input.readLong())
+                : null;
         return new TradeStatistics(lastTrade, EMPTY.minutes.readSeries(input), EMPTY.quarterHours.readSeries(input));
     }
 }
