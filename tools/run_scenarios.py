@@ -22,8 +22,8 @@ LATENCY_LIMIT_MILLIS = 50
 SIMULTANEOUS_FAULT_SECONDS = 1
 RECOVERY_SECONDS = 2
 LEGEND = """Times are in ms. errors: violations, unresolved commands and skipped faults. worst: the worst window of each population.
-p50: settled, of the worst population. cutover, response, duration, pause: the highest of all migrations. rate: the
-highest offered rate that lasted 2 s with a p99 under 50 ms. recovery, max_latency: the highest of each group of
+p50: settled, of the worst population. duration, pause: the highest of all migrations. cutover, response: the same, with the
+takeovers of a run without a kill, pause or cut. rate: the highest offered rate that lasted 2 s with a p99 under 50 ms. recovery, max_latency: the highest of each group of
 simultaneous faults. after_fault: the highest p99 of any population in any whole second from 2 s after that group until the next
 one, which includes the nodes' return."""
 
@@ -81,12 +81,15 @@ def format_report(report: dict[str, Any]) -> str:
         "cores": [statistics.median(core_counts or [0])],
         "steal%": [round(100 * (report["machine"].get("steal_fraction") or 0))],
     }
+    if migrations or report["takeovers"]:
+        figures |= {
+            "cutover": [report["cutover_bound"]["worst_cutover_p99_ms"]],
+            "response": [report["cutover_bound"]["worst_cutover_answer_p99_ms"]],
+        }
     if migrations:
         figures |= {
             "moves/reversed": [len(migrations), count_reversed_migrations(migrations)],
             "delay": [migrations[0].get("surge_to_migration_ms")],
-            "cutover": [find_maximum(migrations, "cutover_p99_ms")],
-            "response": [find_maximum(migrations, "cutover_answer_p99_ms")],
             "duration": [find_maximum(migrations, "duration_ms")],
             "pause": [find_maximum(migrations, "snapshot_max_pause_ms")],
         }
