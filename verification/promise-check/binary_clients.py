@@ -7,6 +7,9 @@ import time
 import protocol as p
 from client import Client, Environment, Trader
 from connection import BinaryConnection
+from workload import MID_PRICE
+
+MAX_QUOTE_AMOUNT = 200 * MID_PRICE
 
 
 def encode_login(cancel_on_disconnect, generation, unresolved, cursors, complete_cursors=False):
@@ -47,8 +50,17 @@ class BinaryTrader(Trader):
             login = encode_login(self.cancel_on_disconnect, self.generation, self.unresolved, self.cursors, self.complete_cursors)
         self.connection.send_frame(login, self.api_key)
 
-    def send_command(self):
+    def create_command(self) -> p.Command:
         command, _ = self.workload.create_command()
+        if (command.fields.get("order_type"), command.fields.get("side")) == (p.MARKET, p.BUY) and self.random.random() < 0.5:
+            command.fields.update(order_type=p.QUOTE_MARKET, related_id=self.random.randrange(MAX_QUOTE_AMOUNT))
+        return command
+
+    def handle_ack(self, pair_id: int, ack: p.Outcome) -> None:
+        self.resolve_command(ack.request_sequence)
+
+    def send_command(self):
+        command = self.create_command()
         request_sequence = self.next_request_sequence
         self.next_request_sequence += 1
         if self.complete_cursors:
@@ -62,10 +74,10 @@ class BinaryTrader(Trader):
             if template_id == p.LOGIN_ACCEPTED:
                 raise ConnectionError("the replay is complete")
         elif template_id == p.EXECUTION_REPORT:
-            outcome = p.decode_outcome(block, p.EMITTER.size)
-            self.cursors[p.EMITTER.unpack_from(block)[0]] = outcome.sequence
+            pair_id, outcome = p.EMITTER.unpack_from(block)[0], p.decode_outcome(block, p.EMITTER.size)
+            self.cursors[pair_id] = outcome.sequence
             if outcome.outcome_type in p.ACK_TYPES:
-                self.resolve_command(outcome.request_sequence)
+                self.handle_ack(pair_id, outcome)
         elif template_id == p.REFUSAL:
             self.resolve_command(struct.unpack_from("<q", block)[0])
         elif template_id == p.LOGIN_ACCEPTED:

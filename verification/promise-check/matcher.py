@@ -4,8 +4,10 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 import protocol as p
+from funds import INSUFFICIENT_FUNDS, FUNDS_NOT_RECONCILED, Funds
 from price_band import BandReference
 from protocol import Outcome
+from rejection import Rejection, require_condition
 from scans import MAX_STEP_COUNT, ScanScheduler
 
 (INVALID_ENTRY_TYPE, PAIR_NOT_CONFIGURED, PAIR_HALTED, PAIR_CANCEL_ONLY, INVALID_SIDE, INVALID_ORDER_TYPE,
@@ -16,7 +18,9 @@ from scans import MAX_STEP_COUNT, ScanScheduler
  ACCOUNT_DISABLED) = range(1, 32)
 OPEN, CANCEL_ONLY, HALTED, DELISTED = range(4)
 MAX_CHECKED_ORDER_COUNT = 4096
-LAST_ENTRY_TYPES_BY_VERSION = {1: p.CANCEL_ACCOUNT, 2: p.TRADING_RULES, 3: p.ACCESS_REVISION, 4: p.ACCESS_REVISION}
+LAST_ENTRY_TYPES_BY_VERSION = {1: p.CANCEL_ACCOUNT, 2: p.TRADING_RULES, 3: p.ACCESS_REVISION, 4: p.FUNDS_RULES}
+SESSION_ENTRY_TYPES = {*range(p.NEW_ORDER, p.LIST_ORDERS + 1), *p.FUNDS_COMMAND_TYPES, p.SESSION_FENCE, p.SESSION_END}
+DISABLED_SESSION_TYPES = (p.CANCEL, p.MASS_CANCEL, p.LIST_ORDERS, p.QUERY_FUNDS)  # What a disabled session may send.
 RESTING_TYPES = (p.GOOD_TILL_CANCELLED, p.POST_ONLY)
 FIELD_INDEXES = {name: index for index, name in enumerate(Outcome._fields)}
 
@@ -45,6 +49,7 @@ class Order:
     price: int
     quantity: int
     filled_quantity: int = 0
+    quote_amount: int = 0  # The remaining budget of a QUOTE_MARKET order.
     priority: tuple = ()
     pending_cancellation: tuple = ()  # Its reason and entryType.
     listing_session_id: int = 0  # The session that has a pending OPEN_ORDER.
@@ -58,15 +63,6 @@ class Order:
                     order_type=self.order_type, self_trade_prevention=self.self_trade_prevention, price=self.price,
                     quantity=self.quantity, remaining_quantity=self.remaining_quantity,
                     filled_quantity=self.filled_quantity) | overrides
-
-
-class Rejection(Exception):
-    """Its argument is the reason."""
-
-
-def require_condition(condition, reason):
-    if not condition:
-        raise Rejection(reason)
 
 
 class Matcher:
@@ -84,12 +80,13 @@ class Matcher:
         self.scans = ScanScheduler(
             self.account_orders.__getitem__,
             lambda account_id, order_id: self.emit_pending_reports(self.account_orders[account_id][order_id]))
+        self.funds = Funds(lambda account_id: self.scans.run_scan_while(account_id, lambda: True, lambda: True))
 
     def apply_entry(self, entry, entry_sequence):
         """Returns the entry's outcomes."""
         self.entry, self.entry_sequence, self.outcomes = entry, entry_sequence, []
         self.scans.start_entry(has_step_limit=self.rules_version >= 2)
-        if p.NEW_ORDER <= entry.entry_type <= p.LIST_ORDERS or entry.entry_type in (p.SESSION_FENCE, p.SESSION_END):
+        if entry.entry_type in SESSION_ENTRY_TYPES:
             self.apply_session_entry(entry)
         else:
             self.apply_control_entry(entry)
@@ -144,6 +141,10 @@ class Matcher:
             if self.band_reference and entry.quantity > 0 and entry.related_id & 0xFFFFFFFF > self.trading_rules_revision:
                 self.band_reference.price, self.band_reference.period = entry.quantity, None
             self.trading_rules_revision = entry.price >> 32
+        elif entry.entry_type == p.FUNDS_RULES and is_known:
+            self.funds.apply_rules(entry, {order.order_id for order in self.client_orders.values()})
+        elif entry.entry_type == p.EPOCH_START:
+            self.funds.apply_epoch_start(entry)
         elif entry.entry_type == p.CANCEL_ACCOUNT:
             self.cancel_orders(entry.account_id, OPERATOR, lambda order: True)
         elif entry.entry_type == p.GATEWAY_LOST:
@@ -162,13 +163,16 @@ class Matcher:
             session = self.sessions.setdefault(entry.session_id, SessionState(entry.account_id))
             session.is_disabled = entry.entry_type == p.DISABLE_SESSION
         elif entry.entry_type == p.CONTINUE_SCANS and is_known:
-            while self.status == DELISTED and self.client_orders and self.scans.remaining_step_count:
+            while self.is_emptying_book() and self.scans.remaining_step_count:
                 self.scans.remaining_step_count -= 1
                 _, order = (self.books[p.BUY] or self.books[p.SELL])[-1]
                 if not order.listing_session_id and not order.pending_cancellation:
-                    order.pending_cancellation = PAIR_DELISTED, p.CONTINUE_SCANS
+                    order.pending_cancellation = PAIR_DELISTED if self.status == DELISTED else INSUFFICIENT_FUNDS, p.CONTINUE_SCANS
                 self.emit_pending_reports(order)
             self.scans.continue_scans()
+
+    def is_emptying_book(self) -> bool:
+        return bool(self.client_orders if self.status == DELISTED else self.funds.unfunded_order_ids)
 
     def update_band_reference(self) -> None:
         is_enabled = self.rules_version >= 4 and 1 <= self.band_basis_points <= 10_000
@@ -209,9 +213,13 @@ class Matcher:
         else:
             try:
                 require_condition(not session.is_revoked, KEY_REVOKED)
-                require_condition(not session.is_disabled or entry.entry_type not in (p.NEW_ORDER, p.REPLACE), ACCOUNT_DISABLED)
-                self.emit_preceding_reports(entry, session.account_id)
-                self.apply_command(entry, session.account_id)
+                require_condition(not session.is_disabled or entry.entry_type in DISABLED_SESSION_TYPES, ACCOUNT_DISABLED)
+                if entry.entry_type in p.FUNDS_COMMAND_TYPES:
+                    self.emit_ack(**self.funds.apply_command(entry._replace(entry_sequence=self.entry_sequence), session.account_id,
+                                                             self.status == OPEN, self.status == DELISTED))
+                else:
+                    self.emit_preceding_reports(entry, session.account_id)
+                    self.apply_command(entry, session.account_id)
             except Rejection as rejection:
                 self.emit_outcome(entry, True, outcome_type=p.REJECTED, reason=rejection.args[0])
 
@@ -242,6 +250,8 @@ class Matcher:
         elif entry.entry_type == p.LIST_ORDERS and not entry.client_order_id:
             self.scans.run_scan_while(account_id, lambda: True,
                                       lambda: self.rules_version >= 3 and len(self.account_orders[account_id]) <= MAX_STEP_COUNT)
+        if self.funds.is_enabled and side in (p.BUY, p.SELL):
+            self.scans.run_scan_while(account_id, lambda: not self.funds.covers_entry(entry, account_id, side), lambda: True)
 
     def is_account_full(self, account_id):
         return len(self.account_orders[account_id]) >= self.configuration["max_account_order_count"]
@@ -253,17 +263,21 @@ class Matcher:
         require_condition(self.configuration, PAIR_NOT_CONFIGURED)
         require_condition(self.status != DELISTED or entry.entry_type == p.LIST_ORDERS, PAIR_DELISTED)
         require_condition(self.status != HALTED or entry.entry_type == p.LIST_ORDERS, PAIR_HALTED)
-        require_condition(self.status == OPEN or entry.entry_type not in (p.NEW_ORDER, p.REPLACE), PAIR_CANCEL_ONLY)
+        if entry.entry_type in (p.NEW_ORDER, p.REPLACE):
+            require_condition(self.status == OPEN and not self.funds.unfunded_order_ids, PAIR_CANCEL_ONLY)
+            require_condition(self.funds.is_reconciled, FUNDS_NOT_RECONCILED)
         handlers = self.place_order, self.cancel_order, self.replace_order, self.cancel_all_orders, self.list_orders
         handlers[entry.entry_type - p.NEW_ORDER](entry, account_id)
 
-    def validate_amounts(self, price, quantity, is_market=False):
-        limits = self.configuration
+    def validate_amounts(self, entry: Outcome, order_type: int) -> None:
+        limits, price, quantity = self.configuration, entry.price, entry.quantity
+        is_market = order_type in (p.MARKET, p.QUOTE_MARKET)
         require_condition(price == 0 if is_market else 1 <= price <= limits["max_price"], INVALID_PRICE)
         require_condition(max(1, limits["min_quantity"]) <= quantity <= limits["max_quantity"], INVALID_QUANTITY)
         require_condition(price % self.price_increment == 0, PRICE_INCREMENT)
         require_condition(quantity % self.quantity_increment == 0, QUANTITY_INCREMENT)
         require_condition(price * quantity < 1 << 63, NOTIONAL_OVERFLOW)
+        self.funds.check_notional(entry, order_type)
 
     def find_order(self, account_id, client_order_id):
         require_condition((account_id, client_order_id) in self.client_orders, UNKNOWN_ORDER)
@@ -326,8 +340,10 @@ class Matcher:
         insort(self.books[order.side], (order.priority, order))
         self.account_orders[order.account_id][order.order_id] = order
         self.client_orders[order.account_id, order.client_order_id] = order
+        self.funds.update_reservation(order, order.remaining_quantity)
 
     def remove_order(self, order):
+        self.funds.update_reservation(order, 0)
         book = self.books[order.side]
         del book[bisect_left(book, (order.priority,))]
         del self.account_orders[order.account_id][order.order_id]
@@ -348,11 +364,13 @@ class Matcher:
 
     def place_order(self, entry, account_id):
         require_condition(entry.side in (p.BUY, p.SELL), INVALID_SIDE)
-        require_condition(p.GOOD_TILL_CANCELLED <= entry.order_type <= p.MARKET, INVALID_ORDER_TYPE)
+        is_quote_market = (entry.order_type, entry.side) == (p.QUOTE_MARKET, p.BUY) and self.rules_version >= 4
+        require_condition(p.GOOD_TILL_CANCELLED <= entry.order_type <= p.MARKET or is_quote_market, INVALID_ORDER_TYPE)
         require_condition(entry.self_trade_prevention <= p.CANCEL_BOTH, INVALID_SELF_TRADE_PREVENTION)
         require_condition(entry.client_order_id > 0, INVALID_CLIENT_ORDER_ID)
-        self.validate_amounts(entry.price, entry.quantity, entry.order_type == p.MARKET)
+        self.validate_amounts(entry, entry.order_type)
         require_condition((account_id, entry.client_order_id) not in self.client_orders, DUPLICATE_CLIENT_ORDER_ID)
+        self.funds.check_new_order(entry, account_id)
         can_rest = entry.order_type in RESTING_TYPES
         if can_rest:
             require_condition(not self.is_account_full(account_id), ACCOUNT_ORDER_LIMIT)
@@ -361,7 +379,7 @@ class Matcher:
         require_condition(not (crosses and entry.order_type == p.POST_ONLY), POST_ONLY_WOULD_TRADE)
         band = self.compute_band(entry.side, entry.price)
         order = Order(self.entry_sequence, entry.session_id, account_id, entry.client_order_id, entry.side,
-                      entry.order_type, entry.self_trade_prevention, entry.price, entry.quantity)
+                      entry.order_type, entry.self_trade_prevention, entry.price, entry.quantity, quote_amount=entry.related_id)
         rests = can_rest and not crosses
         self.emit_ack(order_id=order.order_id, remaining_quantity=order.quantity, placement=int(rests))
         if rests:
@@ -401,13 +419,19 @@ class Matcher:
                     self.emit_report(p.CANCELLED, taker, 0, reason=SELF_TRADE, remaining_quantity=0)
                     return
                 continue
+            quantity = min(maker.remaining_quantity, taker.remaining_quantity,
+                           self.funds.compute_affordable_quantity(taker, maker.price, self.quantity_increment))
+            if not quantity:
+                reason = INSUFFICIENT_FUNDS if taker.order_type == p.MARKET else UNFILLED
+                self.emit_report(p.CANCELLED, taker, 0, reason=reason, remaining_quantity=0)
+                return
             self.last_trade_price = maker.price
-            quantity = min(maker.remaining_quantity, taker.remaining_quantity)
             if self.band_reference:
                 self.band_reference.add_trade(maker.price, quantity, self.entry.timestamp_nanos)
             for order, other, placement in ((maker, taker, 1), (taker, maker, 0)):
                 order.filled_quantity += quantity
                 self.emit_report(p.FILL, order, placement, price=maker.price, quantity=quantity, related_id=other.order_id)
+            self.funds.settle_trade(maker, taker, quantity)
             if not maker.remaining_quantity:
                 self.remove_order(maker)
         if taker.remaining_quantity and taker.order_type == p.GOOD_TILL_CANCELLED:
@@ -429,9 +453,10 @@ class Matcher:
         new_id = related_id or entry.client_order_id
         enters_fix_range = new_id != order.client_order_id and new_id >> 32 == 1 << 30 | order.session_id
         require_condition(new_id >= 0 and not (enters_fix_range and self.rules_version >= 3), INVALID_CLIENT_ORDER_ID)
-        self.validate_amounts(entry.price, entry.quantity)
+        self.validate_amounts(entry, order.order_type)
         require_condition(entry.quantity > order.filled_quantity, QUANTITY_NOT_ABOVE_FILLED)
         require_condition(self.client_orders.get((account_id, new_id), order) is order, DUPLICATE_CLIENT_ORDER_ID)
+        self.funds.check_replace(entry, order)
         crosses = self.find_maker(order.side, entry.price) is not None
         require_condition(not (crosses and order.order_type == p.POST_ONLY), POST_ONLY_WOULD_TRADE)
         band = self.compute_band(order.side, entry.price)
@@ -447,7 +472,9 @@ class Matcher:
             self.emit_report(p.REPLACED, order, int(not crosses), related_id=entry.client_order_id)
         if crosses:
             self.match_order(order, band)
-        elif not keeps_priority:
+        elif keeps_priority:
+            self.funds.update_reservation(order, order.remaining_quantity)
+        else:
             self.insert_order(order)
 
     def cancel_all_orders(self, entry, account_id):

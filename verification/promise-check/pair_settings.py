@@ -19,6 +19,7 @@ from workload import MID_PRICE
 FILE_NAME = "setting-changes.jsonl"
 STATUS_NAMES = ("OPEN", "CANCEL_ONLY", "HALTED", "DELISTED")
 REQUEST_INTERVAL_SECONDS = 0.5
+MAX_FEE_PPM = 50_000
 
 
 class SettingChange(NamedTuple):
@@ -34,6 +35,13 @@ def decode_settings(outcome: p.Outcome) -> dict[str, int | str]:
         return {"trading_status": STATUS_NAMES[outcome.side]}
     if outcome.entry_type == p.PAIR_CONFIGURATION:
         return {"min_quantity_lots": outcome.client_order_id}
+    if outcome.entry_type == p.FUNDS_RULES:
+        return {
+            "funds_check": bool(outcome.side),
+            "maker_fee_ppm": outcome.request_sequence & 0xFFFFFFFF,
+            "taker_fee_ppm": outcome.request_sequence >> 32,
+            "min_notional_units": outcome.client_order_id,
+        }
     return {
         "price_increment_ticks": outcome.request_sequence,
         "quantity_increment_lots": outcome.client_order_id,
@@ -72,10 +80,20 @@ def draw_settings(draw: random.Random) -> dict[str, int | str]:
     }
 
 
+def draw_funds_settings(draw: random.Random) -> dict[str, int | str]:
+    return {
+        "funds_check": True,
+        "maker_fee_ppm": draw.randrange(MAX_FEE_PPM),
+        "taker_fee_ppm": draw.randrange(MAX_FEE_PPM),
+        "min_notional_units": draw.choice((0, 5 * MID_PRICE)),
+    }
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_admin_arguments(parser)
     parser.add_argument("--pairs", nargs="+", type=int, required=True, help="at least two pair identifiers")
+    parser.add_argument("--funds-pairs", nargs="*", type=int, default=[], help="those of --pairs that get a funds check")
     parser.add_argument("--delisting-seconds", type=float, required=True, help="the time until the last of --pairs is delisted")
     parser.add_argument("--output-directory", type=Path, required=True, help="that of record.py")
     arguments = parser.parse_args()
@@ -90,11 +108,15 @@ def main() -> None:
             print(json.dumps(SettingChange(pair_id, time.time(), settings)), file=file)
         time.sleep(REQUEST_INTERVAL_SECONDS)
 
+    for pair_id in arguments.funds_pairs:
+        apply_settings(pair_id, draw_funds_settings(draw))
     while True:
         if time.monotonic() > delisting_time:
             apply_settings(pair_ids.pop(), {"trading_status": "DELISTED"})
             delisting_time = float("inf")
         pair_id, settings = draw.choice(pair_ids), draw_settings(draw)
+        if pair_id in arguments.funds_pairs and draw.random() < 0.3:
+            settings = draw_funds_settings(draw)
         apply_settings(pair_id, settings)
         if "trading_status" in settings:
             apply_settings(pair_id, {"trading_status": "OPEN"})

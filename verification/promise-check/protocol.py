@@ -8,10 +8,13 @@ EXECUTION_REPORT, REFUSAL, FEED_LOGIN, SUBSCRIBE_OUTCOMES, STREAM_OUTCOMES = 20,
 REPLAY_SINCE, SUBSCRIBE_DROP_COPY, DROP_COPY_POSITION = 7, 33, 34
 (NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL, LIST_ORDERS, SESSION_LOGIN, SESSION_FENCE, SESSION_END, GATEWAY_LOST,
  EPOCH_START, SEAL, PAIR_CONFIGURATION, TRADING_STATUS, CANCEL_ACCOUNT, REVOKE_SESSION, CONTINUE_SCANS,
- TRADING_RULES, DISABLE_SESSION, ENABLE_SESSION, ACCESS_REVISION) = range(1, 21)
+ TRADING_RULES, DISABLE_SESSION, ENABLE_SESSION, ACCESS_REVISION, SESSION_USE, GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS,
+ RECONCILE_FUNDS, FUNDS_RULES) = range(1, 27)
+FUNDS_COMMAND_TYPES = range(GRANT_FUNDS, FUNDS_RULES)
 ACCEPTED, REJECTED, CONTROL, SESSION_SUPERSEDED, FILL, CANCELLED, RESTED, REPLACED, OPEN_ORDER = range(1, 10)
 BUY, SELL = 1, 2
 GOOD_TILL_CANCELLED, IMMEDIATE_OR_CANCEL, FILL_OR_KILL, POST_ONLY, MARKET = range(1, 6)
+QUOTE_MARKET = 7
 CANCEL_TAKER, CANCEL_MAKER, CANCEL_BOTH = range(3)
 DISCONNECT_SUPERSEDED, DISCONNECT_KEY_REVOKED = 4, 8
 REFUSAL_ACCOUNT_DISABLED = 6
@@ -26,7 +29,9 @@ REASON_NAMES = (
     "INVALID_SELF_TRADE_PREVENTION INVALID_CLIENT_ORDER_ID INVALID_PRICE INVALID_QUANTITY NOTIONAL_OVERFLOW "
     "DUPLICATE_CLIENT_ORDER_ID UNKNOWN_ORDER QUANTITY_NOT_ABOVE_FILLED ACCOUNT_ORDER_LIMIT BOOK_FULL "
     "POST_ONLY_WOULD_TRADE ACCOUNT_MISMATCH REQUESTED UNFILLED SELF_TRADE MASS_CANCEL DISCONNECTED OPERATOR "
-    "KEY_REVOKED PAIR_DELISTED PRICE_BAND PRICE_INCREMENT QUANTITY_INCREMENT REPORTS_PENDING ACCOUNT_DISABLED").split()
+    "KEY_REVOKED PAIR_DELISTED PRICE_BAND PRICE_INCREMENT QUANTITY_INCREMENT REPORTS_PENDING ACCOUNT_DISABLED "
+    "INSUFFICIENT_FUNDS MIN_NOTIONAL INVALID_AMOUNT INVALID_ACCOUNT FUNDS_CHECK_OFF FUNDS_NOT_RECONCILED FUNDS_OVERFLOW "
+    "INVALID_TRANSFER_NUMBER TRANSFER_EXPIRED TRANSFER_MISMATCH HISTORY_MISMATCH PAIR_OPEN").split()
 
 OUTCOME = struct.Struct("<8B3i12q")
 Outcome = namedtuple("Outcome", (
@@ -44,6 +49,9 @@ COMMANDS = {
     14: (LIST_ORDERS, "<qiq", ["client_order_id"]),
 }
 COMMAND_TEMPLATE_IDS = {entry_type: template_id for template_id, (entry_type, _, _) in COMMANDS.items()}
+QUOTE_MARKET_ORDER, FUNDS_COMMAND = 15, 16
+COMMANDS[QUOTE_MARKET_ORDER] = NEW_ORDER, "<qiBqqq", "self_trade_prevention client_order_id quantity related_id".split()
+COMMANDS[FUNDS_COMMAND] = None, "<qiBqqqq", "entry_type client_order_id related_id quantity price".split()
 # `fields` maps names of Outcome fields to the values that the command's ack repeats.
 Command = namedtuple("Command", "pair_id entry_type fields")
 
@@ -88,16 +96,21 @@ def decode_group(data):
 
 
 def encode_command(request_sequence, command):
-    template_id = COMMAND_TEMPLATE_IDS[command.entry_type]
+    fields = dict(command.fields, entry_type=command.entry_type)
+    is_quote_market = fields.get("order_type") == QUOTE_MARKET
+    template_id = QUOTE_MARKET_ORDER if is_quote_market else COMMAND_TEMPLATE_IDS.get(command.entry_type, FUNDS_COMMAND)
     _, layout, names = COMMANDS[template_id]
-    return encode_frame(template_id, struct.pack(layout, request_sequence, command.pair_id, *map(command.fields.get, names)))
+    return encode_frame(template_id, struct.pack(layout, request_sequence, command.pair_id, *map(fields.get, names)))
 
 
 def decode_command(template_id, block):
     """Returns requestSequence and the Command."""
     entry_type, layout, names = COMMANDS[template_id]
     request_sequence, pair_id, *values = struct.unpack_from(layout, block)
-    return request_sequence, Command(pair_id, entry_type, dict(zip(names, values)))
+    fields = dict(zip(names, values))
+    if template_id == QUOTE_MARKET_ORDER:
+        fields.update(side=BUY, order_type=QUOTE_MARKET, price=0)
+    return request_sequence, Command(pair_id, fields.pop("entry_type", entry_type), fields)
 
 
 def decode_cursors(data):

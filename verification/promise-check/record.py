@@ -14,6 +14,7 @@ from binary_clients import BinaryTrader, DropCopySubscriber, StreamEndMarker, St
 from client import Environment, TraderOptions
 from disabled_accounts import disable_account_temporarily
 from fix_client import FixTrader
+from funds_workload import FundsIssuer
 from migrate import create_admin_client
 from recording import Manifest, SessionDescription, select_traded_pairs, write_end_sequences, write_manifest
 from revocation import MAX_NORMAL_LAG_SECONDS, Revocation, revoke_key
@@ -41,6 +42,8 @@ def parse_arguments():
     parser.add_argument("--key-file", type=Path, help="one unused API key per line; without it only outcomes are recorded")
     parser.add_argument("--feed-key-file", type=Path, required=True, help="a privileged API key")
     parser.add_argument("--drop-copy-key-file", type=Path, help="one read-only API key per line, each of another account")
+    parser.add_argument("--transfer-key-file", type=Path, help="one API key per issuer of funds; needs --funds-pairs")
+    parser.add_argument("--funds-pairs", nargs="+", type=int, help="the pairs on which the issuers fund the traders")
     parser.add_argument("--disabled-account-count", type=int, default=0,
                         help="disables and enables the accounts of this many of the first keys; needs the same as a revocation")
     parser.add_argument("--revoked-key-count", type=int, default=0,
@@ -72,6 +75,7 @@ class Recorder:
         self.load_end, self.traders_end = PROCESS_CONTEXT.Event(), PROCESS_CONTEXT.Event()
         self.tls_context = ssl.create_default_context(cafile=arguments.ca_file) if arguments.ca_file else None
         self.traders, self.subscriber_ends = [], [PROCESS_CONTEXT.Event() for _ in arguments.feeds]
+        self.trader_options = TraderOptions(*(getattr(arguments, name) for name in TraderOptions._fields))
         self.feed_key = arguments.feed_key_file.read_text().strip()
         self.pairs = fetch_pairs(arguments.gateways[0], self.tls_context, self.feed_key)
         self.traded_pairs = select_traded_pairs(self.pairs)
@@ -92,11 +96,20 @@ class Recorder:
         session = SessionDescription(f"{protocol}-{index}", protocol, session_id, account_id, round_index % 3 == 1)
         pairs = sorted({self.pairs[0], self.traded_pairs[index % len(self.traded_pairs)]})
         environment = self.create_environment(self.arguments.gateways, pairs, self.traders_end)
-        options = TraderOptions(*(getattr(self.arguments, name) for name in TraderOptions._fields))
-        trader = TRADER_CLASSES[protocol](environment, api_key, session.cancel_on_disconnect, options)
+        trader = TRADER_CLASSES[protocol](environment, api_key, session.cancel_on_disconnect, self.trader_options)
         self.traders.append(trader)
         self.start_client(session.name, trader, index)
         return session
+
+    def start_issuers(self, trader_sessions: list[SessionDescription]) -> list[SessionDescription]:
+        key_file, sessions = self.arguments.transfer_key_file, []
+        account_ids = sorted({session.account_id for session in trader_sessions})
+        for index, api_key in enumerate(key_file.read_text().split() if key_file else []):
+            pairs = [pair for pair in self.pairs if pair.pair_id in self.arguments.funds_pairs]
+            environment = self.create_environment(self.arguments.gateways, pairs, self.traders_end)
+            sessions.append(SessionDescription(f"issuer-{index}", "binary", *map(int, api_key.split(".")[1:3]), False))
+            self.start_client(sessions[-1].name, FundsIssuer(environment, api_key, self.trader_options, account_ids), index)
+        return sessions
 
     def mark_stream_ends(self) -> dict[int, float]:
         """A pair that has not answered within --duration-seconds gets an infinite end sequence."""
@@ -179,6 +192,7 @@ class Recorder:
         arguments.output_directory.mkdir(parents=True, exist_ok=True)
         api_keys = arguments.key_file.read_text().split() if arguments.key_file else []
         sessions = [self.start_trader(index, api_key) for index, api_key in enumerate(api_keys)]
+        issuer_sessions = self.start_issuers(sessions)
         self.start_subscribers()
         with ThreadPoolExecutor() as executor:
             responsive_revocations = executor.submit(self.revoke_responsive_keys, sessions)
@@ -192,7 +206,7 @@ class Recorder:
         sessions = [session._replace(revocation=revocations.get(session.session_id),
                                      disabled_intervals=disabled_intervals.result()[session.account_id]) for session in sessions]
         time.sleep(arguments.drain_seconds if sessions else 0)
-        write_manifest(arguments.output_directory, Manifest(self.pairs, sessions, time.time()))
+        write_manifest(arguments.output_directory, Manifest(self.pairs, sessions + issuer_sessions, time.time()))
         self.traders_end.set()
         time.sleep(SUBSCRIBER_DRAIN_SECONDS)
         for end in self.subscriber_ends:

@@ -203,6 +203,10 @@ class NumberedSessionCheck(SessionCheck):
         if outcome.request_sequence in self.refused:
             self.report_violation("refused_but_sequenced", f"{pair_id=} {outcome}")
         command = self.commands.get(outcome.request_sequence)
+        if command and (outcome.outcome_type, outcome.entry_type) == (p.ACCEPTED, p.QUERY_FUNDS):
+            # The ack has the allowance in the command's fields. It repeats only the account of a query without a position.
+            is_by_position = command.fields.get("client_order_id")
+            command = command._replace(fields={} if is_by_position else dict(related_id=command.fields.get("related_id")))
         if (not command or (command.pair_id, command.entry_type) != (pair_id, outcome.entry_type)
                 or outcome._replace(account_id=self.session.account_id, **command.fields) != outcome):
             self.report_violation("not_sent", f"{pair_id=} {command} {outcome}")

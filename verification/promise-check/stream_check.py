@@ -10,7 +10,7 @@ from matcher import DELISTED, Matcher
 from recording import RECEIVED
 
 UNCHAINED_TYPES = (p.CONTROL, p.SESSION_SUPERSEDED)
-SETTING_TYPES = (p.PAIR_CONFIGURATION, p.TRADING_STATUS, p.TRADING_RULES)
+SETTING_TYPES = (p.PAIR_CONFIGURATION, p.TRADING_STATUS, p.TRADING_RULES, p.FUNDS_RULES)
 SEQUENCE_OFFSET = 68
 TICK_NANOS = 100_000_000
 # The trading time for which a pair may have queued scans and no CONTINUE_SCANS.
@@ -126,6 +126,9 @@ class Streams:
                 if outcome.request_sequence <= request_sequences[outcome.session_id]:
                     self.findings.report_violation("duplicate_or_reordered", f"{pair_id=} {outcome}")
                 request_sequences[outcome.session_id] = outcome.request_sequence
+                if outcome.entry_type in (p.GRANT_FUNDS, p.RECALL_FUNDS) and outcome.order_id:
+                    is_repeat = outcome.order_id != outcome.entry_sequence
+                    self.findings.counts["funds.repeats" if is_repeat else "funds.transfers"] += 1
             elif outcome.outcome_type == p.FILL:
                 trade_count += outcome.placement
             if outcome.session_id in self.chains and outcome.outcome_type not in UNCHAINED_TYPES:
@@ -166,6 +169,9 @@ def recover_entry(head):
     if head.outcome_type == p.ACCEPTED and head.entry_type in (p.CANCEL, p.REPLACE):
         # The ack has the order's side. An accepted entry has the same effect with and without one.
         return entry._replace(side=0)
+    if (head.outcome_type, head.entry_type) == (p.ACCEPTED, p.QUERY_FUNDS):
+        # The ack names the account, also if the entry gave a position.
+        return entry._replace(client_order_id=0)
     return entry
 
 
@@ -191,7 +197,7 @@ def check_matching(streams, pair_id, findings):
             findings.counts.update(scan_entries=1, scan_entry_reports=len(outcomes) - 1)
         elif head is not outcomes[0]:
             findings.counts["reports_before_ack"] += head.sequence - outcomes[0].sequence
-        if not matcher.scans.queued_account_ids and not (matcher.status == DELISTED and matcher.client_orders):
+        if not matcher.scans.queued_account_ids and not matcher.is_emptying_book():
             scan_delivery_time = None
         elif scan_delivery_time is None or head.entry_type == p.CONTINUE_SCANS:
             # An owner without a journal quorum still sequences entries, so only a delivery shows that it knows of the scan.
