@@ -3,9 +3,7 @@
 
 import argparse
 
-from migrate import add_access_arguments, create_admin_client
-
-REQUEST_TIMEOUT_SECONDS = 30
+from migrate import COMMIT_TIMEOUT_SECONDS, add_access_arguments, create_admin_client
 
 
 def main() -> None:
@@ -20,7 +18,7 @@ def main() -> None:
     permissions = {name: True for name in ("read_only", "privileged", "transfer") if getattr(arguments, name)}
     for account_id in arguments.account_ids:
         body = {"account_id": account_id, **permissions}
-        response = admin.send_request("keys", body, timeout_seconds=REQUEST_TIMEOUT_SECONDS)
+        response = admin.send_request("keys", body, timeout_seconds=COMMIT_TIMEOUT_SECONDS)
         if not response:
             raise SystemExit(f"no coordinator created a key: {account_id=}")
         print(response["key"])

@@ -12,6 +12,8 @@ from pathlib import Path
 MAX_ABORT_DELAY_SECONDS = 0.05
 RETRY_INTERVAL_SECONDS = 0.1
 COMPLETION_TIMEOUT_SECONDS = 120
+# For one attempt of a request that waits for commits, which a revocation needs on every pair.
+COMMIT_TIMEOUT_SECONDS = 20
 
 
 class AdminClient:
@@ -37,7 +39,7 @@ class AdminClient:
     def complete_request(self, path):
         """Repeats an idempotent POST during faults. Returns the Unix times of the first request and of the response."""
         request_time = time.time()
-        while not self.send_request(path, {}):
+        while not self.send_request(path, {}, timeout_seconds=COMMIT_TIMEOUT_SECONDS):
             if time.time() > request_time + COMPLETION_TIMEOUT_SECONDS:
                 raise TimeoutError(f"no coordinator completed {path=} within {COMPLETION_TIMEOUT_SECONDS} s")
             time.sleep(RETRY_INTERVAL_SECONDS)

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import protocol as p
 from findings import Findings
-from migrate import add_admin_arguments, create_admin_client
+from migrate import COMMIT_TIMEOUT_SECONDS, add_admin_arguments, create_admin_client
 from stream_check import Streams
 from workload import MID_PRICE
 
@@ -102,7 +102,7 @@ def main() -> None:
 
     def apply_settings(pair_id: int, settings: dict[str, int | str]) -> None:
         resource, method = ("trading-status", "PUT") if "trading_status" in settings else ("settings", "POST")
-        while not admin.send_request(f"pairs/{pair_id}/{resource}", settings, method):
+        while not admin.send_request(f"pairs/{pair_id}/{resource}", settings, method, COMMIT_TIMEOUT_SECONDS):
             time.sleep(REQUEST_INTERVAL_SECONDS)
         with (arguments.output_directory / FILE_NAME).open("a") as file:
             print(json.dumps(SettingChange(pair_id, time.time(), settings)), file=file)
