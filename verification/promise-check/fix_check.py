@@ -14,6 +14,7 @@ FAILURE_TEXT = re.compile(r"(\w+) retryable=(true|false)")
 REQUEST_ERRORS = ("UNKNOWN_ORDER", "INVALID_QUANTITY")
 ACK_EXEC_TYPES = {p.NEW_ORDER: "0", p.CANCEL: "4", p.REPLACE: "5"}
 REPORT_EXEC_TYPES = {p.FILL: "F", p.CANCELLED: "4", p.REPLACED: "5"}
+RETAINED_ID_COUNT = 10_000  # The default of retained_id_count.
 STATUS_TAGS = (fix.ORD_STATUS, fix.LEAVES_QTY, fix.CUM_QTY, fix.AVG_PX)
 
 
@@ -26,6 +27,7 @@ class FixSessionCheck(SessionCheck):
         self.order_ids, self.last_reports, self.notionals = {}, {}, Counter()  # By ClOrdID, OrderID and OrderID.
         self.alias_order_ids = {}  # The ClOrdID of a failed replace may still identify its order.
         self.due_sequence_number = 0  # The highest MsgSeqNum that arrived before exemption_time.
+        self.last_sequence_number = 0
         self.all_pairs_keys = set()  # The ClOrdID of each mass cancel for all pairs.
         self.mass_statuses = {}  # MassStatusReqID: its time, the OrderIDs that were open then, and those listed.
         self.report_times = {}  # Of last_reports.
@@ -70,6 +72,7 @@ class FixSessionCheck(SessionCheck):
 
     def add_received_message(self, data):
         message = fix.decode_message(data)
+        self.last_sequence_number = int(message[fix.MSG_SEQ_NUM])
         if message[fix.MSG_TYPE] == fix.LOGON:
             self.accept_login()
         elif message[fix.MSG_TYPE] == fix.LOGOUT:
@@ -198,9 +201,16 @@ class FixSessionCheck(SessionCheck):
                        for outcome in self.undelivered[pair.pair_id]):
                 self.report_violation("fix_order_forgotten", f"{message} after {report}")
 
+    def may_be_forgotten(self, report: dict[int, str]) -> bool:
+        """Each later message of the session releases at most the two ClOrdIDs of an order and that of a request."""
+        later_message_count = self.last_sequence_number - int(report[fix.MSG_SEQ_NUM])
+        return not Decimal(report[fix.LEAVES_QTY]) and 3 * later_message_count >= RETAINED_ID_COUNT
+
     def check_status(self, message):
         if report := self.last_reports.get(self.order_ids.get(message[fix.CL_ORD_ID])):
-            if any(Decimal(message[tag]) != Decimal(report[tag]) for tag in STATUS_TAGS):
+            if message.get(fix.ORDER_ID) == "NONE" and self.may_be_forgotten(report):
+                self.count_event("forgotten_closed_orders")
+            elif any(Decimal(message[tag]) != Decimal(report[tag]) for tag in STATUS_TAGS):
                 self.report_violation("fix_status_differs", f"{message} after {report}")
 
     def check_origin(self, request, ack, pair):

@@ -4,7 +4,7 @@ import json
 import protocol as p
 from recording import CONNECTED, RECEIVED, SENT
 
-# The docs allow 3 s. Only time in which the pair sequences entries counts.
+# The docs allow 3 s. Only time in which the pair sequences entries counts, and for market data only if they change the book.
 SILENCE_TIMEOUT_SECONDS = 5
 HEARTBEAT = "heartbeat"
 
@@ -29,7 +29,7 @@ def create_market_data_classifier(pairs):
 
 def check_silence(name, records, classify_message, streams, findings):
     """Returns the longest trading time that a subscription had missed when a heartbeat arrived."""
-    message_times, max_seconds = {}, 0
+    message_times, max_seconds, is_market_data = {}, 0, classify_message is not classify_stream_frame
     for direction, unix_time, payload in records:
         if direction == CONNECTED:
             message_times.clear()
@@ -37,7 +37,7 @@ def check_silence(name, records, classify_message, streams, findings):
             continue
         elif (subject := classify_message(direction, payload)) == HEARTBEAT:
             for pair_id, message_time in message_times.items():
-                seconds = streams.compute_trading_seconds(pair_id, message_time, unix_time)
+                seconds = streams.compute_trading_seconds(pair_id, message_time, unix_time, only_book_changes=is_market_data)
                 max_seconds = max(max_seconds, seconds)
                 if seconds > SILENCE_TIMEOUT_SECONDS:
                     findings.report_violation("silent_subscription", f"{name} {pair_id=} {message_time=} {seconds=}")

@@ -26,6 +26,7 @@ class Streams:
         self.end_sequences = {}  # pairId: the sequence that each further subscriber must reach
         self.chains = {}  # sessionId: {pairId: its acks and order reports}
         self.active_ticks = {}  # pairId: the sorted timestamps of its entries until a delisting, divided by TICK_NANOS
+        self.book_ticks = {}  # The same, of only the entries that change the book's quantities
         self.setting_changes = defaultdict(list)  # pairId: its outcomes of SETTING_TYPES
         self.handoffs = defaultdict(list)  # pairId: the Unix times of each SEAL and of the next EPOCH_START
         self.takeovers, self.gateway_losses = [], []  # The Unix time and pairId of each
@@ -54,9 +55,10 @@ class Streams:
         deliveries = self.deliveries[pair_id]
         return deliveries[min(bisect_left(deliveries, (sequence,)), len(deliveries) - 1)][1]
 
-    def compute_trading_seconds(self, pair_id, start_time, end_time):
+    def compute_trading_seconds(self, pair_id, start_time, end_time, only_book_changes=False):
         """Returns the part of an interval of Unix times in which the pair sequenced entries, to TICK_NANOS."""
-        first_index, end_index = (bisect_right(self.active_ticks.get(pair_id, ()), unix_time * 1e9 // TICK_NANOS)
+        ticks = self.book_ticks if only_book_changes else self.active_ticks
+        first_index, end_index = (bisect_right(ticks.get(pair_id, ()), unix_time * 1e9 // TICK_NANOS)
                                   for unix_time in (start_time, end_time))
         return max(0, end_index - first_index) * TICK_NANOS / 1e9
 
@@ -112,10 +114,12 @@ class Streams:
             self.check_epochs(pair_id)
 
     def check_commands(self, pair_id):
-        request_sequences, ticks, trade_count, is_delisted = Counter(), set(), 0, False
+        request_sequences, ticks, book_ticks, trade_count, is_delisted = Counter(), set(), set(), 0, False
         for outcome in self.iterate_outcomes(pair_id):
             if not is_delisted:
                 ticks.add(outcome.timestamp_nanos // TICK_NANOS)
+            if outcome.placement and outcome.outcome_type != p.OPEN_ORDER:
+                book_ticks.add(outcome.timestamp_nanos // TICK_NANOS)
             if outcome.reason:
                 kind = "rejected" if outcome.outcome_type == p.REJECTED else "ended"
                 self.findings.counts[f"{kind}.{p.REASON_NAMES[outcome.reason]}"] += 1
@@ -133,7 +137,7 @@ class Streams:
                 trade_count += outcome.placement
             if outcome.session_id in self.chains and outcome.outcome_type not in UNCHAINED_TYPES:
                 self.chains[outcome.session_id][pair_id].append(outcome)
-        self.active_ticks[pair_id] = sorted(ticks)
+        self.active_ticks[pair_id], self.book_ticks[pair_id] = sorted(ticks), sorted(book_ticks)
         self.findings.counts.update(outcomes=self.get_length(pair_id), trades=trade_count)
 
     def check_epochs(self, pair_id):

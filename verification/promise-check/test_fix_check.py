@@ -159,13 +159,23 @@ class FixCheckTest(HistoryTestCase):
         self.lines[2] += "|18=6"
         self.assert_violation("not_sent")
 
-    def test_cancel_ends_another_order(self):
+    def cancel_second_order(self):
         self.stream.append(STREAM[3]._replace(entry_type=p.CANCEL, request_sequence=FIRST_REQUEST + 2, remaining_quantity=0,
                                               sequence=8, entry_sequence=6, previous_session_sequence=6))
         self.lines += ["> 35=F|11=c|41=b|55=BTC-USD|54=2", f"< 35=8|34=5|11=c|37=1-4|17=1-8|150=4|39=4|{ORDER}|151=0|14=0|6=0"]
+
+    def test_cancel_ends_another_order(self):
+        self.cancel_second_order()
         self.assert_no_violation()
         self.lines[-2] = self.lines[-2].replace("41=b", "41=a")
         self.assert_violation("not_sent")
+
+    def test_closed_order_is_forgotten_only_after_the_retained_ids(self):
+        self.cancel_second_order()
+        self.lines += ["> 35=H|11=c|790=s|55=BTC-USD|54=2", "< 35=8|34=6|11=c|37=NONE|790=s|150=I|39=8|151=0|14=0|6=0"]
+        self.assert_violation("fix_status_differs")
+        self.lines[-1] = self.lines[-1].replace("34=6", "34=50000")
+        self.assertNotIn("fix_status_differs", self.find_violations())
 
     def test_status_omits_fill(self):
         self.lines += [STATUS_REQUEST, STATUS.replace("14=0.4", "14=0")]

@@ -24,6 +24,13 @@ public record RecordingState(Map<Integer, Position> required, Map<Integer, Posit
         return new RecordingState(mergePositions(required, other.required), mergePositions(recorded, other.recorded));
     }
 
+    /** Returns a state whose streams include every report of the required pairs. */
+    public RecordingState withUnlimitedStreams() {
+        Map<Integer, Position> unlimited = new HashMap<>(required);
+        unlimited.replaceAll((pairId, position) -> new Position(Long.MAX_VALUE, Long.MAX_VALUE));
+        return new RecordingState(required, unlimited);
+    }
+
     public boolean areStreamsComplete() {
         return mergePositions(required, recorded).equals(recorded);
     }

@@ -39,6 +39,10 @@ final class LoadDrain {
         boolean drained = waitUntilStable(() -> checkLoadEnd(finalMigrationIds));
         if (areCommandsResolved() && (drained || attached)) {
             drained = waitUntilStable(() -> checkRecordings(true));
+            if (!drained) {
+                // The journal will complete the streams, so the reports beyond their ends belong to the history.
+                generator.alignRecordings(state.withUnlimitedStreams(), true);
+            }
         }
         if (drained) {
             return Optional.empty();
