@@ -23,6 +23,9 @@
         <include>libraries/*/src/main/**/Feature.java</include>
         <include>libraries/*/src/main/**/TradingExample.java</include>
         <include>libraries/protocol/src/main/resources/sbe/*.xml</include>
+        <include>libraries/typescript-client/*.json</include>
+        <include>libraries/typescript-client/examples/*.js</include>
+        <include>libraries/typescript-client/src/*.ts</include>
         <include>scenarios/*.yaml</include>
         <include>server/coordinator/src/main/**/ClusterStatus.java</include>
         <include>server/coordinator/src/main/**/MigrationRecord.java</include>

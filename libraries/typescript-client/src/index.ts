@@ -1,0 +1,4 @@
+export type { ConnectionOptions } from "./failover-socket.js";
+export * from "./messages.js";
+export * from "./order-book.js";
+export * from "./trading-client.js";
