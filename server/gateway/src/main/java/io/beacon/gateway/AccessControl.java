@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import java.util.List;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import java.util.function.IntPredicate;
@@ -12,15 +13,23 @@ final class AccessControl {
     private IntPredicate disabled = accountId -> false;
     private IntPredicate revoked = sessionId -> false;
     private boolean loginsSuspended;
+    private List<Object> appliedContent = List.of();
 
     AccessControl(ApiKeys apiKeys) {
         this.apiKeys = apiKeys;
     }
 
-    void updateLists(AccessLists lists) {
+    /** Returns false if only the version of the lists has changed, as with each new key. */
+    boolean updateLists(AccessLists lists) {
+        List<Object> content = List.of(lists.revokedSessionIds(), lists.revokedRanges(), lists.disabledAccountIds(), lists.loginsSuspended());
+        if (content.equals(appliedContent)) {
+            return false;
+        }
+        appliedContent = content;
         revoked = lists.createRevocationPredicate();
         disabled = lists.createDisabledAccountPredicate();
         loginsSuspended = lists.loginsSuspended();
+        return true;
     }
 
     ApiKeys.@Nullable Identity authenticateKey(String apiKey) {

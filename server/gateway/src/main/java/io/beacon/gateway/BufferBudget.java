@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Enforces max_shard_buffer_bytes by disconnecting the sessions that hold the most. One round of the event loop can read
- * more than the heap holds, so heap memory is checked as it grows, and unsent output after each {@link SessionSweep}.
+ * more than the heap holds, so heap memory is checked as it grows, and unsent output at each tick.
  */
 final class BufferBudget {
     private record Usage(Session session, long bytes) {}
@@ -16,6 +16,7 @@ final class BufferBudget {
     private final SessionTable sessionTable;
     private final long maxBytes;
     private final long outputShareBytes;
+    private long chargedBytes;
     private long unmeasuredBytes;
 
     BufferBudget(ShardResources resources, Router router) {
@@ -45,10 +46,15 @@ final class BufferBudget {
         }
     }
 
-    /** sweptBytes was summed over several rounds, so the sessions are measured again before one is disconnected. */
-    void onSweep(long sweptBytes) {
+    /** addedBytes is negative for released memory. */
+    void addCharge(long addedBytes) {
+        chargedBytes += addedBytes;
+    }
+
+    /** The charges are from several rounds, so the sessions are measured again before one is disconnected. */
+    void onTick() {
         unmeasuredBytes = 0;
-        if (sweptBytes > maxBytes) {
+        if (chargedBytes > maxBytes) {
             disconnectLargest();
         }
     }

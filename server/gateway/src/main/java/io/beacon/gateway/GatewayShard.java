@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import java.util.List;
 import io.beacon.cluster.AccessConfirmation;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
@@ -179,7 +180,7 @@ public final class GatewayShard {
             sessionManager.updateCatalog(catalog);
             binaryAdapter.updateCatalog(catalog);
             peerGateways.updateCatalog(catalog);
-            resources.sessionTable().copySessions().forEach(Session::runDeferredTasks);
+            List.copyOf(sessionManager.getCatalogWaiters()).forEach(EveryPairTasks::runReadyTasks);
         }
 
         @Override

@@ -37,10 +37,6 @@ public final class Session {
         CLOSED
     }
 
-    private record DeferredTask(long requestId, Runnable task) {
-        static final int SIZE_BYTES = 128;
-    }
-
     private static final Logger LOG = LoggerFactory.getLogger(Session.class);
     /** Asking a transport for its queued bytes costs an extra round of pollers, so not every message does it. */
     private static final int BUFFER_CHECK_MESSAGE_COUNT = 16;
@@ -54,6 +50,8 @@ public final class Session {
 
     private final ReorderBuffer reorderBuffer;
     private final RateLimiter rateLimiter;
+    private final SessionMonitor monitor;
+    private final EveryPairTasks everyPairTasks;
     private final Int2ObjectHashMap<SessionPair> pairsById = new Int2ObjectHashMap<>(8, 0.65f, false);
 
     /** Not in pairsById, so that no command of the client can reach the registry. */
@@ -71,13 +69,7 @@ public final class Session {
     private boolean accountDisabled;
     private boolean transferKey;
     private long nextRequestSequence;
-    private int idleTickCount;
     private int uncheckedMessageCount;
-
-    @SuppressWarnings("JdkObsolete") // An ArrayDeque would keep the capacity of the largest burst.
-    private final Deque<DeferredTask> deferredTasks = new LinkedList<>();
-
-    private int deferredTickCount;
 
     Session(SessionManager manager, SessionTransport transport, RegistryPositions.@Nullable Position registryPosition) {
         this.manager = manager;
@@ -87,6 +79,8 @@ public final class Session {
         reorderBuffer = new ReorderBuffer(resources.slotPool(), transport, resources.traffic());
         rateLimiter = new RateLimiter(
                 resources.settings().maxOrdersPerSecond(), resources.clock().getNanos());
+        monitor = new SessionMonitor(manager, this);
+        everyPairTasks = new EveryPairTasks(manager, this);
     }
 
     SessionTransport getTransport() {
@@ -121,6 +115,10 @@ public final class Session {
         return state == State.LOGGING_IN || state == State.ACTIVE;
     }
 
+    boolean isActive() {
+        return state == State.ACTIVE;
+    }
+
     public boolean isClosed() {
         return state == State.CLOSED;
     }
@@ -153,7 +151,7 @@ public final class Session {
         long pairCount = (long) pairsById.size() + (login == null ? 0 : login.getCursorCount());
         return slotCount * Slot.SIZE_BYTES
                 + pairCount * SessionPair.SIZE_BYTES
-                + (long) deferredTasks.size() * DeferredTask.SIZE_BYTES
+                + everyPairTasks.getHeapBytes()
                 + (usedPairs == null ? 0 : usedPairs.getHeapBytes())
                 + transport.getQueuedBytes();
     }
@@ -161,7 +159,7 @@ public final class Session {
     /** Records one message from the client, of any type. */
     public void recordInput() {
         if (state == State.ACTIVE) {
-            idleTickCount = 0;
+            monitor.restartTimeout();
         }
     }
 
@@ -281,26 +279,15 @@ public final class Session {
      * no owner. If an announced catalog does not arrive within the login timeout, the session ends instead.
      */
     public void runWithEveryPair(Runnable task) {
-        OwnerConfirmations registry = manager.getRouter().getRegistryConfirmations();
-        deferredTasks.addLast(new DeferredTask(registry.requestConfirmation(), task));
-        manager.getBudget().recordGrowth(DeferredTask.SIZE_BYTES);
-        registry.awaitResponse(this::runDeferredTasks);
-        recordOutput();
-    }
-
-    void runDeferredTasks() {
-        while (!deferredTasks.isEmpty()
-                && !isClosed()
-                && hasEveryPair()
-                && manager.getRouter()
-                        .getRegistryConfirmations()
-                        .isConfirmed(deferredTasks.getFirst().requestId())) {
-            deferredTasks.removeFirst().task().run();
+        if (!isClosed()) {
+            everyPairTasks.addTask(task);
+            recordOutput();
         }
     }
 
     /** Records one message that was sent or held. Disconnects a client whose undelivered data is above its limit. */
     public void recordOutput() {
+        monitor.requestTick();
         if (++uncheckedMessageCount < BUFFER_CHECK_MESSAGE_COUNT) {
             return;
         }
@@ -337,6 +324,8 @@ public final class Session {
         }
         state = State.CLOSED;
         resources.sessionTable().removeSession(this);
+        monitor.close();
+        everyPairTasks.close();
         if (login != null) {
             login.close();
             login = null;
@@ -393,31 +382,14 @@ public final class Session {
         }
     }
 
-    void onTick() {
-        boolean active = state == State.ACTIVE;
-        GatewaySettings settings = resources.settings();
-        runDeferredTasks();
-        if (!deferredTasks.isEmpty()) {
-            manager.getRouter().getRegistryChannel().disconnectIfCutOff(this);
-        }
-        deferredTickCount = deferredTasks.isEmpty() || hasEveryPair() ? 0 : deferredTickCount + 1;
-        if ((long) deferredTickCount * SessionManager.TICK_MILLIS > settings.loginTimeoutMillis()) {
-            disconnect(DisconnectReason.UNAVAILABLE, "the gateway has not received the newest list of pairs");
-            return;
-        }
-        int timeoutMillis = active ? settings.idleTimeoutMillis() : settings.loginTimeoutMillis();
-        if ((long) idleTickCount++ * SessionManager.TICK_MILLIS >= timeoutMillis) {
-            disconnect(
-                    active ? DisconnectReason.IDLE_TIMEOUT : DisconnectReason.LOGIN_TIMEOUT,
-                    (active ? "no message" : "no login progress") + " for timeoutMillis=" + timeoutMillis);
-        } else if (active && idleTickCount == Math.max(1, timeoutMillis / 3 / SessionManager.TICK_MILLIS)) {
-            transport.probeClient();
-        }
+    /** Returns whether the session needs the next tick even without input or output. */
+    boolean onTick() {
+        return everyPairTasks.onTick() || login != null || reorderBuffer.getSlotCount() > 0 || transport.getQueuedBytes() > 0;
     }
 
     /** Restarts the login timeout. */
     public void recordLoginProgress() {
-        idleTickCount = 0;
+        monitor.restartTimeout();
     }
 
     void assignGeneration(int newGeneration) {

@@ -1,5 +1,7 @@
 package io.beacon.gateway;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Role;
@@ -18,7 +20,8 @@ final class SessionManager {
     private final RegistryPositions registryPositions;
 
     private final CommandFields controlFields = new CommandFields();
-    private final SessionSweep sweep;
+    private final SessionTimers timers;
+    private final Set<EveryPairTasks> catalogWaiters = new LinkedHashSet<>();
     private final BufferBudget budget;
     private RegistryHistory registryHistory;
     private boolean hasOtherGateway;
@@ -31,7 +34,7 @@ final class SessionManager {
         this.router = router;
         registryPositions = new RegistryPositions(resources.environment(), router);
         budget = new BufferBudget(resources, router);
-        sweep = new SessionSweep(resources.environment(), budget::onSweep);
+        timers = new SessionTimers(resources.environment());
         accessControl = new AccessControl(apiKeys);
         pairRecorder = new PairRecorder(resources, router.getRegistryChannel());
         loginScheduler = new LoginScheduler(resources.environment(), resources.settings(), router);
@@ -42,7 +45,6 @@ final class SessionManager {
         Session session =
                 new Session(this, transport, transport.ordersLogins() ? null : registryPositions.requestPosition());
         resources.sessionTable().addSession(session);
-        sweep.addSession(session);
         return session;
     }
 
@@ -52,6 +54,15 @@ final class SessionManager {
 
     ShardResources getResources() {
         return resources;
+    }
+
+    SessionTimers getTimers() {
+        return timers;
+    }
+
+    /** Returns the mutable set of those that have a task. */
+    Set<EveryPairTasks> getCatalogWaiters() {
+        return catalogWaiters;
     }
 
     BufferBudget getBudget() {
@@ -90,8 +101,9 @@ final class SessionManager {
     }
 
     private void applyAccessLists() {
-        accessControl.updateLists(router.getPartitionLinks().getAccessLists());
-        resources.sessionTable().copySessions().forEach(Session::checkAccess);
+        if (accessControl.updateLists(router.getPartitionLinks().getAccessLists())) {
+            resources.sessionTable().copySessions().forEach(Session::checkAccess);
+        }
     }
 
     /** Runs every {@link #TICK_MILLIS}. Timeouts count ticks, so a pause of this process disconnects no client. */
@@ -111,7 +123,8 @@ final class SessionManager {
         router.getPartitionLinks().renewCommitEvidence();
         router.reportOfferedCommands();
         router.getAddedPairGate().requestConfirmation();
-        sweep.startSweep();
+        timers.startTick();
+        budget.onTick();
         loginScheduler.removeAbandonedLogins();
     }
 }
