@@ -1,12 +1,14 @@
 # FIX session logs are never deleted
 
-- **Status:** Open. The options below were examined, and none was built.
+- **Status:** The limit is now above the number of keys. Logs are still never deleted.
 - **Found by:** the project's own notes, K20.
 - **Symptom:** 700,000 different keys have logged on over FIX in the cluster's lifetime. No further key can log on over FIX. Unused
   sessions keep their disk space and memory on the replicas.
 - **Cause:** The journal has no operation that deletes a log or evicts it from memory.
-- **Test:** `ManyLogsTest.shouldAdmitSessionLogWhenTheOtherLogsAreUnused`, expected to fail. 700,000 empty logs without a writer block
-  a new session log.
+- **Fix:** A cluster can create 1,000,000 keys, so a limit above that is never reached. The limit is one log per 768 bytes of heap, and group 0 has 768 MiB instead of 512.
+- **Test:** `ManyLogsTest.shouldAdmitASessionLogForEveryKeyThatTheCatalogPermits`.
+
+None of these options was built:
 
 | Option | Obstacle |
 |---|---|
@@ -17,6 +19,15 @@
 
 A valid key may log on at any time, and must then find its sequence numbers. So its log must stay, and storage that grows with the keys has a
 limit on any machine. Eviction would raise that limit but not remove it. At the limit no node ends, and every existing session still works.
+
+## 1,010,000 logs
+
+`JournalScaleBenchmark` on an overloaded machine, with the wait after the replacement raised to 240 s. I first expected 512 MiB to suffice, from 250 bytes per log.
+
+| Heap | Result |
+|---|---|
+| 512 MiB | About 360 MB were live. No replica ended, but the emptied one did not vote within 240 s. |
+| 768 MiB | It voted within 66 s. The collector still stalled allocations. |
 
 ## 600,000 logs in 512 MiB
 

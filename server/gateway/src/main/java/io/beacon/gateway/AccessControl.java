@@ -1,8 +1,8 @@
 package io.beacon.gateway;
 
-import java.util.List;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,8 @@ final class AccessControl {
 
     /** Returns false if only the version of the lists has changed, as with each new key. */
     boolean updateLists(AccessLists lists) {
-        List<Object> content = List.of(lists.revokedSessionIds(), lists.revokedRanges(), lists.disabledAccountIds(), lists.loginsSuspended());
+        List<Object> content = List.of(
+                lists.revokedSessionIds(), lists.revokedRanges(), lists.disabledAccountIds(), lists.loginsSuspended());
         if (content.equals(appliedContent)) {
             return false;
         }

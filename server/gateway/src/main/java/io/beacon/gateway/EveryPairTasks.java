@@ -41,7 +41,8 @@ final class EveryPairTasks {
     void runReadyTasks() {
         while (!tasks.isEmpty()
                 && router.hasEveryPair()
-                && router.getRegistryConfirmations().isConfirmed(tasks.getFirst().requestId())) {
+                && router.getRegistryConfirmations()
+                        .isConfirmed(tasks.getFirst().requestId())) {
             Runnable task = tasks.removeFirst().task();
             if (tasks.isEmpty()) {
                 manager.getCatalogWaiters().remove(this);
@@ -57,7 +58,8 @@ final class EveryPairTasks {
             router.getRegistryChannel().disconnectIfCutOff(session);
         }
         catalogWaitTickCount = tasks.isEmpty() || router.hasEveryPair() ? 0 : catalogWaitTickCount + 1;
-        if ((long) catalogWaitTickCount * SessionManager.TICK_MILLIS > manager.getResources().settings().loginTimeoutMillis()) {
+        if ((long) catalogWaitTickCount * SessionManager.TICK_MILLIS
+                > manager.getResources().settings().loginTimeoutMillis()) {
             session.disconnect(DisconnectReason.UNAVAILABLE, "the gateway has not received the newest list of pairs");
         }
         return !tasks.isEmpty();

@@ -1,6 +1,5 @@
 package io.beacon.gateway;
 
-import java.util.List;
 import io.beacon.cluster.AccessConfirmation;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
@@ -16,6 +15,7 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.metrics.Metric;
 import io.beacon.runtime.metrics.MetricSink;
 import io.beacon.runtime.metrics.MetricSource;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -12,8 +12,6 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
-import java.util.Deque;
-import java.util.LinkedList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -384,7 +382,10 @@ public final class Session {
 
     /** Returns whether the session needs the next tick even without input or output. */
     boolean onTick() {
-        return everyPairTasks.onTick() || login != null || reorderBuffer.getSlotCount() > 0 || transport.getQueuedBytes() > 0;
+        return everyPairTasks.onTick()
+                || login != null
+                || reorderBuffer.getSlotCount() > 0
+                || transport.getQueuedBytes() > 0;
     }
 
     /** Restarts the login timeout. */

@@ -1,11 +1,11 @@
 package io.beacon.gateway;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.DisconnectReason;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /** Opens the sessions of a shard for the protocol adapters, and enforces the limits that span sessions. */
 final class SessionManager {

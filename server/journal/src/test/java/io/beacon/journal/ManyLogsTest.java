@@ -5,6 +5,7 @@ import static io.beacon.protocol.Records.ENTRY_LENGTH;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.journal.archive.IndexBuilder;
 import io.beacon.journal.archive.IndexPage;
 import io.beacon.journal.archive.IndexRow;
@@ -14,17 +15,18 @@ import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.PairLog;
 import io.beacon.journal.storage.ReplicaState;
 import io.beacon.journal.storage.StorageLoader;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks that a replica's memory and messages do not grow with the number of logs or epochs. */
 class ManyLogsTest {
+    private static final int HEAP_LIMIT_BYTES = 768 << 20;
+    private static final int MAX_KEY_COUNT = 1_000_000;
+
     @Test
     void shouldHoldOneEntryOfEachOfManyLogsInLittleMemory() {
         ReplicaState state = new ReplicaState(JournalSettings.createDefault().memoryChunkShift());
@@ -44,7 +46,7 @@ class ManyLogsTest {
     @Test
     void shouldRecoverFromPeerWhoseLogsExceedOneFrameAndAdmitOnlyPairsAtLimit() {
         SimulatedGroup group = startGroupForManyLogs();
-        new ScriptedWriter(group, 2).createEmptyLogs(1, Acceptor.MAX_LOG_COUNT);
+        new ScriptedWriter(group, 2).createEmptyLogs(1, HEAP_LIMIT_BYTES / Acceptor.HEAP_BYTES_PER_LOG);
         group.restartReplica(0);
         group.waitUntilReady();
         group.killReplica(2);
@@ -54,15 +56,14 @@ class ManyLogsTest {
         client.takeOver(7).commitEntries(1);
         group.world.runFor(3 * SECOND);
         assertThat(sessionWriter.started).isFalse();
-        assertThat(group.getDegradedReason(1)).contains("maxLogCount=700000");
+        assertThat(group.getDegradedReason(1)).contains("maxLogCount=1048576");
     }
 
     @Test
-    @ExpectedToFail(value = "a log is never deleted", withExceptions = BrokenPromiseException.class)
-    void shouldAdmitSessionLogWhenTheOtherLogsAreUnused() {
+    void shouldAdmitASessionLogForEveryKeyThatTheCatalogPermits() {
         SimulatedGroup group = startGroupForManyLogs();
         for (int replicaIndex = 0; replicaIndex < 3; replicaIndex++) {
-            new ScriptedWriter(group, 2).createEmptyLogs(replicaIndex, Acceptor.MAX_LOG_COUNT);
+            new ScriptedWriter(group, 2).createEmptyLogs(replicaIndex, MAX_KEY_COUNT + Catalog.MAX_PAIR_COUNT);
         }
         SimulatedClient client = new SimulatedClient(group, 0);
         client.takeOver(7).commitEntries(1);
@@ -122,6 +123,10 @@ class ManyLogsTest {
     private static SimulatedGroup startGroupForManyLogs() {
         SimulatedGroup group = new SimulatedGroup(
                 1, new JournalSettings(2048, 16 << 10, 256 << 10, 64 << 10, 4096, 0, 16, 4096, 200, 4));
+        for (int replicaIndex = 0; replicaIndex < 3; replicaIndex++) {
+            group.world.getHost("journal-" + replicaIndex).setHeapLimitBytes(HEAP_LIMIT_BYTES);
+            group.restartReplica(replicaIndex);
+        }
         group.waitUntilReady();
         return group;
     }

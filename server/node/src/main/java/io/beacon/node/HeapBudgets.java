@@ -31,7 +31,7 @@ public final class HeapBudgets {
         defaultHeapMebibytes = switch (member.role()) {
             case ZOOKEEPER -> 128;
             // Group 0 has a log for every FIX session.
-            case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 512 : 256;
+            case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 768 : 256;
             case COORDINATOR, PARTITION -> 256;
             case FEED -> 1024;
             case GATEWAY ->

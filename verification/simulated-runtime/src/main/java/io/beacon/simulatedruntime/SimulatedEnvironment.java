@@ -119,7 +119,7 @@ final class SimulatedEnvironment implements Environment {
     /** Constant, so that no run depends on the heap of the simulator. */
     @Override
     public long getHeapLimitBytes() {
-        return 4L << 30;
+        return process.getHost().getHeapLimitBytes();
     }
 
     @Override

@@ -38,6 +38,7 @@ public final class SimulatedHost {
     };
 
     private long clockSkewNanos;
+    private long heapLimitBytes = 4L << 30;
     private long directMemoryLimitBytes = 16L << 30;
     private boolean powered = true;
 
@@ -88,6 +89,14 @@ public final class SimulatedHost {
     /** Applies to each process that starts later. */
     public void setDirectMemoryLimitBytes(long limitBytes) {
         directMemoryLimitBytes = limitBytes;
+    }
+
+    public void setHeapLimitBytes(long limitBytes) {
+        heapLimitBytes = limitBytes;
+    }
+
+    long getHeapLimitBytes() {
+        return heapLimitBytes;
     }
 
     long getDirectMemoryLimitBytes() {

@@ -24,10 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The voting part of a replica: it grants promises and accepts appends. */
 public final class Acceptor {
-    /** Fits the default heap of a replica of group 0. */
-    public static final int MAX_LOG_COUNT = 700_000;
+    /** A log takes about half of this, and the rest is for the collector and for recovery. The default heap of group 0 then has a log for every key and pair that the catalog permits. */
+    public static final int HEAP_BYTES_PER_LOG = 768;
 
-    /** Also fits half of a smaller heap. */
     private final long maxLogCount;
 
     private final JournalStorage storage;
@@ -43,7 +42,7 @@ public final class Acceptor {
             CatchUp catchUp,
             BooleanSupplier isRecovered,
             long heapLimitBytes) {
-        maxLogCount = Math.min(MAX_LOG_COUNT, heapLimitBytes / 512);
+        maxLogCount = heapLimitBytes / HEAP_BYTES_PER_LOG;
         this.storage = storage;
         this.replies = replies;
         this.catchUp = catchUp;
@@ -54,7 +53,7 @@ public final class Acceptor {
     String getLimitReason() {
         return storage.getState().getLogCount() < maxLogCount
                 ? null
-                : "it admits no new FIX session: maxLogCount=" + maxLogCount;
+                : "it admits no new FIX session until heap_mebibytes is raised: maxLogCount=" + maxLogCount;
     }
 
     void onFence(Connection connection, JournalFenceDecoder fence) {

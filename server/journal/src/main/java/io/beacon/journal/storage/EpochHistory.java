@@ -18,7 +18,7 @@ import org.agrona.DirectBuffer;
 public final class EpochHistory {
     private static final long[] NO_EPOCHS = {};
 
-    /** The start sequence and then the epoch, for each epoch. A replica has up to 700,000 of these arrays. */
+    /** The start sequence and then the epoch, for each epoch. A replica has up to a million of these arrays. */
     private long[] values = NO_EPOCHS;
 
     private int epochCount;
