@@ -1,5 +1,7 @@
 package io.beacon.simulation;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.api.AdminService;
@@ -46,6 +48,7 @@ public final class Simulation {
     final TradingRestrictions restrictions = new TradingRestrictions(this);
     final CatalogChanges catalogChanges = new CatalogChanges(this);
     final FaultInjector injector;
+final List<FundsWorkload> fundsWorkloads = new ArrayList<>();
 
     private final long seed;
     private final long startNanos;
@@ -70,7 +73,12 @@ public final class Simulation {
         world.expectFailures(Simulation::isSyncFailure);
     }
 
-    /** Logs every frame when it is delivered, except heartbeats and load reports. */
+    /** Every fourth seed has a pair with the funds check. */
+boolean hasFundsCheck() {
+return Math.floorMod(seed, 4) == 3;
+}
+
+/** Logs every frame when it is delivered, except heartbeats and load reports. */
     public void enableFrameLog() {
         world.getNetwork().addDeliveryObserver(new FrameLog());
     }

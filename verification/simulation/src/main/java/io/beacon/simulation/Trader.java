@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import java.util.function.Consumer;
 import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSession;
 import io.beacon.client.ClientSettings;
@@ -60,7 +61,8 @@ final class Trader implements SessionListener {
     /** The entrySequence of the current login's first ack on each pair. An orderId is an entrySequence. */
     private final Map<Integer, Long> firstEntrySequencesByPairId = new HashMap<>();
 
-    private boolean keyShared;
+    private Consumer<OutcomeDecoder> ackListener = ack -> {};
+private boolean keyShared;
     private boolean keyRevoked;
     private final Map<OutcomeReason, Long> rejectionCounts = new EnumMap<>(OutcomeReason.class);
     private long ackCount;
@@ -92,7 +94,11 @@ final class Trader implements SessionListener {
         keyShared = true;
     }
 
-    boolean isKeyRevoked() {
+    void setAckListener(Consumer<OutcomeDecoder> listener) {
+ackListener = listener;
+}
+
+boolean isKeyRevoked() {
         return keyRevoked;
     }
 
@@ -185,6 +191,7 @@ final class Trader implements SessionListener {
                 report.pairId(), report.outcome().entrySequence());
         longestResultNanos = Math.max(longestResultNanos, getNanos() - sentNanos);
         onOrderReport(report);
+ackListener.accept(report.outcome());
     }
 
     @Override
@@ -258,7 +265,8 @@ final class Trader implements SessionListener {
                         pairId, clientOrderId, command.newClientOrderId(), command.price(), command.quantity(), tag);
             case MASS_CANCEL -> session.sendMassCancel(pairId, command.side(), tag);
             case LIST_ORDERS -> session.sendListOrders(pairId, clientOrderId, tag);
-            default -> throw new IllegalArgumentException("not a client command: type=" + command.type());
+            case GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS, RECONCILE_FUNDS -> session.sendFundsCommand(pairId, command.type(), clientOrderId, command.newClientOrderId(), command.quantity(), command.price(), tag);
+default -> throw new IllegalArgumentException("not a client command: type=" + command.type());
         };
     }
 

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 final class Workload {
     private static final Logger LOG = LoggerFactory.getLogger(Workload.class);
     private static final int FIRST_PROBE_SESSION_ID = 10_000;
-    private static final int PROBE_ACCOUNT_ID = 499;
+    static final int PROBE_ACCOUNT_ID = 499;
     private static final int FIRST_SUBSCRIBER_ID = 1_000_000;
     private static final ApiKeys.Identity PRIVILEGED_IDENTITY = new ApiKeys.Identity(999, 999, true);
 
