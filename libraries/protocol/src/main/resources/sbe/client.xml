@@ -230,6 +230,7 @@
       <type name="makerFeePpm" primitiveType="int32" offset="20"/>
       <type name="takerFeePpm" primitiveType="int32"/>
       <type name="minNotional" primitiveType="int64"/>
+      <type name="enabledEpochNanos" primitiveType="int64"/>
       <type name="timestampNanos" primitiveType="int64" offset="60"/>
     </composite>
     <!-- View of a TRADING_STATUS entry, or of its outcome. -->

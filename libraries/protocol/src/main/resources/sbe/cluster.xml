@@ -529,6 +529,10 @@
     <field name="lossAccepted" id="20" type="BooleanType"/>
     <!-- No takeover appends to disks of a higher generation, whose restore a leader may not have recorded yet. -->
     <field name="maxDiskGeneration" id="21" type="int64"/>
+    <!-- The generation of the last accepted loss, for the EPOCH_START. -->
+    <field name="acceptanceGeneration" id="30" type="int64"/>
+    <!-- The size that the last owner reported, or 0. The partition's other books leave room for it while it loads. -->
+    <field name="expectedSizeBytes" id="31" type="int64"/>
   </sbe:message>
 
   <!-- Coordinator to partition: keep a standby. A migration's source keeps its book after the handoff.

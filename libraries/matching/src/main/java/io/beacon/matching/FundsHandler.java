@@ -12,7 +12,7 @@ import io.beacon.protocol.codec.TradingStatus;
 
 /** Applies the section "Funds commands" of docs/funds.md. */
 final class FundsHandler extends CommandHandler {
-    static final int NO_ACCOUNT = -1;
+    static final int NO_ACCOUNT = Integer.MIN_VALUE;
 
     private final FundsLedger funds;
     private final AllowanceTable allowances;

@@ -48,6 +48,11 @@ final class FundsLedger {
             enableCheck();
             allowances.findOrAddAccount(Records.FEE_ACCOUNT_ID);
             controls.setUnfundedOrders(book.getOrderCount() > 0);
+            // The log has lost the entry that first turned the check on, and all transfers with it.
+            if (NativeMemory.getLong(entry + FundsRulesEntryDecoder.enabledEpochNanosEncodingOffset())
+                    < controls.historyBounds.getGeneration()) {
+                controls.requireReconciliation();
+            }
         }
     }
 

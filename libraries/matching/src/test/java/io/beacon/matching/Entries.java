@@ -81,7 +81,8 @@ final class Entries {
                 .fundsCheck(fundsCheck ? BooleanType.TRUE : BooleanType.FALSE)
                 .makerFeePpm(makerFeePpm)
                 .takerFeePpm(takerFeePpm)
-                .minNotional(minNotional);
+                .minNotional(minNotional)
+                .enabledEpochNanos(Long.MAX_VALUE);
         return entry;
     }
 

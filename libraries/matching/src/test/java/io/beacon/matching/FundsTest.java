@@ -12,6 +12,7 @@ import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.FundsRulesEntryEncoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
@@ -184,6 +185,16 @@ class FundsTest {
         assertReason(createCommand(EntryType.RECONCILE_FUNDS, ISSUER).relatedId(5), OutcomeReason.HISTORY_MISMATCH);
         assertReason(createCommand(EntryType.RECONCILE_FUNDS, ISSUER).relatedId(6), NONE);
         assertReason(createTransfer(RECALL_FUNDS, 3, SELLER, 1, 0), NONE);
+    }
+
+    @Test
+    void shouldNotTransferIfARestoreHasLostTheEntryThatTurnedTheCheckOn() {
+        applyEntry(Entries.createEpochStartAfterRestore(5));
+        EntryEncoder rules = Entries.createFundsRules(true, 0, 0, 0);
+        new FundsRulesEntryEncoder().wrap(rules.buffer(), 0).enabledEpochNanos(4);
+        applyEntry(rules);
+
+        assertReason(createTransfer(GRANT_FUNDS, 1, BUYER, 1, 0), OutcomeReason.FUNDS_NOT_RECONCILED);
     }
 
     @Test

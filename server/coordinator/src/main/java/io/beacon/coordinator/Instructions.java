@@ -42,6 +42,9 @@ public final class Instructions {
                 .lossAccepted(
                         losses.hasAcceptance(pair.definition.journalGroup()) ? BooleanType.TRUE : BooleanType.FALSE)
                 .maxDiskGeneration(maxDiskGeneration)
+                .acceptanceGeneration(
+                        losses.getAcceptance(pair.definition.journalGroup()).generation())
+                .expectedSizeBytes(pair.getSizeBytes())
                 .requiredLogId(required.logId())
                 .requiredSequence(required.entry().sequence())
                 .requiredTimestampNanos(required.entry().timestampNanos())

@@ -109,8 +109,9 @@ final class CoordinatorRequests {
                     ? context.getCatalog().findPair(request.pairId())
                     : null;
             if (definition != null) {
-                context.getJournal(definition).recordAcceptedLoss();
+                context.getJournal(definition).recordAcceptedLoss(request.acceptanceGeneration());
             }
+            pair.setExpectedSizeBytes(request.expectedSizeBytes());
             pair.requestTakeover(
                     request.observedEpoch(),
                     new EntryMark(request.observedSequence(), request.observedTimestampNanos()),

@@ -1,20 +1,21 @@
 package io.beacon.simulation;
 
-import java.util.Set;
-import java.util.TreeSet;
-import io.beacon.protocol.codec.OutcomeDecoder;
-import io.beacon.protocol.codec.OrderType;
-import java.util.List;
-import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.PairSettings;
 import io.beacon.protocol.Records;
-import io.beacon.protocol.codec.OutcomeReason;
-import io.beacon.cluster.ApiKeys;
-import java.util.Map;
-import io.beacon.protocol.codec.SelfTradePrevention;
-import java.util.ArrayList;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
 /**
  * A venue that turns on one pair's funds check under load, and grants and recalls allowances. It sends each transfer until that
  * is accepted, also from a restarted client, and mixes in earlier transfers, other contents and gaps.
@@ -47,29 +48,29 @@ final class FundsWorkload {
     }
 
     /** Ends the transfers, and queries every account, so that the history checker sees the pair's funds. */
-void finishWithQueries() {
-stopped = true;
-Set<Integer> accountIds = new TreeSet<>(List.of(Records.FEE_ACCOUNT_ID, Workload.PROBE_ACCOUNT_ID));
-simulation.workload.identities.forEach(identity -> accountIds.add(identity.accountId()));
-for (int accountId : accountIds) {
-simulation.waitUntil("an idle issuer", () -> pollIssuerIdle() ? null : "it has no result");
-long ackCount = issuer.getAckCount();
-simulation.waitUntil("the funds of accountId=" + accountId, () -> {
-if (issuer.getAckCount() == ackCount && pollIssuerIdle()) {
-issuer.sendCommand(createCommand(pairId, EntryType.QUERY_FUNDS, 0, accountId, 0, 0));
-}
-return issuer.getAckCount() > ackCount ? null : "the query has no ack";
-});
-}
-}
+    void finishWithQueries() {
+        stopped = true;
+        Set<Integer> accountIds = new TreeSet<>(List.of(Records.FEE_ACCOUNT_ID, Workload.PROBE_ACCOUNT_ID));
+        simulation.workload.identities.forEach(identity -> accountIds.add(identity.accountId()));
+        for (int accountId : accountIds) {
+            simulation.waitUntil("an idle issuer", () -> pollIssuerIdle() ? null : "it has no result");
+            long ackCount = issuer.getAckCount();
+            simulation.waitUntil("the funds of accountId=" + accountId, () -> {
+                if (issuer.getAckCount() == ackCount && pollIssuerIdle()) {
+                    issuer.sendCommand(createCommand(pairId, EntryType.QUERY_FUNDS, 0, accountId, 0, 0));
+                }
+                return issuer.getAckCount() > ackCount ? null : "the query has no ack";
+            });
+        }
+    }
 
-/** Restarts a client that the delayed login of its predecessor has superseded. */
-private boolean pollIssuerIdle() {
-if (!issuer.process.isAlive()) {
-issuer = startIssuer();
-}
-return issuer.canSend() && issuer.session.getUnresolvedCount() == 0;
-}
+    /** Restarts a client that the delayed login of its predecessor has superseded. */
+    private boolean pollIssuerIdle() {
+        if (!issuer.process.isAlive()) {
+            issuer = startIssuer();
+        }
+        return issuer.canSend() && issuer.session.getUnresolvedCount() == 0;
+    }
 
     private Trader startIssuer() {
         Trader started = simulation.workload.startReservedTrader(ISSUER);
@@ -85,9 +86,11 @@ return issuer.canSend() && issuer.session.getUnresolvedCount() == 0;
         if (issuer.session.getUnresolvedCount() > 0 && !simulation.injector.isStopped() && choices.drawPercent(2)) {
             issuer.stopProcess(false);
         } else if (pollIssuerIdle()) {
-            issuer.sendCommand(appliedTransfers.isEmpty() || choices.drawPercent(60) ? nextTransfer : drawOtherCommand());
+            issuer.sendCommand(
+                    appliedTransfers.isEmpty() || choices.drawPercent(60) ? nextTransfer : drawOtherCommand());
         }
-        simulation.world.schedule(choices.drawNanos(Choices.MILLISECOND, 20 * Choices.MILLISECOND), this::sendPeriodically);
+        simulation.world.schedule(
+                choices.drawNanos(Choices.MILLISECOND, 20 * Choices.MILLISECOND), this::sendPeriodically);
     }
 
     private Trader.Command drawOtherCommand() {
@@ -102,7 +105,13 @@ return issuer.canSend() && issuer.session.getUnresolvedCount() == 0;
     private Trader.Command drawTransfer(long number) {
         boolean grant = choices.drawPercent(60);
         int accountId = !grant && choices.drawPercent(10) ? Records.FEE_ACCOUNT_ID : drawAccountId();
-        return createCommand(pairId, grant ? EntryType.GRANT_FUNDS : EntryType.RECALL_FUNDS, number, accountId, choices.drawInt(1, 30), choices.drawInt(0, 30 * CommandGenerator.MIDDLE_PRICE));
+        return createCommand(
+                pairId,
+                grant ? EntryType.GRANT_FUNDS : EntryType.RECALL_FUNDS,
+                number,
+                accountId,
+                choices.drawInt(1, 30),
+                choices.drawInt(0, 30 * CommandGenerator.MIDDLE_PRICE));
     }
 
     private int drawAccountId() {
@@ -119,22 +128,41 @@ return issuer.canSend() && issuer.session.getUnresolvedCount() == 0;
     }
 
     private void recordTransfer(OutcomeDecoder ack) {
-        Trader.Command command = createCommand(pairId, ack.entryType(), ack.clientOrderId(), ack.relatedId(), ack.quantity(), ack.price());
-        AppliedTransfer actual = new AppliedTransfer(command, ack.orderId(), ack.filledQuantity(), ack.remainingQuantity());
+        Trader.Command command = createCommand(
+                pairId, ack.entryType(), ack.clientOrderId(), ack.relatedId(), ack.quantity(), ack.price());
+        AppliedTransfer actual =
+                new AppliedTransfer(command, ack.orderId(), ack.filledQuantity(), ack.remainingQuantity());
         if (command.equals(nextTransfer)) {
             appliedTransfers.add(actual);
             nextTransfer = drawTransfer(appliedTransfers.size() + 1L);
         } else if (!appliedTransfers.contains(actual)) {
-            throw new Violation("a transfer is neither the next one nor an equal repeat: " + actual + ", nextTransfer=" + nextTransfer);
+            throw new Violation("a transfer is neither the next one nor an equal repeat: " + actual + ", nextTransfer="
+                    + nextTransfer);
         }
     }
 
     private void enableCheck() {
-        PairSettings settings = PairSettings.createFromMap(Map.of(PairSettings.FUNDS_CHECK_KEY, 1L, "maker_fee_ppm", (long) choices.pickInt(0, 1_000), "taker_fee_ppm", (long) choices.pickInt(2_500, 200_000)));
+        PairSettings settings = PairSettings.createFromMap(Map.of(
+                PairSettings.FUNDS_CHECK_KEY,
+                1L,
+                "maker_fee_ppm",
+                (long) choices.pickInt(0, 1_000),
+                "taker_fee_ppm",
+                (long) choices.pickInt(2_500, 200_000)));
         simulation.cluster.callAdmin(admin -> admin.changePairSettings(pairId, settings));
     }
 
-    private static Trader.Command createCommand(int pairId, EntryType type, long number, long accountId, long baseAmount, long quoteAmount) {
-        return new Trader.Command(pairId, type, Side.NONE, OrderType.NONE, SelfTradePrevention.CANCEL_TAKER, number, quoteAmount, baseAmount, accountId);
+    private static Trader.Command createCommand(
+            int pairId, EntryType type, long number, long accountId, long baseAmount, long quoteAmount) {
+        return new Trader.Command(
+                pairId,
+                type,
+                Side.NONE,
+                OrderType.NONE,
+                SelfTradePrevention.CANCEL_TAKER,
+                number,
+                quoteAmount,
+                baseAmount,
+                accountId);
     }
 }

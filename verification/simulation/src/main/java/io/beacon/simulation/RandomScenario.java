@@ -58,9 +58,9 @@ final class RandomScenario {
         workload.startTraders(choices.drawInt(2, 5), 35);
         workload.getPairIds().stream().filter(pairId -> choices.drawPercent(70)).forEach(workload::startSubscriber);
         workload.startSending(choices.pickInt(30, 100, 100, 300));
-if (simulation.hasFundsCheck()) {
-simulation.fundsWorkloads.add(new FundsWorkload(simulation, targets.pickTradingPairId()));
-}
+        if (simulation.hasFundsCheck()) {
+            simulation.fundsWorkloads.add(new FundsWorkload(simulation, targets.pickTradingPairId()));
+        }
         network.setLatencySpikes(choices.drawPercent(30) ? 0.01 : 0, choices.pickInt(5, 150) * MILLISECOND);
 
         RandomFaults faultKinds = new RandomFaults(simulation, targets);

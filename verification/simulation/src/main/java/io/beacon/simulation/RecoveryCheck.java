@@ -72,7 +72,7 @@ final class RecoveryCheck {
         verifyMigrations();
         verifyTrading();
         verifyNewOrders();
-simulation.fundsWorkloads.forEach(FundsWorkload::finishWithQueries);
+        simulation.fundsWorkloads.forEach(FundsWorkload::finishWithQueries);
         verifyReplay();
         simulation.waitUntil("one owner per pair", this::findOwnershipProblem);
         VerificationResult result = verifyHistory();

@@ -1,7 +1,5 @@
 package io.beacon.simulation;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.api.AdminService;
@@ -11,6 +9,8 @@ import io.beacon.protocol.codec.PairFailureDecoder;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -48,7 +48,7 @@ public final class Simulation {
     final TradingRestrictions restrictions = new TradingRestrictions(this);
     final CatalogChanges catalogChanges = new CatalogChanges(this);
     final FaultInjector injector;
-final List<FundsWorkload> fundsWorkloads = new ArrayList<>();
+    final List<FundsWorkload> fundsWorkloads = new ArrayList<>();
 
     private final long seed;
     private final long startNanos;
@@ -74,11 +74,11 @@ final List<FundsWorkload> fundsWorkloads = new ArrayList<>();
     }
 
     /** Every fourth seed has a pair with the funds check. */
-boolean hasFundsCheck() {
-return Math.floorMod(seed, 4) == 3;
-}
+    boolean hasFundsCheck() {
+        return Math.floorMod(seed, 4) == 3;
+    }
 
-/** Logs every frame when it is delivered, except heartbeats and load reports. */
+    /** Logs every frame when it is delivered, except heartbeats and load reports. */
     public void enableFrameLog() {
         world.getNetwork().addDeliveryObserver(new FrameLog());
     }

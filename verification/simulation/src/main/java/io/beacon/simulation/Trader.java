@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import java.util.function.Consumer;
 import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSession;
 import io.beacon.client.ClientSettings;
@@ -25,6 +24,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +62,7 @@ final class Trader implements SessionListener {
     private final Map<Integer, Long> firstEntrySequencesByPairId = new HashMap<>();
 
     private Consumer<OutcomeDecoder> ackListener = ack -> {};
-private boolean keyShared;
+    private boolean keyShared;
     private boolean keyRevoked;
     private final Map<OutcomeReason, Long> rejectionCounts = new EnumMap<>(OutcomeReason.class);
     private long ackCount;
@@ -95,10 +95,10 @@ private boolean keyShared;
     }
 
     void setAckListener(Consumer<OutcomeDecoder> listener) {
-ackListener = listener;
-}
+        ackListener = listener;
+    }
 
-boolean isKeyRevoked() {
+    boolean isKeyRevoked() {
         return keyRevoked;
     }
 
@@ -191,7 +191,7 @@ boolean isKeyRevoked() {
                 report.pairId(), report.outcome().entrySequence());
         longestResultNanos = Math.max(longestResultNanos, getNanos() - sentNanos);
         onOrderReport(report);
-ackListener.accept(report.outcome());
+        ackListener.accept(report.outcome());
     }
 
     @Override
@@ -265,8 +265,16 @@ ackListener.accept(report.outcome());
                         pairId, clientOrderId, command.newClientOrderId(), command.price(), command.quantity(), tag);
             case MASS_CANCEL -> session.sendMassCancel(pairId, command.side(), tag);
             case LIST_ORDERS -> session.sendListOrders(pairId, clientOrderId, tag);
-            case GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS, RECONCILE_FUNDS -> session.sendFundsCommand(pairId, command.type(), clientOrderId, command.newClientOrderId(), command.quantity(), command.price(), tag);
-default -> throw new IllegalArgumentException("not a client command: type=" + command.type());
+            case GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS, RECONCILE_FUNDS ->
+                session.sendFundsCommand(
+                        pairId,
+                        command.type(),
+                        clientOrderId,
+                        command.newClientOrderId(),
+                        command.quantity(),
+                        command.price(),
+                        tag);
+            default -> throw new IllegalArgumentException("not a client command: type=" + command.type());
         };
     }
 

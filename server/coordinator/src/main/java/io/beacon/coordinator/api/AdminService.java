@@ -278,7 +278,8 @@ public final class AdminService {
                 leader.catalogs.getLatest(),
                 leader.control.drainingPartitionIds,
                 context.failures::hasJournalQuorum,
-                request);
+                request,
+                context.clock.getEpochNanos());
         Catalog changed = CatalogAdditions.addPair(leader.catalogs.getLatest(), pair);
         CompletableFuture<PairDefinition> result =
                 leader.requests.addRequest(STORE + ", and the owner of the session registry");

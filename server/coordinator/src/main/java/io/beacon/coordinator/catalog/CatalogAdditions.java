@@ -84,7 +84,11 @@ public final class CatalogAdditions {
     }
 
     public static PairDefinition createPair(
-            Catalog catalog, Set<Integer> drainingPartitionIds, IntPredicate hasJournalQuorum, AddPairRequest request) {
+            Catalog catalog,
+            Set<Integer> drainingPartitionIds,
+            IntPredicate hasJournalQuorum,
+            AddPairRequest request,
+            long epochNanos) {
         String symbol = request.symbol() == null ? "" : request.symbol();
         try {
             PairDefinition.requireValidSymbol(symbol);
@@ -130,7 +134,7 @@ public final class CatalogAdditions {
                 defaults.maxRestingOrderCount());
         PairSettings settings = request.settings();
         if (settings != null) {
-            pair = settings.applyTo(pair, TradingRules.CLUSTER_FILE_REVISION + 1);
+            pair = settings.applyTo(pair, TradingRules.CLUSTER_FILE_REVISION + 1, epochNanos);
             PairSettingsChanges.requireValidSettings(settings, pair, catalog);
         }
         return pair;

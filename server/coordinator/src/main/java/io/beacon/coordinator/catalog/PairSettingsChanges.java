@@ -46,7 +46,8 @@ public final class PairSettingsChanges {
                 1
                         + Math.max(
                                 TradingRules.CLUSTER_FILE_REVISION,
-                                Math.max(current.rules().revision(), getOwnerRevision(pair))));
+                                Math.max(current.rules().revision(), getOwnerRevision(pair))),
+                context.clock.getEpochNanos());
         requireValidSettings(settings, changed, catalog);
         CompletableFuture<PairDefinition> result = requests.addRequest("the owner of pair " + pair.getId());
         LOG.info("changing a pair's settings: {}", changed);

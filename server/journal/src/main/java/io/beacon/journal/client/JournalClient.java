@@ -165,7 +165,8 @@ public final class JournalClient implements EntrySource {
     }
 
     /** Makes every later EPOCH_START of a pair record that an operator has accepted a loss of this group. */
-    public void recordAcceptedLoss() {
+    public void recordAcceptedLoss(long generation) {
+        writers.historyGeneration = Math.max(writers.historyGeneration, generation);
         writers.historyBreak = HistoryBreak.ACCEPTED_LOSS;
     }
 

@@ -35,7 +35,7 @@ final class CreditUpdater {
     /** Call in each round. Returns true if the gateways must be sent their credits without waiting for an outcome. */
     boolean updateCredits(long commitLatencyNanos) {
         admission.setCommitLatencyNanos(commitLatencyNanos);
-        long servingBytes = sizes.getServingBytes();
+        long servingBytes = sizes.getExpectedServingBytes();
         long sizeLimitBytes =
                 MemoryBudget.computeConsumerLimit(budget.pageBytes(), servingBytes, replica.getSizeBytes());
         growthLimit.setReserveLimitBytes(budget.computeReserveLimitBytes(servingBytes, replica.getSizeBytes()));

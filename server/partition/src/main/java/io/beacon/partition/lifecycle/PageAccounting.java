@@ -67,7 +67,7 @@ public final class PageAccounting {
         long servingBytes = sizes.getServingBytes();
         PairLifecycle standby = sizes.standbys.findLargestPair();
         PairLifecycle incoming = sizes.incoming.findLargestPair();
-        limitGrowth(servingBytes);
+        limitGrowth(sizes.getExpectedServingBytes());
         PairLifecycle excess = incoming != null ? incoming : sizes.owned.findLargestPair();
         if (standby != null && getAvailableBytes() < 0) {
             LOG.warn(

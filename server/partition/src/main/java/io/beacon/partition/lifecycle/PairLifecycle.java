@@ -57,6 +57,7 @@ public final class PairLifecycle {
     private int reusingConsumerCount;
 
     private long reuseStartBytes;
+    private long expectedSizeBytes;
 
     PairLifecycle(PairServices services, Listener listener, PairDefinition definition) {
         this.services = services;
@@ -182,6 +183,15 @@ public final class PairLifecycle {
     /** Returns whether the pair is a standby, or is loading to become one. */
     boolean isStandby() {
         return role == PairRole.STANDBY || role == PairRole.LOADING;
+    }
+
+    public void setExpectedSizeBytes(long sizeBytes) {
+        expectedSizeBytes = sizeBytes;
+    }
+
+    /** Returns what a takeover has yet to load. It is an estimate, because a restore can have made the pair smaller. */
+    long getUnloadedBytes() {
+        return role == PairRole.TAKING_OVER ? Math.max(0, expectedSizeBytes - getChargedBytes()) : 0;
     }
 
     long getChargedBytes() {

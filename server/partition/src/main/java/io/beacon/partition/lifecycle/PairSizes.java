@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The sizes of a partition's copies by role. A pair updates its own record, so no total or maximum needs a scan. */
 final class PairSizes {
-    /** The state of one pair at its last update. See {@link HostedPair} for the two sizes. */
-    record Size(PairLifecycle pair, Group group, long chargedBytes, long reserveBytes) {}
+    /** The state of one pair at its last update. See {@link HostedPair} for the first two sizes. */
+    record Size(PairLifecycle pair, Group group, long chargedBytes, long reserveBytes, long unloadedBytes) {}
 
     /** The pairs of one role. */
     static final class Group {
@@ -43,6 +43,8 @@ final class PairSizes {
         }
     }
 
+    private long unloadedBytes;
+
     final Group standbys = new Group();
     final Group owned = new Group();
 
@@ -62,11 +64,13 @@ final class PairSizes {
         if (previous != null
                 && previous.group() == group
                 && previous.chargedBytes() == chargedBytes
-                && previous.reserveBytes() == reserveBytes) {
+                && previous.reserveBytes() == reserveBytes
+                && previous.unloadedBytes() == pair.getUnloadedBytes()) {
             return previous;
         }
         removeSize(previous);
-        Size size = new Size(pair, group, chargedBytes, reserveBytes);
+        Size size = new Size(pair, group, chargedBytes, reserveBytes, pair.getUnloadedBytes());
+        unloadedBytes += size.unloadedBytes();
         group.sizes.add(size);
         group.totalBytes += chargedBytes;
         reserves.add(size);
@@ -78,12 +82,18 @@ final class PairSizes {
             size.group().sizes.remove(size);
             size.group().totalBytes -= size.chargedBytes();
             reserves.remove(size);
+            unloadedBytes -= size.unloadedBytes();
         }
     }
 
     /** Returns the size of all copies except the standbys. */
     long getServingBytes() {
         return owned.totalBytes + incoming.totalBytes;
+    }
+
+    /** Returns the same once all takeovers have loaded. It limits the growth of books, and never drops one. */
+    long getExpectedServingBytes() {
+        return getServingBytes() + unloadedBytes;
     }
 
     boolean hasOnlyStandbys() {

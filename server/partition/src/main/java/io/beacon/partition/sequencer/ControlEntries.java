@@ -69,7 +69,8 @@ public final class ControlEntries {
                 .fundsCheck(rules.fundsCheck() ? BooleanType.TRUE : BooleanType.FALSE)
                 .makerFeePpm(rules.makerFeePpm())
                 .takerFeePpm(rules.takerFeePpm())
-                .minNotional(rules.minNotional());
+                .minNotional(rules.minNotional())
+                .enabledEpochNanos(rules.enabledEpochNanos());
         return buffer;
     }
 
