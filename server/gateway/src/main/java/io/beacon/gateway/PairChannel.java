@@ -244,6 +244,7 @@ final class PairChannel implements PairSubscription.Listener {
         router.getAddedPairGate().requestConfirmation();
         dropEntries(Slot::isAbandoned);
         queue.endOverload();
+        queue.setCreditPool(router.getCreditPool(getOwnerPartitionId()));
         firstUnsent = window.peekFirst();
         router.scheduleFlush(this);
     }

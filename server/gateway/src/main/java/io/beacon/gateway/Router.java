@@ -32,9 +32,10 @@ final class Router {
     private final Int2ObjectHashMap<PairChannel> tradingChannelsByPairId = new Int2ObjectHashMap<>();
     private final ArrayDeque<PairChannel> channelsToFlush = new ArrayDeque<>();
     private final ArrayDeque<PairChannel> channelsToExpire = new ArrayDeque<>();
+    private final Int2ObjectHashMap<CreditPool> creditPoolsByPartitionId = new Int2ObjectHashMap<>();
     private final ChannelSet outstandingChannels = new ChannelSet();
 
-    /** Contains every channel that is not {@link PairChannel#isHealthy}. */
+    /** Contains every trading channel that is not {@link PairChannel#isHealthy}. */
     private final ChannelSet watchedChannels = new ChannelSet();
 
     private final ExpandableArrayBuffer batchBuffer = new ExpandableArrayBuffer();
@@ -171,6 +172,11 @@ final class Router {
 
     int allocateChannelIndex() {
         return channelCount++;
+    }
+
+    CreditPool getCreditPool(int partitionId) {
+        return creditPoolsByPartitionId.computeIfAbsent(
+                partitionId, unused -> new CreditPool(resources.clock().getNanos()));
     }
 
     void watchChannel(PairChannel channel) {

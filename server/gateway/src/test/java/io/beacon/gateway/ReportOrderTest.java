@@ -133,9 +133,13 @@ class ReportOrderTest {
 
     @Test
     void shouldSendOneBatchForCommandsOfOneRound() {
+        client.sendOrders(1, CreditPool.MIN_CREDIT_COUNT);
+        assertThat(client.waitForResults()).hasSize(CreditPool.MIN_CREDIT_COUNT);
+        assertThat(cluster.partitions.get(1).commandBatchCount).isEqualTo(1);
+
         client.sendOrders(1, 500);
 
         assertThat(client.waitForResults()).hasSize(500);
-        assertThat(cluster.partitions.get(1).commandBatchCount).isEqualTo(1);
+        assertThat(cluster.partitions.get(1).commandBatchCount).isEqualTo(2);
     }
 }

@@ -60,9 +60,9 @@ class OrderBurstTest {
     }
 
     @Test
-    @ExpectedToFail(value = "1 seed in 100 refuses some orders", withExceptions = BrokenPromiseException.class)
+    @ExpectedToFail(value = "1 seed in 200 refuses some orders", withExceptions = BrokenPromiseException.class)
     void shouldRefuseNoOrderThatArrivesDuringAShortBacklog() {
-        for (long seed = 1; seed <= 200; seed++) {
+        for (long seed = 1; seed <= 1000; seed++) {
             checkPromise(countShortBacklogRefusals(seed) == 0, "seed=" + seed);
         }
     }
@@ -97,12 +97,26 @@ class OrderBurstTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an idle pair grants all credits", withExceptions = BrokenPromiseException.class)
     void shouldRespondWithinBoundToABurstOnASlowPartition() {
         sendBurst(10_000, 3 * MICROSECOND);
 
         long resultNanos = run.trader.getLongestResultNanos();
         checkPromise(resultNanos < 50 * MILLISECOND, "resultNanos=" + resultNanos);
+    }
+
+    /** A latency of 65 ms or more fails the test despite its annotation. */
+    @Test
+    @ExpectedToFail(
+            value = "the drain rate counts outcomes that wait for the publisher",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRespondWithinBoundToEveryBurstOnASlowPartition() {
+        for (long seed = 1; seed <= 100; seed++) {
+            run = new ScriptedRun(seed);
+            sendBurst(10_000, 3 * MICROSECOND);
+            long resultNanos = run.trader.getLongestResultNanos();
+            assertThat(resultNanos).isLessThan(65 * MILLISECOND);
+            checkPromise(resultNanos < 50 * MILLISECOND, "seed=" + seed + ", resultNanos=" + resultNanos);
+        }
     }
 
     @Test
@@ -111,9 +125,6 @@ class OrderBurstTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a saturated pair still grants MIN_PAIR_WORK",
-            withExceptions = BrokenPromiseException.class)
     void shouldRespondWithinBoundToASustainedOverloadOnASlowPartition() {
         long latencyMillis = measureOverloadLatencyMillis(4 * MILLISECOND);
 

@@ -19,6 +19,9 @@ final class DrainRate {
     /** The time constant of the averages, and of the growth after a saturation. */
     private static final double ADAPTATION_NANOS = 20_000_000;
 
+    /** A saturation of this length is no single pause, so its mean rate is the capacity. */
+    private static final double SUSTAINED_NANOS = 200_000_000;
+
     private long periodStartNanos;
     private long lastRoundNanos;
     private long lastRoundBusyNanos;
@@ -32,6 +35,10 @@ final class DrainRate {
     private double saturatedWork;
 
     private double saturatedNanos;
+    /** The same sums with the time constant SUSTAINED_NANOS. */
+    private double sustainedWork;
+
+    private double sustainedNanos;
     private double capacityPerSecond = Double.POSITIVE_INFINITY;
     private double throughputPerSecond;
 
@@ -80,6 +87,9 @@ final class DrainRate {
             capacityPerSecond =
                     Math.max(capacityPerSecond, periodRate) * StrictMath.exp(periodRunningNanos / ADAPTATION_NANOS);
         }
+        double sustainedDecay = isSaturated() ? StrictMath.exp(-periodNanos / SUSTAINED_NANOS) : 0;
+        sustainedWork = sustainedWork * sustainedDecay + periodWork;
+        sustainedNanos = sustainedNanos * sustainedDecay + periodNanos;
         if (isSaturated()) {
             // A saturation that starts with a pause has measured only that pause.
             capacityPerSecond = Math.max(throughputPerSecond, Math.max(1, saturatedWork) * 1e9 / saturatedNanos);
@@ -97,5 +107,10 @@ final class DrainRate {
 
     double getCapacityPerSecond() {
         return capacityPerSecond;
+    }
+
+    /** Returns the mean rate of a long saturation, or infinity without one. */
+    double getSustainedPerSecond() {
+        return queuedNanos >= SUSTAINED_NANOS ? sustainedWork * 1e9 / sustainedNanos : Double.POSITIVE_INFINITY;
     }
 }

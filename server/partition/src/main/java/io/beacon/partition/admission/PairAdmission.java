@@ -58,7 +58,7 @@ public final class PairAdmission {
     public void endEpoch() {
         commitLatencyNanos = 0;
         refusingOrders = false;
-        workMeter.setPublisherBacklogged(false);
+        workMeter.setUnpublishedOutcomeCount(0);
         setLimitPerSecond(0);
     }
 

@@ -12,7 +12,7 @@ import org.agrona.collections.ArrayListUtil;
 public final class PartitionAdmission {
     private static final long TARGET_DELAY_NANOS = 12_000_000;
 
-    /** Lets the measured rate recover after a pause. */
+    /** Lets the measured rate recover after a pause. A sustained saturation lowers it to what the partition drains. */
     private static final int MIN_PAIR_WORK = 256 * WorkMeter.ORDINARY_ENTRY_WORK;
 
     /** Only the pairs with recent work or demand. */
@@ -67,8 +67,8 @@ public final class PartitionAdmission {
             roundTripNanos = 2 * commitLatencyNanos;
         }
         double totalWork = drainRate.getCapacityPerSecond() * getWindowNanos() / 1e9;
-        pairWork =
-                Math.max(MIN_PAIR_WORK, fairShare.computeLimit(totalWork, pairs, PairAdmission::computeDemandWork, 1));
+        double minWork = Math.min(MIN_PAIR_WORK, drainRate.getSustainedPerSecond() * getWindowNanos() / 1e9);
+        pairWork = Math.max(minWork, fairShare.computeLimit(totalWork, pairs, PairAdmission::computeDemandWork, 1));
         for (int index = pairs.size() - 1; index >= 0; index--) {
             PairAdmission pair = pairs.get(index);
             pair.grantWork(pairWork, getWindowNanos(), drainRate.isSaturated());

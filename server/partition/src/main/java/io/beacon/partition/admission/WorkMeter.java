@@ -12,7 +12,10 @@ public final class WorkMeter {
     private long committedSequence;
     private long totalWork;
     private boolean backlogged;
-    private boolean publisherBacklogged;
+    private long unpublishedOutcomeCount;
+
+    /** The decrease of unpublishedOutcomeCount since the last round. The matcher may have had no work meanwhile. */
+    private long drainedOutcomeCount;
 
     private long periodEntryCount;
     private long periodWork;
@@ -37,10 +40,12 @@ public final class WorkMeter {
             backlogged = newAppliedSequence < committedSequence;
             roundWork = newTotalWork - totalWork;
             periodWork += roundWork;
+            roundWork = Math.max(roundWork, drainedOutcomeCount);
             periodEntryCount += newAppliedSequence - appliedSequence;
             periodHasScans |= scanning;
         }
         started = true;
+        drainedOutcomeCount = 0;
         appliedSequence = newAppliedSequence;
         committedSequence = newCommittedSequence;
         totalWork = newTotalWork;
@@ -53,9 +58,10 @@ public final class WorkMeter {
         roundWork = 0;
     }
 
-    /** Sets whether an owner's outcomes still waited for the publisher at the end of a round. */
-    public void setPublisherBacklogged(boolean waiting) {
-        publisherBacklogged = waiting;
+    /** Sets how many of an owner's outcomes still waited for the publisher at the end of a round. */
+    public void setUnpublishedOutcomeCount(long outcomeCount) {
+        drainedOutcomeCount = Math.max(0, unpublishedOutcomeCount - outcomeCount);
+        unpublishedOutcomeCount = outcomeCount;
     }
 
     void endPeriod(long periodNanos) {
@@ -72,7 +78,7 @@ public final class WorkMeter {
     }
 
     boolean isBacklogged() {
-        return backlogged || publisherBacklogged;
+        return backlogged || unpublishedOutcomeCount > 0;
     }
 
     long getRoundWork() {

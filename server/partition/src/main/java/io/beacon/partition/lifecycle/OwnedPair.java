@@ -206,8 +206,8 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         replica.recordPublishedSequence(publishedSequence);
         admission
                 .getWorkMeter()
-                .setPublisherBacklogged(
-                        active && publishedSequence < replica.getOutcomes().getNextSequence() - 1);
+                .setUnpublishedOutcomeCount(
+                        active ? replica.getOutcomes().getNextSequence() - 1 - publishedSequence : 0);
         latencies.recordPublished(publisher.getPublishedEntrySequence(replica.getAppliedSequence()));
         hasWork |= !sealed && regeneration.advance();
         replica.getEntries()

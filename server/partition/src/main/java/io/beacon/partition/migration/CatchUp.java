@@ -75,7 +75,8 @@ final class CatchUp {
         this.connection = connection;
         targetSequence = pair.getReplica().getAppliedSequence();
         long historySequence = HashHistory.getPreviousSequence(targetSequence);
-        boolean historical = historySequence > 0 && getSourceBacklogCount() >= HashHistory.INTERVAL_ENTRY_COUNT;
+        boolean historical = historySequence > 0
+                && getSourceBacklogCount() >= context.getSettings().roundWorkUnits();
         sendProbe(historical ? historySequence : pair.getSequencer().getLastSequence());
         probeHistorical = historical;
     }

@@ -1,0 +1,44 @@
+# A pool of order credits for each partition
+
+## Problem
+
+A partition limits credits only once it has measured its own saturation, which takes 4 ms of queued rounds, and longer if it is paused. Until then
+every pair granted 8,192 orders to every gateway shard. A forwarded order can be neither refused nor sent elsewhere, so a burst of 10,000 orders on a
+slow partition took up to 120 ms (`OrderBurstTest`). A saturated pair also kept 256 credits, which is 128 ms on a partition that drains 2,000 per second.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The partition estimates its capacity from work per busy time | Not built. A lightly loaded event loop is mostly fixed cost per round, so the estimate is far too low. |
+| A fixed smaller window | Not built. It would refuse a steady flow in every 60 ms stall of a disk. |
+| One window for all pairs of a partition | Not built. One stalled journal group would take the credits of the others. |
+| **A pool in the gateway shard that follows the rate of results, with charges that expire** | Chosen (`CreditPool`). It needs no message. |
+
+The pool covers only the time before the partition's own credits apply. It allows 60 ms of the recent peak rate, and those allow about 14 ms.
+
+## Results
+
+Simulated, with the workloads of `OrderBurstTest`. The first column of figures is the longest result of 10,000 orders on a slow partition, over 10 or 20
+seeds. The other two count the seeds that refuse an order: of 30 with a burst of 8,000, which takes up to 49 ms if all are forwarded, and of 200 with a
+second burst during a backlog.
+
+| Minimum of the pool | Work that the drain rate counts | Slow burst, ms | Burst of 8,000 | Backlog |
+|---|---|---|---|---|
+| No pool | The matcher's | not measured | not measured | 2 |
+| No pool | The matcher's, or the publisher's progress if that is more | 120 | 0 | 0 |
+| 128 | The matcher's | 54 | 6 | 11 |
+| 256 | The matcher's | 46 | 8 | 5 |
+| 512 | The matcher's | not measured | not measured | 11 |
+| 256 | Outcomes only once published | 47 | 26 | 3 |
+| 512 | Outcomes only once published | 45 | 22 | 2 |
+| **256** | **The matcher's, or the publisher's progress if that is more** | **56** | **3** | **1** |
+| 512 | The same | 59 | 1 | 1 |
+
+No variant wins every column: an order is refused at four fifths of the bound, so a burst that needs 40 to 50 ms can lose its end. Halving that margin
+for the first refusal lowered one variant's last column from 20 to 3. It was not kept, because a real client's connection needs the margin.
+
+The minimum of a saturated pair is a separate change. After 0.2 s of uninterrupted saturation it falls to what the partition drains in the target delay,
+which brings the sustained overload of `OrderBurstTest` under 50 ms.
+
+A source that runs for 5 of every 25 ms still misses the cutover bound (`CutoverLatencyTest`). Its saturation is interrupted too often for that rule.
