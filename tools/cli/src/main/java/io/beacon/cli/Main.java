@@ -5,6 +5,7 @@ import io.beacon.runtime.disk.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -14,10 +15,28 @@ import picocli.CommandLine;
 public final class Main {
     private static final int FAILED_NODE_EXIT_TIMEOUT_SECONDS = 3;
 
+    @CommandLine.Command(
+            name = "beacon",
+            subcommands = {ClusterCommand.class, NodeCommand.class})
+    static final class StartCommands {
+        @CommandLine.Option(
+                names = {"-h", "--help"},
+                usageHelp = true,
+                scope = CommandLine.ScopeType.INHERIT,
+                description = "Show this help.")
+        boolean helpRequested;
+    }
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        executeAndExit(createCommandLine(), arguments);
+        executeAndExit(selectCommandLine(arguments), arguments);
+    }
+
+    /** Building the model of every command takes about 0.3 s, which a restart would spend in the launcher and again in the node. */
+    private static CommandLine selectCommandLine(String[] arguments) {
+        boolean startsNode = arguments.length > 0 && List.of("node", "cluster").contains(arguments[0]);
+        return startsNode ? createCommandLine(new StartCommands()) : createCommandLine();
     }
 
     static void executeAndExit(CommandLine commandLine, String[] arguments) {
