@@ -19,6 +19,9 @@ public final class CheckpointSchedule {
     /** Each store has a fixed cost, so a faster pair stores no more often than one with this rate. */
     private static final long MAX_COUNTED_WORK_PER_SECOND = 15_000;
 
+    /** A busy journal writes about one archive file per second. Reading a pair's few entries from one takes as long as this much work. */
+    private static final long READ_WORK_PER_SECOND = 50;
+
     private static final long DELEGATION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** After this many intervals without a checkpoint from the standby, the owner stores one. */
@@ -29,6 +32,7 @@ public final class CheckpointSchedule {
     private final CheckpointPermits permits;
     private Environment.@Nullable Cancellable runningStore;
     private long newestSequence;
+    private long checkpointNanos;
     private long loadedSequence;
     /** The copy's work beyond one unit per entry: now, and when newestSequence was recorded. */
     private long extraWorkCount;
@@ -46,6 +50,7 @@ public final class CheckpointSchedule {
         this.finalCheckpoints = finalCheckpoints;
         earliestStartNanos = context.getNanos();
         delegationEndNanos = earliestStartNanos;
+        checkpointNanos = earliestStartNanos;
         chooseIntervalFactor();
     }
 
@@ -57,6 +62,7 @@ public final class CheckpointSchedule {
     public void recordCheckpoint(long sequence) {
         if (sequence > newestSequence) {
             newestSequence = sequence;
+            checkpointNanos = context.getNanos();
             checkpointExtraWorkCount = extraWorkCount;
         }
     }
@@ -147,7 +153,9 @@ public final class CheckpointSchedule {
     private boolean isDue(PairReplica replica, double intervalCount) {
         long intervalWorkCount =
                 Math.max(context.getSettings().checkpointEntryCount(), 2 * replica.getRestingOrderCount());
-        return computeReplayWorkCount(replica) >= intervalWorkCount * intervalCount;
+        long workCount = computeReplayWorkCount(replica);
+        long activeSeconds = Math.min(workCount, TimeUnit.NANOSECONDS.toSeconds(context.getNanos() - checkpointNanos));
+        return Math.max(workCount, activeSeconds * READ_WORK_PER_SECOND) >= intervalWorkCount * intervalCount;
     }
 
     private boolean canStore(PairReplica replica) {
