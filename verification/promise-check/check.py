@@ -19,6 +19,7 @@ from recording import read_end_sequences, read_manifest, read_records, select_tr
 from revocation import check_revocation
 from silence_check import check_silence, classify_stream_frame, create_market_data_classifier
 from stream_check import Streams, check_matching
+from ticker_check import TickerCheck
 from websocket_check import WebSocketSessionCheck
 
 SESSION_CHECK_CLASSES = dict(binary=BinarySessionCheck, websocket=WebSocketSessionCheck, fix=FixSessionCheck)
@@ -30,7 +31,8 @@ def check_pair(pair, market_data_path, end_time):
     """Checks the pair's market data in one recording, or its matching if `market_data_path` is None."""
     findings, streams = Findings(), inherited_streams[0]
     if market_data_path:
-        MarketDataCheck(market_data_path.stem, pair, end_time, streams, findings).check_records(read_records(market_data_path))
+        check_class = TickerCheck if market_data_path.name.startswith("ticker") else MarketDataCheck
+        check_class(market_data_path.stem, pair, end_time, streams, findings).check_records(read_records(market_data_path))
     else:
         check_matching(streams, pair.pair_id, findings)
     return findings
@@ -79,7 +81,7 @@ def check_promises(directory: Path, streams: Streams, findings: Findings) -> dic
     inherited_streams[:] = [streams]
     with multiprocessing.get_context("fork").Pool() as pool:
         tasks = [(pair, path, manifest.end_time) for pair in select_traded_pairs(manifest.pairs)
-                 for path in sorted(directory.glob("market-data-*.rec"))]
+                 for path in sorted([*directory.glob("market-data-*.rec"), *directory.glob("ticker-*.rec")])]
         tasks += [(pair, None, manifest.end_time) for pair in manifest.pairs]
         results = pool.starmap_async(check_pair, sorted(tasks, key=lambda task: task[0]), chunksize=1)
         streams.check_streams([session.session_id for session in manifest.sessions])

@@ -60,7 +60,7 @@ class StreamBook:
 
     def apply_outcome(self, outcome):
         self.apply_cancellation(outcome)
-        if not outcome.order_id or outcome.outcome_type in (p.OPEN_ORDER, p.REPLACED):
+        if not outcome.order_id or outcome.outcome_type in (p.OPEN_ORDER, p.REPLACED) or outcome.entry_type in p.FUNDS_COMMAND_TYPES:
             return
         if outcome.order_id in self.cancelled_order_ids:
             self.cancelled_order_ids.remove(outcome.order_id)

@@ -18,7 +18,7 @@ from funds_workload import FundsIssuer
 from migrate import create_admin_client
 from recording import Manifest, SessionDescription, select_traded_pairs, write_end_sequences, write_manifest
 from revocation import MAX_NORMAL_LAG_SECONDS, Revocation, revoke_key
-from websocket_clients import MarketDataSubscriber, WebSocketTrader
+from websocket_clients import MarketDataSubscriber, TickerSubscriber, WebSocketTrader
 
 TRADER_CLASSES = dict(binary=BinaryTrader, websocket=WebSocketTrader, fix=FixTrader)
 # The subscribers outlast the traders, to receive the last cancellations on disconnect.
@@ -130,8 +130,9 @@ class Recorder:
             environment = self.create_environment(self.arguments.feeds, self.pairs, end)
             self.start_client(f"subscriber-{index}", StreamSubscriber(environment, self.feed_key, end_sequences), index)
             if self.arguments.key_file:
-                environment = self.create_environment(self.arguments.feeds, self.traded_pairs, self.traders_end)
-                self.start_client(f"market-data-{index}", MarketDataSubscriber(environment), index)
+                for name, subscriber_class in (("market-data", MarketDataSubscriber), ("ticker", TickerSubscriber)):
+                    environment = self.create_environment(self.arguments.feeds, self.traded_pairs, self.traders_end)
+                    self.start_client(f"{name}-{index}", subscriber_class(environment), index)
         key_file = self.arguments.drop_copy_key_file
         for index, api_key in enumerate(key_file.read_text().split() if key_file else []):
             environment = self.create_environment(self.arguments.feeds, self.traded_pairs, self.traders_end)

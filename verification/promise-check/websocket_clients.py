@@ -5,6 +5,7 @@ import protocol as p
 import websocket_protocol
 from client import Client, Trader
 from connection import WebSocketConnection
+from ticker_check import DEPTH
 
 
 class WebSocketTrader(Trader):
@@ -87,3 +88,19 @@ class MarketDataSubscriber(Client):
                 self.cursors[key] = message["sequence"]
         elif message.get("last") or kind in ("update", "trades") and key in self.cursors:
             self.cursors[key] = message["sequence"]
+
+
+class TickerSubscriber(Client):
+    """Follows the ticker, the top levels and the candles of each pair, and the ticker of all pairs."""
+    connection_class = WebSocketConnection
+
+    def start_connection(self) -> None:
+        self.connection.upgrade_protocol()
+        self.connection.send_json(dict(type="subscribe", channel="ticker"))
+        for pair in self.pairs.values():
+            for fields in (dict(channel="ticker"), dict(channel="book", depth=DEPTH), dict(channel="candles", interval="1m")):
+                self.connection.send_json(dict(fields, type="subscribe", symbol=pair.symbol))
+
+    def handle_message(self, text: bytes) -> None:
+        if json.loads(text)["type"] == "refused":
+            raise ConnectionError("a subscription was refused")
