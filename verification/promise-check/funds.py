@@ -43,6 +43,7 @@ class Funds:
     def apply_rules(self, entry: p.Outcome, resting_order_ids: set[int]) -> None:
         if entry.side == 1 and not self.is_enabled:
             self.is_enabled, self.unfunded_order_ids = True, resting_order_ids
+            self.is_reconciled = entry.price >= self.history_generation  # The field is enabledEpochNanos.
         self.maker_fee_ppm, self.taker_fee_ppm = entry.request_sequence & 0xFFFFFFFF, entry.request_sequence >> 32
         self.min_notional = entry.client_order_id
 

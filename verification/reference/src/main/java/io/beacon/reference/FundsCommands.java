@@ -3,6 +3,7 @@ package io.beacon.reference;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
+import io.beacon.protocol.codec.FundsRulesEntryDecoder;
 import io.beacon.protocol.codec.HistoryBreak;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
@@ -56,6 +57,14 @@ final class FundsCommands {
         if (hasBreak && epochStart.historyGeneration() > historyGeneration) {
             historyGeneration = epochStart.historyGeneration();
             reconciled = !allowances.isCheckEnabled();
+        }
+    }
+
+    void applyRules(FundsRulesEntryDecoder rules) {
+        boolean wasEnabled = allowances.isCheckEnabled();
+        allowances.applyRules(rules);
+        if (!wasEnabled && allowances.isCheckEnabled() && rules.enabledEpochNanos() < historyGeneration) {
+            reconciled = false;
         }
     }
 

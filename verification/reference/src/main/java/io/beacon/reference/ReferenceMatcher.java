@@ -108,7 +108,7 @@ public final class ReferenceMatcher {
     private void applyFundsRules(FundsRulesEntryDecoder rules) {
         publisher.publishControl(rulesVersion < 4 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
         if (rulesVersion >= 4) {
-            allowances.applyRules(rules);
+            funds.applyRules(rules);
         }
     }
 
