@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             PairCommand.class,
             PartitionCommand.class,
+            ZoneCommand.class,
             MemberCommand.class,
             PolicyCommand.class,
             KeyCommand.class,
