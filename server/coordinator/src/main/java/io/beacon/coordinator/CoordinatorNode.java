@@ -12,6 +12,7 @@ import io.beacon.coordinator.election.ActingLeader;
 import io.beacon.coordinator.election.LeaderElection;
 import io.beacon.coordinator.election.LeaderIsolation;
 import io.beacon.coordinator.status.CoordinatorMetrics;
+import io.beacon.coordinator.status.PairPage;
 import io.beacon.coordinator.status.TrafficLog;
 import io.beacon.coordinator.takeover.PartitionLosses;
 import io.beacon.coordinator.view.NodeConnections;
@@ -114,7 +115,7 @@ public final class CoordinatorNode {
                     public void collectMetrics(MetricSink sink) {
                         CoordinatorMetrics.collectLeadership(isLeading(), sink);
                         if (isLeading()) {
-                            CoordinatorMetrics.collectCluster(context, admin.getStatus(), sink);
+                            CoordinatorMetrics.collectCluster(context, admin.getStatusPage(PairPage.METRICS), sink);
                         }
                     }
                 });

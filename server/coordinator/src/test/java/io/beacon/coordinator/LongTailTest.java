@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +47,22 @@ class LongTailTest {
         cluster.runMillis(3_000);
 
         assertThat(cluster.getMigrations()).extracting(MigrationRecord::pairId).containsExactly(1);
+    }
+
+    @Test
+    void shouldPutEveryPairOnSomePageAndAHaltedOneOnEach() {
+        cluster.completeRequest(admin -> admin.setTradingStatus(2_999, TradingStatus.HALTED));
+        Set<Integer> pairIds = new HashSet<>();
+
+        for (long pageNumber : new long[] {4, 5, 6, 7, 8, 9}) {
+            ClusterStatus page = cluster.callAdmin(admin -> admin.getOverviewPage(pageNumber))
+                    .status();
+            assertThat(page.pairs().size()).isLessThanOrEqualTo(513);
+            assertThat(page.findPair(2_999).tradingStatus()).isEqualTo("HALTED");
+            page.pairs().forEach(pair -> pairIds.add(pair.pairId()));
+        }
+
+        assertThat(pairIds.size()).isEqualTo(PAIR_COUNT + 1);
     }
 
     @Test

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class AdminRoutes {
     private static final Pattern IDENTIFIER = Pattern.compile("/(\\d{1,18})(?=/|$)");
 
-    private static final Pattern MONITORING_PATH = Pattern.compile("/v1/(overview|(pairs/\\d+/)?traffic)");
+    private static final Pattern MONITORING_PATH = Pattern.compile("/v1/(overview(/\\d+)?|(pairs/\\d+/)?traffic)");
 
     private AdminRoutes() {}
 
@@ -46,6 +46,7 @@ final class AdminRoutes {
                     case "GET /v1/catalog" -> admin.getCatalog();
                     case "GET /v1/catalog/copy" -> admin.getCatalogCopy();
                     case "GET /v1/overview" -> admin.getOverview();
+                    case "GET /v1/overview/{id}" -> admin.getOverviewPage(id);
                     case "GET /v1/traffic" -> admin.getVenueTraffic();
                     case "GET /v1/pairs/{id}/traffic" -> admin.getPairTraffic(shortId);
                     case "GET /v1/migrations" -> new MigrationRecord.History(admin.getMigrations());

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,10 +52,11 @@ public final class StatusBuilder {
                 && listGateways().anyMatch(gateway -> gateway.connectionNumber > 0);
     }
 
-    public ClusterStatus buildStatus() {
+    /** Only the list of pairs depends on page. */
+    public ClusterStatus buildStatus(PairPage page) {
         List<NodeStatus> nodes =
                 context.view.nodes.stream().map(this::buildNode).toList();
-        List<PairStatus> pairs = listPairs().stream().map(this::buildPair).toList();
+        List<PairStatus> pairs = buildPairs(page);
         List<String> problems = listProblems(nodes, pairs);
         List<ZoneStatus> zones = assessZones();
         return new ClusterStatus(
@@ -109,7 +111,8 @@ public final class StatusBuilder {
         return warnings;
     }
 
-    public Overview buildOverview() {
+    public Overview buildOverview(PairPage page) {
+        ClusterStatus status = buildStatus(page);
         List<MigrationRecord> migrations = context.traffic.incidents.migrations.appendOlderRecords(
                 context.migrations.getNewestRecords(OVERVIEW_MIGRATION_COUNT));
         long[] commitStallMicros = new long[context.view.getCatalog().getJournalGroupCount()];
@@ -122,9 +125,13 @@ public final class StatusBuilder {
         }
         return new Overview(
                 context.clock.getEpochNanos() / 1_000_000,
-                buildStatus(),
+                status,
                 context.traffic.venue.getLatest(),
-                listPairs().stream().map(pair -> pair.traffic.getLatest()).toList(),
+                status.pairs().stream()
+                        .map(pair -> Objects.requireNonNull(context.view.findPair(pair.pairId()))
+                                .traffic
+                                .getLatest())
+                        .toList(),
                 migrations,
                 context.traffic.incidents.migrations.getMigrationCount()
                         + context.migrations.getActiveRecords().size(),
@@ -285,6 +292,22 @@ public final class StatusBuilder {
                         .map(copy -> copy.pair.getId())
                         .sorted()
                         .toList());
+    }
+
+    private List<PairStatus> buildPairs(PairPage page) {
+        List<PairStatus> pairs = new ArrayList<>();
+        Set<Integer> migratingPairIds = context.migrations.getActiveRecords().stream()
+                .map(MigrationRecord::pairId)
+                .collect(Collectors.toSet());
+        int index = 0;
+        for (PairView pair : listPairs()) {
+            if (page.includesPair(index++, pair)
+                    || migratingPairIds.contains(pair.getId())
+                    || getUnavailableReason(pair, failures.findOwner(pair)) != null) {
+                pairs.add(buildPair(pair));
+            }
+        }
+        return pairs;
     }
 
     private PairStatus buildPair(PairView pair) {

@@ -65,7 +65,7 @@ public final class TrafficLog {
             for (GatewayTrafficDecoder.PairsDecoder.BucketsDecoder bucket : row.buckets()) {
                 if (pair != null) {
                     int bucketIndex = Math.min(bucket.bucketIndex(), LatencyBuckets.BUCKET_COUNT - 1);
-                    pair.traffic.ackCounts[bucketIndex] += bucket.ackCount();
+                    pair.traffic.addAcks(bucketIndex, bucket.ackCount());
                 }
             }
         }

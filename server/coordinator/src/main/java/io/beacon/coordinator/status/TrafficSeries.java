@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 /** The traffic of one pair or of the venue: the open second's histogram, and a ring of closed seconds. */
 public final class TrafficSeries {
     static final int SAMPLE_CAPACITY = 600;
+    private static final int LATENCY_LIMIT_MICROS = 50_000;
 
     final long[] ackCounts = new long[LatencyBuckets.BUCKET_COUNT];
     long refusedCount;
@@ -21,6 +22,7 @@ public final class TrafficSeries {
     private final int[] p99Micros = new int[SAMPLE_CAPACITY];
     private final int[] refusedCounts = new int[SAMPLE_CAPACITY];
     private long latestEpochMillis;
+    private boolean hasAcks;
     private int nextIndex;
     private int sampleCount;
     private long totalRefusedCount;
@@ -35,9 +37,14 @@ public final class TrafficSeries {
         return limitToInt(LatencyBuckets.getPercentileNanos(counts, percentile) / 1000);
     }
 
+    void addAcks(int bucketIndex, long ackCount) {
+        ackCounts[bucketIndex] += ackCount;
+        hasAcks = true;
+    }
+
     void addOpenSecond(TrafficSeries other) {
-        for (int index = 0; index < ackCounts.length; index++) {
-            ackCounts[index] += other.ackCounts[index];
+        for (int index = 0; other.hasAcks && index < ackCounts.length; index++) {
+            addAcks(index, other.ackCounts[index]);
         }
         refusedCount += other.refusedCount;
         waitingNanos = Math.max(waitingNanos, other.waitingNanos);
@@ -54,13 +61,13 @@ public final class TrafficSeries {
         intervalsMillis[index] = 0;
         latestEpochMillis = nowEpochMillis;
         commandsPerSecond[index] = limitToInt(Math.round(rate));
-        p99Micros[index] = getPercentileMicros(ackCounts, 99);
+        p99Micros[index] = hasAcks ? getPercentileMicros(ackCounts, 99) : 0;
         refusedCounts[index] = limitToInt(refusedCount);
         totalRefusedCount += refusedCount;
         boolean worstExpired = replacedP99Micros > 0 && replacedP99Micros == latest.worstP99Micros();
         latest = new Overview.Traffic(
                 pairId,
-                getPercentileMicros(ackCounts, 50),
+                hasAcks ? getPercentileMicros(ackCounts, 50) : 0,
                 p99Micros[index],
                 limitToInt(waitingNanos / 1000),
                 refusedCounts[index],
@@ -68,13 +75,22 @@ public final class TrafficSeries {
                         ? Arrays.stream(p99Micros).max().orElseThrow()
                         : Math.max(latest.worstP99Micros(), p99Micros[index]),
                 recentRefusedCount + refusedCounts[index]);
-        Arrays.fill(ackCounts, 0);
+        if (hasAcks) {
+            Arrays.fill(ackCounts, 0);
+            hasAcks = false;
+        }
         refusedCount = 0;
         waitingNanos = 0;
     }
 
     Overview.Traffic getLatest() {
         return latest;
+    }
+
+    /** Returns whether the last second was slow, or a command was refused in the last 10 minutes. */
+    boolean isDegraded() {
+        return latest.recentRefusedCount() > 0
+                || Math.max(latest.p99Micros(), latest.waitingMicros()) > LATENCY_LIMIT_MICROS;
     }
 
     long getTotalRefusedCount() {

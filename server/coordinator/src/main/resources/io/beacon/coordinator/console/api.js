@@ -32,11 +32,11 @@ export function signOut() {
 }
 
 /** Returns the leader's overview, or else that of any coordinator that answers. Later requests go to the same one. */
-export async function fetchOverview() {
-  const current = fetchOverviewFrom(baseUrl);
+export async function fetchOverview(path) {
+  const current = fetchOverviewFrom(baseUrl, path);
   let answer = await current.catch(() => null);
   if (!answer?.overview.status.leader) {
-    const attempts = [current, ...coordinatorUrls.filter((url) => url !== baseUrl).map(fetchOverviewFrom)];
+    const attempts = [current, ...coordinatorUrls.filter((url) => url !== baseUrl).map((url) => fetchOverviewFrom(url, path))];
     answer = await Promise.any(attempts.map(requireLeader)).catch(() => Promise.any(attempts)).catch(() => current);
   }
   baseUrl = answer.url;
@@ -57,8 +57,8 @@ export function abortMigration(pairId) {
   return sendRequest(baseUrl, `v1/pairs/${pairId}/abort`, { body: {} });
 }
 
-async function fetchOverviewFrom(url) {
-  const overview = await sendRequest(url, "v1/overview");
+async function fetchOverviewFrom(url, path) {
+  const overview = await sendRequest(url, path);
   const urls = overview.status.nodes.filter((node) => node.role === "coordinator").map((node) =>
     `${location.protocol}//${node.address.toLowerCase().replace(/\d+$/, (port) => Number(port) + HTTP_PORT_OFFSET)}/`);
   // Behind a tunnel or a proxy the members' addresses may name other servers, which must not receive the token.

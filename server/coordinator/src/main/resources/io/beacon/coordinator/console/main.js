@@ -5,6 +5,7 @@ import { formatQuantity, formatTime } from "./format.js";
 import { renderHistory } from "./history.js";
 import { renderCharts, renderMigrations, selectMigrations } from "./migrations.js";
 import { countTradingPairs, createModel, formatPartition, formatRoute } from "./model.js";
+import { refreshOverview } from "./overview.js";
 import { listProblems, renderProblems } from "./problems.js";
 import { formatProblemSummary, renderClusterState, renderSummary } from "./summary.js";
 import { renderNodes, renderPairs, renderPartitions, selectPairs } from "./topology.js";
@@ -55,7 +56,7 @@ const ACTIONS = {
 async function pollOverview() {
   const hadToken = api.hasToken();
   try {
-    const model = createModel(await api.fetchOverview(), state.model);
+    const model = createModel(await refreshOverview(), state.model);
     model.problems = listProblems(model);
     const chartPairId = chooseChartPair(model);
     const [pair, venue] = await Promise.all([api.fetchTraffic(chartPairId), api.fetchTraffic(null)]);

@@ -29,7 +29,7 @@ class TrafficSeriesTest {
     }
 
     private void closeSecond(int second, long latencyNanos, int refusedCount) {
-        series.ackCounts[LatencyBuckets.getBucketIndex(latencyNanos)]++;
+        series.addAcks(LatencyBuckets.getBucketIndex(latencyNanos), 1);
         series.refusedCount = refusedCount;
         series.closeSecond(second * 1000L, 1);
     }

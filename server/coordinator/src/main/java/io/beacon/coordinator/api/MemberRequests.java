@@ -1,0 +1,137 @@
+package io.beacon.coordinator.api;
+
+import static io.beacon.coordinator.api.RequestChecks.createConflict;
+import static io.beacon.coordinator.api.RequestChecks.requirePartition;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.Leader;
+import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
+import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
+import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import io.beacon.coordinator.admin.AdminMessages.MemberList;
+import io.beacon.coordinator.admin.AdminMessages.ZoneRequest;
+import io.beacon.coordinator.admin.ZoneStatus;
+import io.beacon.coordinator.catalog.Membership;
+import io.beacon.coordinator.status.ZoneSurvival;
+import io.beacon.coordinator.view.NodeView;
+import io.beacon.coordinator.view.PartitionView;
+import io.beacon.runtime.Address;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The leader's side of the requests of {@link AdminService} that add, remove, replace or drain members. */
+final class MemberRequests {
+    private static final Logger LOG = LoggerFactory.getLogger(MemberRequests.class);
+
+    private final CoordinatorContext context;
+    private final Leader leader;
+
+    MemberRequests(CoordinatorContext context, Leader leader) {
+        this.context = context;
+        this.leader = leader;
+    }
+
+    CompletableFuture<Member> addPartition(AddPartitionRequest request) {
+        Address address = new Address(Objects.requireNonNullElse(request.host(), ""), request.port());
+        return addMembers(new AddMembersRequest(Role.PARTITION, List.of(address), request.spare()))
+                .thenApply(added -> added.members().get(0));
+    }
+
+    CompletableFuture<MemberList> addMembers(AddMembersRequest request) {
+        return changeMembers(catalog -> Membership.addMembers(catalog, request));
+    }
+
+    CompletableFuture<MemberList> replaceMember(String name, Address address, @Nullable String zone) {
+        return changeMembers(catalog -> Membership.replaceMember(catalog, name, address, zone, this::isFullyReady));
+    }
+
+    CompletableFuture<Acknowledgement> removeMember(String name) {
+        return changeMembers(catalog -> Membership.removeMember(catalog, name, this::isRunning))
+                .thenApply(added -> new Acknowledgement(name + " is removed"));
+    }
+
+    CompletableFuture<Acknowledgement> setDraining(int partitionId, boolean draining) {
+        PartitionView partition = requirePartition(context.view, partitionId);
+        if (draining
+                && context.view.partitions.stream()
+                        .noneMatch(other -> other != partition
+                                && context.failures.isReady(other)
+                                && !leader.control.drainingPartitionIds.contains(other.getId()))) {
+            throw createConflict("no other partition is ready to receive the pairs: partitionId=" + partitionId);
+        }
+        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(AdminService.STORE);
+        leader.control.setDraining(partitionId, draining);
+        leader.control.record.writeDocument(AdminService.createAcknowledger(
+                result, partition.member.getName() + (draining ? " is draining" : " accepts pairs")));
+        return result;
+    }
+
+    /** Drains the zone's partitions, and makes its gateways ask their sessions to leave. */
+    CompletableFuture<ZoneStatus> setZoneDraining(ZoneRequest request, boolean draining) {
+        Catalog catalog = leader.catalogs.getLatest();
+        String zone = Membership.requireZone(catalog, request.zone());
+        Set<Integer> drainingIds = leader.control.drainingPartitionIds;
+        ZoneStatus status = ZoneSurvival.assessZone(context, drainingIds, zone);
+        if (draining && !status.survivable() && !status.draining() && !request.force()) {
+            throw createConflict("the other zones could not do the work of zone " + zone + ": "
+                    + String.join("; ", status.shortages()) + "; --force drains it anyway");
+        }
+        CompletableFuture<ZoneStatus> result = leader.requests.addRequest(AdminService.STORE);
+        LOG.info("changing a zone: zone={}, draining={}", zone, draining);
+        for (PartitionView partition : context.view.partitions) {
+            if (partition.zone.equals(zone)) {
+                leader.control.setDraining(partition.getId(), draining);
+            }
+        }
+        leader.control.record.writeDocument(() -> {
+            Catalog latest = leader.catalogs.getLatest();
+            leader.catalogs.storeCatalog(
+                    latest.withZones(latest.zones().withDraining(zone, draining)),
+                    () -> result.complete(ZoneSurvival.assessZone(context, drainingIds, zone)));
+        });
+        return result;
+    }
+
+    /** Completes with the members that are new, or have a new address, once the change is committed. */
+    private CompletableFuture<MemberList> changeMembers(UnaryOperator<Catalog> change) {
+        Catalog previous = leader.catalogs.getLatest();
+        Catalog changed = change.apply(previous);
+        List<Member> added = subtractMembers(changed, previous);
+        CompletableFuture<MemberList> result = leader.requests.addRequest(AdminService.STORE);
+        List<Member> removed = subtractMembers(previous, changed);
+        LOG.info("changing the members: added={}, removed={}", added, removed);
+        leader.catalogs.storeCatalog(changed, () -> result.complete(new MemberList(added)));
+        return result;
+    }
+
+    private static List<Member> subtractMembers(Catalog catalog, Catalog excluded) {
+        return catalog.members().stream()
+                .filter(Predicate.not(new HashSet<>(excluded.members())::contains))
+                .toList();
+    }
+
+    private boolean isRunning(Member member) {
+        NodeView node = context.view.findNode(member.role().getCode(), member.index());
+        return node != null && context.failures.isRunning(node);
+    }
+
+    /** Until a replacement has committed, the view still has the replaced process under its index. */
+    private boolean isFullyReady(Member member) {
+        NodeView node = context.view.findNode(member.role().getCode(), member.index());
+        return node != null
+                && node.member.equals(member)
+                && context.failures.isReady(node)
+                && node.degradedReason == null;
+    }
+}
