@@ -50,6 +50,7 @@
       <validValue name="QUERY_FUNDS">24</validValue>
       <validValue name="RECONCILE_FUNDS">25</validValue>
       <validValue name="FUNDS_RULES">26</validValue>
+      <validValue name="SESSION_TIMEOUT">27</validValue>
     </enum>
     <enum name="Side" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -290,6 +291,8 @@
     <!-- The block may also end before this one. It declares that cursors names the pair of every unresolved command. -->
     <field name="completeCursors" id="11" type="BooleanType"/>
     <field name="requestsGatewayInfo" id="20" type="BooleanType"/>
+    <!-- How long cancelOnDisconnect waits for the session's next login, or 0. -->
+    <field name="cancelGraceMillis" id="21" type="int32"/>
     <group name="cursors" id="5">
       <field name="pairId" id="6" type="int32"/>
       <field name="sequence" id="7" type="int64"/>

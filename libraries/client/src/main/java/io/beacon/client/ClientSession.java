@@ -42,6 +42,7 @@ public final class ClientSession {
     private final ClientContext context;
     private final String apiKey;
     private final boolean cancelOnDisconnect;
+    private final int cancelGraceMillis;
     private final SessionListener listener;
     private final FailoverLink link;
     private final GatewaySelector selector;
@@ -69,13 +70,19 @@ public final class ClientSession {
             String apiKey,
             boolean cancelOnDisconnect,
             SessionListener listener) {
+        this(context, gateways, apiKey, cancelOnDisconnect, 0, listener);
+    }
+
+    /** cancelGraceMillis is how long cancelOnDisconnect waits for the session to resume. */
+    public ClientSession(ClientContext context, List<Address> gateways, String apiKey, boolean cancelOnDisconnect, int cancelGraceMillis, SessionListener listener) {
+        this.cancelGraceMillis = cancelGraceMillis;
         this.context = context;
         this.apiKey = apiKey;
         this.cancelOnDisconnect = cancelOnDisconnect;
         this.listener = listener;
         this.link = new FailoverLink(context, gateways, context.settings.idleHeartbeatMillis(), new LinkEvents());
         departure = new GatewayDeparture(context, link, unresolved);
-        selector = new GatewaySelector(context, link, unresolved, !cancelOnDisconnect);
+        selector = new GatewaySelector(context, link, unresolved, canMoveWithOrders());
     }
 
     /** Makes the first login replay the session's acks and reports since timestampNanos. Call it before start. */
@@ -287,7 +294,7 @@ public final class ClientSession {
                 .instanceId(instanceId)
                 .attemptNumber(++attemptNumber)
                 .completeCursors(BooleanType.TRUE)
-                .requestsGatewayInfo(BooleanType.TRUE);
+                .requestsGatewayInfo(BooleanType.TRUE).cancelGraceMillis(cancelGraceMillis);
         LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
         cursors.forEach((pairId, sequence) -> group.next()
                 .pairId(pairId)
@@ -295,6 +302,10 @@ public final class ClientSession {
                 .timestampNanos(cursorTimestampsByPairId.getOrDefault(pairId.longValue(), Cursors.NO_TIMESTAMP)));
         login.apiKey(apiKey);
         link.sendMessage();
+    }
+
+    private boolean canMoveWithOrders() {
+        return !cancelOnDisconnect || cancelGraceMillis > 0;
     }
 
     private void onLoginAccepted(LoginAcceptedDecoder login) {
@@ -313,7 +324,7 @@ public final class ClientSession {
         link.recordProgress();
         selector.onLogin();
         if (hasGatewayInfo) {
-            link.startMonitoring(apiKey, !cancelOnDisconnect);
+            link.startMonitoring(apiKey, canMoveWithOrders());
         }
         listener.onLogin(login.sbeRewind());
     }
@@ -400,7 +411,7 @@ public final class ClientSession {
                 case PairListDecoder.TEMPLATE_ID ->
                     listener.onPairList(Messages.wrapMessage(new PairListDecoder(), buffer, offset));
                 case GatewayDrainingDecoder.TEMPLATE_ID -> {
-                    if (!cancelOnDisconnect) {
+                    if (canMoveWithOrders()) {
                         departure.scheduleMove();
                     }
                 }

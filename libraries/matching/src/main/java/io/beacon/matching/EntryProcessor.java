@@ -41,6 +41,7 @@ final class EntryProcessor {
             PairControls controls,
             SessionTable sessions,
             SessionPairSets pairSets,
+            SessionDeadlines deadlines,
             OrderBook book,
             AccountScans scans,
             FundsLedger funds,
@@ -57,7 +58,7 @@ final class EntryProcessor {
         precedingReports = new PrecedingReports(controls, sessions, book, scans, fundsHandler);
         quotes = new ReferenceQuotes(controls, book, scans);
         incomingOrder = new IncomingOrder(controls, book, scans, quotes, precedingReports, outcomes);
-        sessionProcessor = new SessionProcessor(controls, sessions, scans, outcomes);
+        sessionProcessor = new SessionProcessor(controls, sessions, deadlines, scans, outcomes);
         registry = new SessionRegistry(sessions, pairSets, outcomes);
         newOrderHandler = new NewOrderHandler(controls, sessions, book, outcomes, incomingOrder);
         cancelHandler = new CancelHandler(controls, sessions, book, outcomes);
@@ -242,6 +243,7 @@ final class EntryProcessor {
             case ENABLE_SESSION -> sessionProcessor.setSessionDisabled(entry, false);
             case ACCESS_REVISION -> controls.applyAccessRevision(entry);
             case CONTINUE_SCANS -> scans.continueQueuedScans();
+            case SESSION_TIMEOUT -> sessionProcessor.applyTimeout(entry);
             case SEAL -> {}
             default -> {
                 return OutcomeReason.INVALID_ENTRY_TYPE;
@@ -256,7 +258,7 @@ final class EntryProcessor {
             case 0, 1 -> EntryType.CANCEL_ACCOUNT;
             case 2 -> EntryType.TRADING_RULES;
             case 3 -> EntryType.ACCESS_REVISION;
-            default -> EntryType.FUNDS_RULES;
+            default -> EntryType.SESSION_TIMEOUT;
         };
     }
 

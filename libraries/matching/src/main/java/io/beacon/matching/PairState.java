@@ -1,5 +1,6 @@
 package io.beacon.matching;
 
+import org.jspecify.annotations.Nullable;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 import io.beacon.protocol.EntryMark;
@@ -29,6 +30,7 @@ public final class PairState implements AutoCloseable {
     private final OutcomeWriter outcomeWriter;
     private final AccountScans scans;
     private final FundsLedger funds;
+    private final SessionDeadlines deadlines;
     private final EntryProcessor processor;
 
     public PairState(int pairId, PageAllocator allocator) {
@@ -41,7 +43,8 @@ public final class PairState implements AutoCloseable {
         outcomeWriter = new OutcomeWriter(sessions);
         scans = new AccountScans(controls, book, sessions, outcomeWriter);
         funds = new FundsLedger(store, controls, book, hashSeed);
-        processor = new EntryProcessor(pairId, store, controls, sessions, pairSets, book, scans, funds, outcomeWriter);
+        deadlines = new SessionDeadlines(store, hashSeed);
+        processor = new EntryProcessor(pairId, store, controls, sessions, pairSets, deadlines, book, scans, funds, outcomeWriter);
     }
 
     /**
@@ -120,7 +123,7 @@ public final class PairState implements AutoCloseable {
     public long getStateHash() {
         long hash = Hashes.appendValue(getAppliedSequence(), getOutcomeSequence());
         hash = Hashes.appendValue(hash, controls.getStateHash());
-        hash = Hashes.appendValue(hash, sessions.getStateHash() + pairSets.getStateHash());
+        hash = Hashes.appendValue(hash, sessions.getStateHash() + pairSets.getStateHash() + deadlines.getStateHash());
         hash = Hashes.appendValue(hash, scans.getStateHash());
         return Hashes.appendValue(hash, book.getStateHash() + funds.getStateHash());
     }
@@ -189,6 +192,11 @@ public final class PairState implements AutoCloseable {
         return controls.getOwnerPartitionId();
     }
 
+    /** Returns the earliest deadline that needs a SESSION_TIMEOUT, or null. */
+    public @Nullable SessionDeadline findNextSessionDeadline() {
+        return deadlines.findEarliestRunning();
+    }
+
     /** Passes each gatewayId that has a session with cancel-on-disconnect, once. consumer must not apply entries. */
     public void forEachCancelOnDisconnectGateway(IntConsumer consumer) {
         sessions.forEachCancelOnDisconnectGateway(consumer);
@@ -240,7 +248,7 @@ public final class PairState implements AutoCloseable {
     SnapshotVersion getSnapshotVersion() {
         return getRulesVersion() >= 4
                         || controls.historyBounds.hasAmbiguousSequence()
-                        || pairSets.getEndIndex() > 0
+                        || pairSets.getEndIndex() > 0 || deadlines.getEndIndex() > 0
                         || funds.getStateHash() != 0
                 ? SnapshotVersion.VERSION_9
                 : SnapshotVersion.VERSION_8;
@@ -258,6 +266,7 @@ public final class PairState implements AutoCloseable {
             controls.historyBounds.writeFields(fields);
             funds.writeFields(fields);
             pairSets.writeFields(fields);
+ deadlines.writeFields(fields);
         }
     }
 
@@ -273,6 +282,7 @@ public final class PairState implements AutoCloseable {
             controls.historyBounds.readFields(fields);
             funds.readFields(fields);
             pairSets.readFields(fields);
+ deadlines.readFields(fields);
         }
     }
 

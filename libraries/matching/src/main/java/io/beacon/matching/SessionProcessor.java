@@ -1,5 +1,9 @@
 package io.beacon.matching;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
+import io.beacon.protocol.Records;
 import static io.beacon.protocol.RequestSequences.MAX_COUNTER;
 import static io.beacon.protocol.RequestSequences.createRequestSequence;
 import static io.beacon.protocol.RequestSequences.getCounter;
@@ -11,6 +15,7 @@ import io.beacon.protocol.codec.OutcomeReason;
 final class SessionProcessor {
     private final PairControls controls;
     private final SessionTable sessions;
+    private final SessionDeadlines deadlines;
     private final AccountScans scans;
     private final OutcomeWriter outcomes;
     /** The sessions that the last GATEWAY_LOST entry disconnects. */
@@ -18,7 +23,13 @@ final class SessionProcessor {
 
     private int disconnectedSessionCount;
 
-    SessionProcessor(PairControls controls, SessionTable sessions, AccountScans scans, OutcomeWriter outcomes) {
+    /** Whether the last SESSION_TIMEOUT entry has a deadline up to expiryNanos left. */
+    private boolean expiring;
+
+    private long expiryNanos;
+
+    SessionProcessor(PairControls controls, SessionTable sessions, SessionDeadlines deadlines, AccountScans scans, OutcomeWriter outcomes) {
+        this.deadlines = deadlines;
         this.controls = controls;
         this.sessions = sessions;
         this.scans = scans;
@@ -29,6 +40,7 @@ final class SessionProcessor {
         int index = findOrAddSession(entry);
         long session = sessions.getAddress(index);
         boolean hadCancelOnDisconnect = SessionTable.hasCancelOnDisconnect(session);
+        SessionDeadline previousPeriod = findGracePeriod(index);
         if (admitEntry(entry, index, session)) {
             long outcome = outcomes.appendControl(entry, OutcomeReason.NONE);
             OutcomeWriter.setPreviousSessionSequence(outcome, SessionTable.getChainEnd(session));
@@ -36,7 +48,9 @@ final class SessionProcessor {
                 outcomes.setFenceTimestamps(outcome, session);
                 OutcomeWriter.setAccountHasOrders(outcome, sessions.hasAccountOrders(session));
             }
-            if (hadCancelOnDisconnect) {
+            int graceMillis = getGraceMillis(entry);
+            boolean expired = stopDeadline(entry, index, graceMillis);
+            if (expired || (hadCancelOnDisconnect && (previousPeriod == null || graceMillis == 0))) {
                 scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);
             }
         }
@@ -47,7 +61,7 @@ final class SessionProcessor {
         if (admitEntry(entry, index, sessions.getAddress(index))) {
             outcomes.appendControl(entry, OutcomeReason.NONE);
             if (EntryRecord.hasCancelOnDisconnect(entry)) {
-                disconnectSession(index, OutcomeReason.DISCONNECTED);
+                endProtectedLogin(index, EntryRecord.getRelatedId(entry) == 0);
             }
         }
     }
@@ -55,7 +69,8 @@ final class SessionProcessor {
     void startRevocation(long entry) {
         int index = findOrAddSession(entry);
         sessions.setRevoked(sessions.getWritableAddress(index));
-        disconnectSession(index, OutcomeReason.KEY_REVOKED);
+        clearCancelOnDisconnect(index);
+        scans.cancelSessionOrders(index, OutcomeReason.KEY_REVOKED);
     }
 
     void setSessionDisabled(long entry, boolean disabled) {
@@ -68,18 +83,27 @@ final class SessionProcessor {
         disconnectedSessionCount = 0;
     }
 
-    /** Returns whether a GATEWAY_LOST entry has sessions left to visit. */
+    void applyTimeout(long entry) {
+        expiryNanos = EntryRecord.getPrice(entry);
+        expiring = hasExpiredDeadline();
+    }
+
+    /** Returns whether a GATEWAY_LOST or SESSION_TIMEOUT entry has sessions left to visit. */
     boolean isActive() {
-        return disconnectedSessionCount < lostSessionIndexes.length;
+        return expiring || disconnectedSessionCount < lostSessionIndexes.length;
     }
 
     /** Visits sessions until one has orders to scan or workBudget is used, and returns the unused budget. */
     int resume(int workBudget) {
         int remainingBudget = workBudget;
         for (; isActive() && !scans.isActive() && remainingBudget > 0; remainingBudget--) {
-            int index = lostSessionIndexes[disconnectedSessionCount++];
-            endLostLogin(sessions.getAddress(index));
-            disconnectSession(index, OutcomeReason.DISCONNECTED);
+            if (expiring) {
+                expireEarliestDeadline();
+            } else {
+                int index = lostSessionIndexes[disconnectedSessionCount++];
+                endLostLogin(sessions.getAddress(index));
+                endProtectedLogin(index, true);
+            }
         }
         return remainingBudget;
     }
@@ -127,10 +151,61 @@ final class SessionProcessor {
         }
     }
 
-    private void disconnectSession(int index, OutcomeReason reason) {
-        long session = sessions.getAddress(index);
-        sessions.prepareWrite(session);
+    /** Applies cancel-on-disconnect. Without newPeriod, the deadline that the login's fence has stopped runs again. */
+    private void endProtectedLogin(int index, boolean newPeriod) {
+        SessionDeadline deadline = findGracePeriod(index);
+        clearCancelOnDisconnect(index);
+        if (deadline == null) {
+            scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);
+        } else {
+            deadlines.storeDeadline((newPeriod ? deadline.withStartNanos(outcomes.getTimestampNanos()) : deadline).withRunning(true));
+        }
+    }
+
+    /** Returns null unless the session's current login has a grace period. */
+    private @Nullable SessionDeadline findGracePeriod(int index) {
+        SessionDeadline deadline = deadlines.findDeadline(index);
+        int generation = getGeneration(SessionTable.getRequestSequence(sessions.getAddress(index)));
+        return deadline != null && deadline.generation() == generation ? deadline : null;
+    }
+
+    private int getGraceMillis(long fence) {
+        long graceMillis = EntryRecord.getRelatedId(fence);
+        boolean valid = controls.getRulesVersion() >= 4
+                && EntryRecord.hasCancelOnDisconnect(fence)
+                && graceMillis > 0
+                && graceMillis <= Records.MAX_CANCEL_GRACE_MILLIS;
+        return valid ? (int) graceMillis : 0;
+    }
+
+    /** Stores the fence's grace period. Returns whether the fence ends a running one with the cancellation. */
+    private boolean stopDeadline(long fence, int index, int graceMillis) {
+        SessionDeadline stored = deadlines.findDeadline(index);
+        SessionDeadline running = stored != null && stored.running() ? stored : null;
+        long nowNanos = EntryRecord.getTimestampNanos(fence);
+        if (graceMillis > 0) {
+            long deadlineNanos = running != null ? running.deadlineNanos() : nowNanos + TimeUnit.MILLISECONDS.toNanos(graceMillis);
+            deadlines.storeDeadline(new SessionDeadline(index, getGeneration(EntryRecord.getRequestSequence(fence)), graceMillis, deadlineNanos, false));
+        } else if (running != null) {
+            deadlines.storeDeadline(running.withRunning(false));
+        }
+        return running != null && (graceMillis == 0 || running.deadlineNanos() <= nowNanos);
+    }
+
+    private void expireEarliestDeadline() {
+        SessionDeadline deadline = Objects.requireNonNull(deadlines.findEarliestRunning());
+        deadlines.storeDeadline(deadline.withRunning(false));
+        scans.cancelSessionOrders(deadline.sessionIndex(), OutcomeReason.DISCONNECTED);
+        expiring = hasExpiredDeadline();
+    }
+
+    private boolean hasExpiredDeadline() {
+        SessionDeadline deadline = deadlines.findEarliestRunning();
+        return deadline != null && deadline.deadlineNanos() <= expiryNanos;
+    }
+
+    private void clearCancelOnDisconnect(int index) {
+        long session = sessions.getWritableAddress(index);
         sessions.setConnection(session, SessionTable.getGatewayId(session), false);
-        scans.cancelSessionOrders(index, reason);
     }
 }

@@ -15,6 +15,8 @@ public final class Records {
     /** The log that assigns login generations. It is owned, moved and recovered like a trading pair. */
     public static final int SESSION_REGISTRY_PAIR_ID = 0;
 
+    public static final int MAX_CANCEL_GRACE_MILLIS = 60_000;
+
     /** The gatewayId of a subscription that selects every outcome, and of an outcome that no gateway receives. */
     public static final int NO_GATEWAY_ID = 0;
 

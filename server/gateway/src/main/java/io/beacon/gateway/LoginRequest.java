@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import java.util.List;
 import org.agrona.collections.IntHashSet;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param instanceId identifies the logins of one client, or is 0
  * @param attemptNumber orders the logins of instanceId, and is 0 without one
  * @param completeCursors whether the client declares that cursors names the pair of every unresolved command
+ * @param cancelGraceMillis how long cancelOnDisconnect waits for the next login
  */
 public record LoginRequest(
         String apiKey,
@@ -23,7 +25,7 @@ public record LoginRequest(
         long replaySinceNanos,
         int instanceId,
         int attemptNumber,
-        boolean completeCursors) {
+        boolean completeCursors, int cancelGraceMillis) {
     static final int MAX_UNRESOLVED_COUNT = 1 << 24;
 
     public LoginRequest(
@@ -44,7 +46,7 @@ public record LoginRequest(
                 replaySinceNanos,
                 0,
                 0,
-                false);
+                false, 0);
     }
 
     LoginRequest withReplaySinceNanos(long timestampNanos) {
@@ -58,7 +60,7 @@ public record LoginRequest(
                 timestampNanos,
                 instanceId,
                 attemptNumber,
-                completeCursors);
+                completeCursors, cancelGraceMillis);
     }
 
     /** Returns why the fields contradict each other, or null if they do not. */
@@ -80,6 +82,9 @@ public record LoginRequest(
         if (instanceId < 0 || attemptNumber < 0 || (instanceId == 0) != (attemptNumber == 0)) {
             return "instanceId=" + instanceId + " and attemptNumber=" + attemptNumber
                     + " must both be positive or both be 0";
+        }
+        if (cancelGraceMillis < 0 || cancelGraceMillis > (cancelOnDisconnect ? Records.MAX_CANCEL_GRACE_MILLIS : 0)) {
+            return "cancelGraceMillis=" + cancelGraceMillis + " needs cancelOnDisconnect, and must be from 0 to " + Records.MAX_CANCEL_GRACE_MILLIS;
         }
         IntHashSet pairIds = new IntHashSet();
         for (PairCursor cursor : cursors) {

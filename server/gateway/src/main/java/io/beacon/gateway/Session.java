@@ -1,5 +1,7 @@
 package io.beacon.gateway;
 
+import org.agrona.collections.IntHashSet;
+import io.beacon.cluster.Feature;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.AccessLists;
@@ -55,7 +57,7 @@ public final class Session {
     /** Not in pairsById, so that no command of the client can reach the registry. */
     private @Nullable SessionPair registryPair;
 
-    /** Null for a login below the feature level of {@link io.beacon.cluster.Feature#LOGIN_POSITIONS}. */
+    /** Null for a login below the feature level of {@link Feature#LOGIN_POSITIONS}. */
     private @Nullable UsedPairs usedPairs;
 
     private State state = State.AWAITING_LOGIN;
@@ -64,6 +66,11 @@ public final class Session {
     private int accountId;
     private int generation;
     private boolean cancelOnDisconnect;
+    private int cancelGraceMillis;
+
+    /** The pairs that have had this login's fence, which tells them its grace period. Null without a grace period. */
+    private @Nullable IntHashSet fencedPairIds;
+
     private boolean accountDisabled;
     private boolean transferKey;
     private long nextRequestSequence;
@@ -178,6 +185,10 @@ public final class Session {
                     identity == null ? "apiKey is not valid for this cluster" : "apiKey is read-only");
             return;
         }
+        if (request.cancelGraceMillis() > 0 && !manager.getRouter().isEnabled(Feature.MATCHING_RULES_4)) {
+            disconnect(DisconnectReason.UNAVAILABLE, "cancelGraceMillis needs `beacon upgrade finalize`");
+            return;
+        }
         if (!transport.tryAdmit(manager.getBudget().getOutputBudgetBytes())) {
             disconnect(DisconnectReason.UNAVAILABLE, "the gateway has its maximum number of connections");
             return;
@@ -187,6 +198,8 @@ public final class Session {
         accountId = identity.accountId();
         transferKey = identity.transfer();
         cancelOnDisconnect = request.cancelOnDisconnect();
+        cancelGraceMillis = request.cancelGraceMillis();
+        fencedPairIds = cancelGraceMillis > 0 ? new IntHashSet() : null;
         checkAccess();
         for (PairCursor cursor : request.cursors()) {
             // This catalog may be older than the client's last gateway's, so the pair may hold unresolved commands.
@@ -320,6 +333,8 @@ public final class Session {
         if (isClosed()) {
             return;
         }
+        // Logins that keep failing must not extend a grace period.
+        boolean continuesDeadline = state != State.ACTIVE && cancelGraceMillis > 0;
         state = State.CLOSED;
         resources.sessionTable().removeSession(this);
         monitor.close();
@@ -339,6 +354,7 @@ public final class Session {
             if (cancelOnDisconnect && sessionPair.forwarded) {
                 CommandFields fields =
                         manager.getControlFields().reset(EntryType.SESSION_END, endRequestSequence, pairId);
+                fields.relatedId = continuesDeadline ? 1 : 0;
                 sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
             }
         }
@@ -416,9 +432,18 @@ public final class Session {
     }
 
     /** A fence needs no record. Its SessionPair outlives it only with a chain, which every complete set of pairs includes. */
-    void submitFence(PairChannel channel, CommandFields fields) {
-        SessionPair sessionPair = addPair(channel, true);
-        channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
+    void submitFence(PairChannel channel) {
+        submitFence(addPair(channel, true));
+    }
+
+    private void submitFence(SessionPair sessionPair) {
+        int pairId = sessionPair.channel.getPairId();
+        if (fencedPairIds != null) {
+            fencedPairIds.add(pairId);
+        }
+        CommandFields fields = manager.getControlFields().reset(EntryType.SESSION_FENCE, RequestSequences.createRequestSequence(generation, 0), pairId);
+        fields.relatedId = cancelGraceMillis;
+        sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
     }
 
     /** Frees the state of a pair on which the session has no command and no order. */
@@ -539,7 +564,14 @@ public final class Session {
             return sessionPair;
         }
         PairChannel channel = manager.getRouter().findTradingChannel(pairId);
-        return channel == null ? null : addPair(channel, usedPairs == null || usedPairs.containsPair(pairId));
+        if (channel == null) {
+            return null;
+        }
+        sessionPair = addPair(channel, usedPairs == null || usedPairs.containsPair(pairId));
+        if (fencedPairIds != null && !fencedPairIds.contains(pairId)) {
+            submitFence(sessionPair);
+        }
+        return sessionPair;
     }
 
     private SessionPair addPair(PairChannel channel, boolean recorded) {

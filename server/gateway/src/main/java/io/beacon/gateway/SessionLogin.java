@@ -185,12 +185,9 @@ final class SessionLogin {
         if (!manager.getLoginScheduler().tryReserveFences(this, channels)) {
             return;
         }
-        long requestSequence = RequestSequences.createRequestSequence(session.getGeneration(), 0);
         for (PairChannel channel : channels) {
             pendingFencePairIds.add(channel.getPairId());
-            session.submitFence(
-                    channel,
-                    manager.getControlFields().reset(EntryType.SESSION_FENCE, requestSequence, channel.getPairId()));
+            session.submitFence(channel);
         }
         if (channels.isEmpty()) {
             startReplay();

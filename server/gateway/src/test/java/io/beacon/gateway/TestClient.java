@@ -42,6 +42,7 @@ final class TestClient implements ConnectionHandler {
     String apiKey;
     boolean cancelOnDisconnect;
     boolean completeCursors;
+    int cancelGraceMillis;
     int generation;
     long nextRequestSequence;
     long firstUnresolvedRequestSequence;
@@ -91,7 +92,7 @@ final class TestClient implements ConnectionHandler {
                 .firstUnresolvedRequestSequence(firstUnresolvedRequestSequence)
                 .unresolvedCount(getUnresolvedCount())
                 .instanceId(0)
-                .attemptNumber(0)
+                .attemptNumber(0).cancelGraceMillis(cancelGraceMillis)
                 .completeCursors(completeCursors ? BooleanType.TRUE : BooleanType.FALSE);
         LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
         cursors.forEach((pairId, sequence) -> group.next().pairId(pairId).sequence(sequence));

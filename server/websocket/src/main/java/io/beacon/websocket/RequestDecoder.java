@@ -1,5 +1,6 @@
 package io.beacon.websocket;
 
+import io.beacon.protocol.Records;
 import static io.beacon.websocketprotocol.Field.API_KEY;
 import static io.beacon.websocketprotocol.Field.CANCEL_ON_DISCONNECT;
 import static io.beacon.websocketprotocol.Field.CLIENT_ORDER_ID;
@@ -75,6 +76,7 @@ final class RequestDecoder {
             Field.INSTANCE_ID,
             Field.ATTEMPT_NUMBER,
             Field.COMPLETE_CURSORS,
+            Field.CANCEL_GRACE_MILLIS,
             Field.PAIR_COUNT);
 
     private final JsonInput input;
@@ -113,7 +115,8 @@ final class RequestDecoder {
                 input.getOptionalIdentifier(Field.REPLAY_SINCE_NANOS),
                 (int) input.getOptionalInteger(Field.INSTANCE_ID, Integer.MAX_VALUE),
                 (int) input.getOptionalInteger(Field.ATTEMPT_NUMBER, Integer.MAX_VALUE),
-                input.getOptionalBoolean(Field.COMPLETE_CURSORS));
+                input.getOptionalBoolean(Field.COMPLETE_CURSORS),
+ (int) input.getOptionalInteger(Field.CANCEL_GRACE_MILLIS, Records.MAX_CANCEL_GRACE_MILLIS));
     }
 
     /** The result is valid until the next call. accountId is the session's. */

@@ -1,5 +1,6 @@
 package io.beacon.reference;
 
+import java.util.Comparator;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
@@ -62,6 +63,7 @@ public final class ReferenceMatcher {
             case SESSION_USE -> registry.applyUse(getOrCreateSession());
             case SESSION_FENCE -> applySessionFence();
             case SESSION_END -> applySessionEnd();
+            case SESSION_TIMEOUT -> applySessionTimeout();
             case GATEWAY_LOST -> applyGatewayLost();
             case GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS, RECONCILE_FUNDS -> applyFundsCommand(entrySequence);
             case FUNDS_RULES -> applyFundsRules(new FundsRulesEntryDecoder().wrap(buffer, offset));
@@ -148,6 +150,7 @@ public final class ReferenceMatcher {
     private void applySessionFence() {
         Session session = getOrCreateSession();
         boolean previousCancelOnDisconnect = session.cancelOnDisconnect;
+        boolean previousHasGracePeriod = session.hasGracePeriod();
         if (admitRequest(session)) {
             TimestampHistory reported =
                     rulesVersion < 3 ? TimestampHistory.EMPTY : timestamps.addTimestamp(entry.timestampNanos());
@@ -160,7 +163,17 @@ public final class ReferenceMatcher {
                     .remainingQuantity(reported.largestDecreaseNanos())
                     .filledQuantity(reported.highestBeforeDecreaseNanos());
             publisher.publishOutsideChain();
-            if (previousCancelOnDisconnect) {
+            boolean hasGracePeriod = rulesVersion >= 4 && session.cancelOnDisconnect && entry.relatedId() >= 1 && entry.relatedId() <= 60_000;
+            boolean wasRunning = session.deadlineRunning;
+            boolean cancelsOrders = (previousCancelOnDisconnect && !(previousHasGracePeriod && hasGracePeriod))
+                    || (wasRunning && !(hasGracePeriod && entry.timestampNanos() < session.deadlineNanos));
+            session.deadlineRunning = false;
+            if (hasGracePeriod) {
+                session.graceGeneration = session.getGeneration();
+                session.graceNanos = entry.relatedId() * 1_000_000;
+                session.deadlineNanos = wasRunning ? session.deadlineNanos : entry.timestampNanos() + session.graceNanos;
+            }
+            if (cancelsOrders) {
                 cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
             }
         }
@@ -186,6 +199,18 @@ public final class ReferenceMatcher {
                 publisher.publishLoginEnded(session, session.gatewayId);
             }
             disconnectSession(session);
+        }
+    }
+
+    private void applySessionTimeout() {
+        publisher.publishControl(rulesVersion < 4 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
+        List<Session> expiredSessions = sessions.stream()
+                .filter(session -> rulesVersion >= 4 && session.deadlineRunning && session.deadlineNanos <= entry.price())
+                .sorted(Comparator.comparingLong(session -> session.deadlineNanos))
+                .toList();
+        for (Session session : expiredSessions) {
+            session.deadlineRunning = false;
+            cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
         }
     }
 
@@ -223,7 +248,14 @@ public final class ReferenceMatcher {
     private void disconnectSession(Session session) {
         if (session.cancelOnDisconnect) {
             session.cancelOnDisconnect = false;
-            cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
+            if (!session.hasGracePeriod()) {
+                cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
+                return;
+            }
+            session.deadlineRunning = true;
+            if (entry.entryType() == EntryType.GATEWAY_LOST || entry.relatedId() == 0) {
+                session.deadlineNanos = entry.timestampNanos() + session.graceNanos;
+            }
         }
     }
 

@@ -22,6 +22,12 @@ final class Session {
 
     boolean lastLoginHasRelatedId;
     long loginSequence;
+    /** The generation of the last fence with a grace period, or null. */
+    @Nullable Integer graceGeneration;
+
+    long graceNanos;
+    long deadlineNanos;
+    boolean deadlineRunning;
     int historyId;
     int restoreCount;
     /** The blocks of the bitmap of used pairs, most recently created first. */
@@ -38,5 +44,9 @@ final class Session {
 
     int getGeneration() {
         return RequestSequences.getGeneration(highestRequestSequence);
+    }
+
+    boolean hasGracePeriod() {
+        return graceGeneration != null && graceGeneration == getGeneration();
     }
 }

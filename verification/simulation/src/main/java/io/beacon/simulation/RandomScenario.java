@@ -55,6 +55,7 @@ final class RandomScenario {
         if (choices.drawPercent(90)) {
             simulation.waitUntilReady();
         }
+        workload.cancelGraceMillis = 700;
         workload.startTraders(choices.drawInt(2, 5), 35);
         workload.getPairIds().stream().filter(pairId -> choices.drawPercent(70)).forEach(workload::startSubscriber);
         workload.startSending(choices.pickInt(30, 100, 100, 300));

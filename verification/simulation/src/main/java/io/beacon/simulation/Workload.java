@@ -47,6 +47,10 @@ final class Workload {
     private final List<Trader> reservedTraders = new ArrayList<>();
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final Set<Integer> cancelOnDisconnectAccountIds = new TreeSet<>();
+
+    /** The grace period of every second client with cancel-on-disconnect. */
+    int cancelGraceMillis;
+
     private final Map<Integer, Long> sentCommandCountsByPairId = new HashMap<>();
     private int clientCount;
     private boolean sending;
@@ -85,12 +89,13 @@ final class Workload {
         List<Address> gateways = new ArrayList<>();
         gatewayMembers.forEach(member -> gateways.add(member.getClientAddress()));
         Collections.rotate(gateways, choices.drawInt(0, gateways.size() - 1));
+        boolean cancelOnDisconnect = cancelOnDisconnectAccountIds.contains(identity.accountId());
         Trader started = new Trader(
                 cluster,
                 writer,
                 ++clientCount,
                 identity,
-                cancelOnDisconnectAccountIds.contains(identity.accountId()),
+cancelOnDisconnect, cancelOnDisconnect && clientCount % 2 == 0 ? cancelGraceMillis : 0,
                 gateways);
         LOG.info("started {}: sessionId={}", started.getName(), identity.sessionId());
         for (Trader other : traders) {

@@ -35,6 +35,7 @@ public final class Ingress {
     private final Publisher publisher;
     private final CursorVerifier cursors;
     private final GatewayLossDetector gatewayLossDetector;
+    private final SessionTimeouts sessionTimeouts;
     /** Null on the session registry. */
     private final @Nullable AccessReconciler access;
 
@@ -62,6 +63,7 @@ public final class Ingress {
         this.sequencer = sequencer;
         this.publisher = publisher;
         cursors = new CursorVerifier(context.getJournal(replica.getDefinition()), context.getLosses(), replica);
+        sessionTimeouts = new SessionTimeouts(context.getEnvironment(), replica, sequencer);
         gatewayLossDetector =
                 new GatewayLossDetector(context, replica, routes, publisher, sequencer, disconnectedMillis);
         access = replica.getDefinition().isTradingPair()
@@ -188,7 +190,7 @@ public final class Ingress {
     }
 
     public boolean needsTick() {
-        return gatewayLossDetector.hasAbsentGateways();
+        return gatewayLossDetector.hasAbsentGateways() || sessionTimeouts.needsTick();
     }
 
     /**
@@ -215,6 +217,7 @@ public final class Ingress {
         gatewayLossDetector.updateContacts();
         if (serving) {
             gatewayLossDetector.checkGateways();
+            sessionTimeouts.checkDeadlines();
         }
     }
 

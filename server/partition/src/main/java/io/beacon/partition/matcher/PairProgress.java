@@ -1,5 +1,7 @@
 package io.beacon.partition.matcher;
 
+import io.beacon.matching.SessionDeadline;
+import org.jspecify.annotations.Nullable;
 import io.beacon.matching.PairState;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.TradingStatus;
@@ -25,6 +27,8 @@ final class PairProgress {
     long sizeBytes;
     boolean hasQueuedScans;
 
+    @Nullable SessionDeadline nextSessionDeadline;
+
     private final IntConsumer gatewayCollector = cancelOnDisconnectGatewayIds::addInt;
 
     void copyFromState(PairState state) {
@@ -42,6 +46,7 @@ final class PairProgress {
         unusedLevelBytes = state.getUnusedLevelBytes();
         reusableRecordCount = state.getReusableRecordCount();
         hasQueuedScans = state.hasQueuedScans();
+        nextSessionDeadline = state.findNextSessionDeadline();
         sizeBytes = state.getSizeBytes();
         cancelOnDisconnectGatewayIds.clear();
         state.forEachCancelOnDisconnectGateway(gatewayCollector);

@@ -1,5 +1,6 @@
 package io.beacon.partition.matcher;
 
+import io.beacon.matching.SessionDeadline;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.matching.PairState;
 import io.beacon.matching.Snapshot;
@@ -411,5 +412,9 @@ public final class PairReplica {
             failure = cause;
             onChange.run();
         }
+    }
+
+    public @Nullable SessionDeadline findNextSessionDeadline() {
+        return progress.nextSessionDeadline;
     }
 }

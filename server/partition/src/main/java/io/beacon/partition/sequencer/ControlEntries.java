@@ -82,6 +82,11 @@ public final class ControlEntries {
         return buffer;
     }
 
+    public DirectBuffer encodeSessionTimeout(long expiryNanos) {
+        new EntryEncoder().wrap(clearBuffer(), 0).entryType(EntryType.SESSION_TIMEOUT).price(expiryNanos);
+        return buffer;
+    }
+
     public DirectBuffer encodeAccessChange(EntryType entryType, int sessionId, int accountId) {
         new EntryEncoder()
                 .wrap(clearBuffer(), 0)

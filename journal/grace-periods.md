@@ -1,0 +1,31 @@
+# A grace period before cancel-on-disconnect
+
+## Problem
+
+Each new login cancels the orders of a predecessor with cancel-on-disconnect. A maker therefore cannot leave a gateway that is about to restart, and a rolling upgrade empties its quotes.
+The options below were compared by argument.
+
+## Who keeps the deadline
+
+| Option | Result |
+|---|---|
+| The gateway delays `SESSION_END` | The gateway is what restarts. |
+| The owner delays it in memory | A takeover forgets the delay, and the next fence must still know whether to cancel. |
+| **The pair's state, with a `SESSION_TIMEOUT` entry from the owner** | Chosen. The log orders the expiry against the next login, and every replay agrees. |
+
+The entry names a time, not a session. One entry serves all sessions of a lost gateway, and a late one cannot end a newer period. The owner takes the higher of its wall clock and the
+deadline's start plus its monotonic time since it first saw it. A successor with a slower clock therefore delays the cancellation by at most one period.
+
+## How a pair learns the period
+
+The period could replace the flag byte of every command. That byte is in the matcher's fast path, in the entry codec and in each ack, and older rules read other values as false.
+Only the fence carries it instead. Such a login also fences each pair before its first command there, without waiting, which costs one entry per login and pair.
+
+## Logins that fail
+
+A resume fences its healthy pairs and then waits for one without an owner. If each attempt renewed the period, the orders would stay while their maker could not cancel them. A fence therefore
+only stops the deadline, and the end of a login that was never accepted starts the same one again.
+
+## A timeout that the client renews
+
+`cancel_all_after` is not built. It needs one command that stores a running deadline in `SessionDeadlines`. The expiry entry, the owner's timer and the snapshot table then apply unchanged.

@@ -1,0 +1,124 @@
+package io.beacon.matching;
+
+import static io.beacon.matching.NativeMemory.getInt;
+import static io.beacon.matching.NativeMemory.getLong;
+import static io.beacon.matching.NativeMemory.putInt;
+import static io.beacon.matching.NativeMemory.putLong;
+
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One record for each session that has asked for a grace period on the pair. */
+final class SessionDeadlines extends RecordPool {
+    private static final int SESSION_INDEX = 0;
+    private static final int PADDING = 4;
+    private static final int GENERATION = 8;
+    private static final int PERIOD_MILLIS = 12;
+    private static final int DEADLINE_NANOS = 16;
+    private static final int RUNNING = 24;
+
+    private final HashIndex recordsBySessionIndex;
+
+    /** Derived from the records. */
+    private final TreeSet<SessionDeadline> runningDeadlines = new TreeSet<>(
+            Comparator.comparingLong(SessionDeadline::deadlineNanos).thenComparingInt(SessionDeadline::sessionIndex));
+
+    private long stateHash;
+
+    SessionDeadlines(PageStore store, long hashSeed) {
+        super(store, PageAllocator.LINE_LENGTH, PADDING);
+        recordsBySessionIndex = new HashIndex(store, this, SESSION_INDEX, HashIndex.NO_LONG_KEY, hashSeed);
+    }
+
+    @Override
+    int getMaxRecordsPerEntry() {
+        return 1;
+    }
+
+    /** Returns 0 while there is no record. */
+    long getStateHash() {
+        return stateHash;
+    }
+
+    @Nullable
+    SessionDeadline findDeadline(int sessionIndex) {
+        int index = findRecord(sessionIndex);
+        return index == NO_RECORD ? null : readRecord(index);
+    }
+
+    @Nullable
+    SessionDeadline findEarliestRunning() {
+        return runningDeadlines.isEmpty() ? null : runningDeadlines.first();
+    }
+
+    /** Replaces the session's previous deadline. */
+    void storeDeadline(SessionDeadline deadline) {
+        int index = findRecord(deadline.sessionIndex());
+        if (index == NO_RECORD) {
+            index = allocateRecord();
+            putInt(getWritableAddress(index) + SESSION_INDEX, deadline.sessionIndex());
+            recordsBySessionIndex.addRecord(recordsBySessionIndex.locateKey(deadline.sessionIndex(), 0), index);
+        } else {
+            SessionDeadline previous = readRecord(index);
+            runningDeadlines.remove(previous);
+            stateHash -= computeHash(getAddress(index));
+        }
+        long record = getWritableAddress(index);
+        putInt(record + GENERATION, deadline.generation());
+        putInt(record + PERIOD_MILLIS, deadline.periodMillis());
+        putLong(record + DEADLINE_NANOS, deadline.deadlineNanos());
+        putInt(record + RUNNING, deadline.running() ? 1 : 0);
+        stateHash += computeHash(record);
+        if (deadline.running()) {
+            runningDeadlines.add(deadline);
+        }
+    }
+
+    @Override
+    void writeFields(ByteBuffer fields) {
+        fields.putLong(stateHash);
+        super.writeFields(fields);
+        recordsBySessionIndex.writeFields(fields);
+    }
+
+    @Override
+    void readFields(ByteBuffer fields) {
+        stateHash = fields.getLong();
+        super.readFields(fields);
+        recordsBySessionIndex.readFields(fields);
+    }
+
+    @Override
+    void onPageLoaded(int pageNumber) {
+        for (int line = 1; line < PageAllocator.LINES_PER_PAGE; line++) {
+            SessionDeadline deadline = readRecord(pageNumber * PageAllocator.LINES_PER_PAGE + line);
+            if (deadline.running()) {
+                runningDeadlines.add(deadline);
+            }
+        }
+    }
+
+    private int findRecord(int sessionIndex) {
+        return recordsBySessionIndex.findRecord(recordsBySessionIndex.locateKey(sessionIndex, 0), sessionIndex, 0);
+    }
+
+    private SessionDeadline readRecord(int index) {
+        long record = getAddress(index);
+        return new SessionDeadline(
+                getInt(record + SESSION_INDEX),
+                getInt(record + GENERATION),
+                getInt(record + PERIOD_MILLIS),
+                getLong(record + DEADLINE_NANOS),
+                getInt(record + RUNNING) != 0);
+    }
+
+    private static long computeHash(long record) {
+        long hash = 0;
+        for (int offset = 0; offset <= RUNNING; offset += Long.BYTES) {
+            hash = Hashes.appendValue(hash, getLong(record + offset));
+        }
+        return hash;
+    }
+}
