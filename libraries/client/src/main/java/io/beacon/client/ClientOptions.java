@@ -23,7 +23,7 @@ public record ClientOptions(
         int maxQueuedCount,
         ClientSettings settings,
         @Nullable ClientTls tls,
- Duration cancelGracePeriod) {
+        Duration cancelGracePeriod) {
     public ClientOptions {
         if (connectTimeout.toMillis() < 1 || sendTimeout.toMillis() < 1 || maxQueuedCount < 1) {
             throw new IllegalArgumentException("options must be positive: connectTimeout=" + connectTimeout
@@ -31,12 +31,19 @@ public record ClientOptions(
         }
         Duration maxGracePeriod = Duration.ofMillis(cancelOnDisconnect ? Records.MAX_CANCEL_GRACE_MILLIS : 0);
         if (cancelGracePeriod.isNegative() || cancelGracePeriod.compareTo(maxGracePeriod) > 0) {
-            throw new IllegalArgumentException("cancelGracePeriod=" + cancelGracePeriod + " is not from 0 to " + maxGracePeriod);
+            throw new IllegalArgumentException(
+                    "cancelGracePeriod=" + cancelGracePeriod + " is not from 0 to " + maxGracePeriod);
         }
     }
 
     /** Creates options without a grace period. */
-    public ClientOptions(boolean cancelOnDisconnect, Duration connectTimeout, Duration sendTimeout, int maxQueuedCount, ClientSettings settings, @Nullable ClientTls tls) {
+    public ClientOptions(
+            boolean cancelOnDisconnect,
+            Duration connectTimeout,
+            Duration sendTimeout,
+            int maxQueuedCount,
+            ClientSettings settings,
+            @Nullable ClientTls tls) {
         this(cancelOnDisconnect, connectTimeout, sendTimeout, maxQueuedCount, settings, tls, Duration.ZERO);
     }
 
@@ -51,7 +58,14 @@ public record ClientOptions(
     }
 
     public ClientOptions withCancelOnDisconnect(boolean enabled) {
-        return new ClientOptions(enabled, connectTimeout, sendTimeout, maxQueuedCount, settings, tls, enabled ? cancelGracePeriod : Duration.ZERO);
+        return new ClientOptions(
+                enabled,
+                connectTimeout,
+                sendTimeout,
+                maxQueuedCount,
+                settings,
+                tls,
+                enabled ? cancelGracePeriod : Duration.ZERO);
     }
 
     /** Enables cancel-on-disconnect, but keeps the orders if the session resumes within gracePeriod. */
@@ -60,7 +74,8 @@ public record ClientOptions(
     }
 
     public ClientOptions withConnectTimeout(Duration timeout) {
-        return new ClientOptions(cancelOnDisconnect, timeout, sendTimeout, maxQueuedCount, settings, tls, cancelGracePeriod);
+        return new ClientOptions(
+                cancelOnDisconnect, timeout, sendTimeout, maxQueuedCount, settings, tls, cancelGracePeriod);
     }
 
     /** Uses TLS to every gateway, for example with {@link ClientTls#trustAuthorities}. */
@@ -71,15 +86,18 @@ public record ClientOptions(
                 sendTimeout,
                 maxQueuedCount,
                 settings,
-                Objects.requireNonNull(newTls, "newTls"), cancelGracePeriod);
+                Objects.requireNonNull(newTls, "newTls"),
+                cancelGracePeriod);
     }
 
     /** Sends the API key and all orders unencrypted, and does not authenticate the gateway. */
     public ClientOptions withPlaintextOnTrustedNetwork() {
-        return new ClientOptions(cancelOnDisconnect, connectTimeout, sendTimeout, maxQueuedCount, settings, null, cancelGracePeriod);
+        return new ClientOptions(
+                cancelOnDisconnect, connectTimeout, sendTimeout, maxQueuedCount, settings, null, cancelGracePeriod);
     }
 
     public ClientOptions withSendTimeout(Duration timeout) {
-        return new ClientOptions(cancelOnDisconnect, connectTimeout, timeout, maxQueuedCount, settings, tls, cancelGracePeriod);
+        return new ClientOptions(
+                cancelOnDisconnect, connectTimeout, timeout, maxQueuedCount, settings, tls, cancelGracePeriod);
     }
 }

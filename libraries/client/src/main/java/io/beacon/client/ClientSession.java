@@ -74,7 +74,13 @@ public final class ClientSession {
     }
 
     /** cancelGraceMillis is how long cancelOnDisconnect waits for the session to resume. */
-    public ClientSession(ClientContext context, List<Address> gateways, String apiKey, boolean cancelOnDisconnect, int cancelGraceMillis, SessionListener listener) {
+    public ClientSession(
+            ClientContext context,
+            List<Address> gateways,
+            String apiKey,
+            boolean cancelOnDisconnect,
+            int cancelGraceMillis,
+            SessionListener listener) {
         this.cancelGraceMillis = cancelGraceMillis;
         this.context = context;
         this.apiKey = apiKey;
@@ -294,7 +300,8 @@ public final class ClientSession {
                 .instanceId(instanceId)
                 .attemptNumber(++attemptNumber)
                 .completeCursors(BooleanType.TRUE)
-                .requestsGatewayInfo(BooleanType.TRUE).cancelGraceMillis(cancelGraceMillis);
+                .requestsGatewayInfo(BooleanType.TRUE)
+                .cancelGraceMillis(cancelGraceMillis);
         LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
         cursors.forEach((pairId, sequence) -> group.next()
                 .pairId(pairId)

@@ -53,7 +53,13 @@ final class SessionDriver implements SessionListener {
         this.queue = queue;
         this.listener = listener;
         context = new ClientContext(environment, options.settings());
-        session = new ClientSession(context, gateways, apiKey, options.cancelOnDisconnect(), (int) options.cancelGracePeriod().toMillis(), this);
+        session = new ClientSession(
+                context,
+                gateways,
+                apiKey,
+                options.cancelOnDisconnect(),
+                (int) options.cancelGracePeriod().toMillis(),
+                this);
     }
 
     /** Returns a suffix for an error message, which is empty unless a TLS handshake failed. Callable from any thread. */

@@ -1,6 +1,5 @@
 package io.beacon.matching;
 
-import org.jspecify.annotations.Nullable;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
 import io.beacon.protocol.EntryMark;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one pair, which is a function of the journal entries applied to it under docs/matching-rules.md. It does
@@ -44,7 +44,8 @@ public final class PairState implements AutoCloseable {
         scans = new AccountScans(controls, book, sessions, outcomeWriter);
         funds = new FundsLedger(store, controls, book, hashSeed);
         deadlines = new SessionDeadlines(store, hashSeed);
-        processor = new EntryProcessor(pairId, store, controls, sessions, pairSets, deadlines, book, scans, funds, outcomeWriter);
+        processor = new EntryProcessor(
+                pairId, store, controls, sessions, pairSets, deadlines, book, scans, funds, outcomeWriter);
     }
 
     /**
@@ -248,7 +249,8 @@ public final class PairState implements AutoCloseable {
     SnapshotVersion getSnapshotVersion() {
         return getRulesVersion() >= 4
                         || controls.historyBounds.hasAmbiguousSequence()
-                        || pairSets.getEndIndex() > 0 || deadlines.getEndIndex() > 0
+                        || pairSets.getEndIndex() > 0
+                        || deadlines.getEndIndex() > 0
                         || funds.getStateHash() != 0
                 ? SnapshotVersion.VERSION_9
                 : SnapshotVersion.VERSION_8;
@@ -266,7 +268,7 @@ public final class PairState implements AutoCloseable {
             controls.historyBounds.writeFields(fields);
             funds.writeFields(fields);
             pairSets.writeFields(fields);
- deadlines.writeFields(fields);
+            deadlines.writeFields(fields);
         }
     }
 
@@ -282,7 +284,7 @@ public final class PairState implements AutoCloseable {
             controls.historyBounds.readFields(fields);
             funds.readFields(fields);
             pairSets.readFields(fields);
- deadlines.readFields(fields);
+            deadlines.readFields(fields);
         }
     }
 

@@ -16,7 +16,12 @@ public record SessionDeadline(int sessionIndex, int generation, int periodMillis
     }
 
     SessionDeadline withStartNanos(long startNanos) {
-        return new SessionDeadline(sessionIndex, generation, periodMillis, startNanos + TimeUnit.MILLISECONDS.toNanos(periodMillis), running);
+        return new SessionDeadline(
+                sessionIndex,
+                generation,
+                periodMillis,
+                startNanos + TimeUnit.MILLISECONDS.toNanos(periodMillis),
+                running);
     }
 
     SessionDeadline withRunning(boolean newRunning) {

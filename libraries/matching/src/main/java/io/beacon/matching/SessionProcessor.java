@@ -1,15 +1,15 @@
 package io.beacon.matching;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
-import io.beacon.protocol.Records;
 import static io.beacon.protocol.RequestSequences.MAX_COUNTER;
 import static io.beacon.protocol.RequestSequences.createRequestSequence;
 import static io.beacon.protocol.RequestSequences.getCounter;
 import static io.beacon.protocol.RequestSequences.getGeneration;
 
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeReason;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the section "Sessions" of docs/matching-rules.md. */
 final class SessionProcessor {
@@ -28,7 +28,12 @@ final class SessionProcessor {
 
     private long expiryNanos;
 
-    SessionProcessor(PairControls controls, SessionTable sessions, SessionDeadlines deadlines, AccountScans scans, OutcomeWriter outcomes) {
+    SessionProcessor(
+            PairControls controls,
+            SessionTable sessions,
+            SessionDeadlines deadlines,
+            AccountScans scans,
+            OutcomeWriter outcomes) {
         this.deadlines = deadlines;
         this.controls = controls;
         this.sessions = sessions;
@@ -158,7 +163,8 @@ final class SessionProcessor {
         if (deadline == null) {
             scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);
         } else {
-            deadlines.storeDeadline((newPeriod ? deadline.withStartNanos(outcomes.getTimestampNanos()) : deadline).withRunning(true));
+            deadlines.storeDeadline(
+                    (newPeriod ? deadline.withStartNanos(outcomes.getTimestampNanos()) : deadline).withRunning(true));
         }
     }
 
@@ -184,8 +190,10 @@ final class SessionProcessor {
         SessionDeadline running = stored != null && stored.running() ? stored : null;
         long nowNanos = EntryRecord.getTimestampNanos(fence);
         if (graceMillis > 0) {
-            long deadlineNanos = running != null ? running.deadlineNanos() : nowNanos + TimeUnit.MILLISECONDS.toNanos(graceMillis);
-            deadlines.storeDeadline(new SessionDeadline(index, getGeneration(EntryRecord.getRequestSequence(fence)), graceMillis, deadlineNanos, false));
+            long deadlineNanos =
+                    running != null ? running.deadlineNanos() : nowNanos + TimeUnit.MILLISECONDS.toNanos(graceMillis);
+            deadlines.storeDeadline(new SessionDeadline(
+                    index, getGeneration(EntryRecord.getRequestSequence(fence)), graceMillis, deadlineNanos, false));
         } else if (running != null) {
             deadlines.storeDeadline(running.withRunning(false));
         }

@@ -236,7 +236,9 @@ final class EntryGenerator {
             case 1 -> entry.entryType(EntryType.LIST_ORDERS).clientOrderId(0);
             case 2 -> entry.entryType(EntryType.SESSION_FENCE).requestSequence(startLogin(session));
             case 3 -> entry.entryType(EntryType.SESSION_END);
-            case 4 -> entry.entryType(requestSequences[session] % 3 == 0 ? EntryType.SESSION_TIMEOUT : EntryType.GATEWAY_LOST);
+            case 4 ->
+                entry.entryType(
+                        requestSequences[session] % 3 == 0 ? EntryType.SESSION_TIMEOUT : EntryType.GATEWAY_LOST);
             case 5 -> entry.entryType(EntryType.CANCEL_ACCOUNT).accountId(random.nextInt(profile.accountCount() + 1));
             case 6 -> {
                 startLogin(session);

@@ -212,7 +212,9 @@ final class BinaryDecoder {
                 hasInstanceId ? login.instanceId() : 0,
                 hasInstanceId ? login.attemptNumber() : 0,
                 header.blockLength() > LoginDecoder.completeCursorsEncodingOffset() && login.completeCursorsRaw() == 1,
- header.blockLength() >= LoginDecoder.cancelGraceMillisEncodingOffset() + Integer.BYTES ? login.cancelGraceMillis() : 0);
+                header.blockLength() >= LoginDecoder.cancelGraceMillisEncodingOffset() + Integer.BYTES
+                        ? login.cancelGraceMillis()
+                        : 0);
         listener.onLogin(request, hasTimestamps);
         if (header.blockLength() > LoginDecoder.requestsGatewayInfoEncodingOffset()
                 && login.requestsGatewayInfoRaw() == 1) {

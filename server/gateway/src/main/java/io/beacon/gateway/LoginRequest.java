@@ -25,7 +25,8 @@ public record LoginRequest(
         long replaySinceNanos,
         int instanceId,
         int attemptNumber,
-        boolean completeCursors, int cancelGraceMillis) {
+        boolean completeCursors,
+        int cancelGraceMillis) {
     static final int MAX_UNRESOLVED_COUNT = 1 << 24;
 
     public LoginRequest(
@@ -46,7 +47,8 @@ public record LoginRequest(
                 replaySinceNanos,
                 0,
                 0,
-                false, 0);
+                false,
+                0);
     }
 
     LoginRequest withReplaySinceNanos(long timestampNanos) {
@@ -60,7 +62,8 @@ public record LoginRequest(
                 timestampNanos,
                 instanceId,
                 attemptNumber,
-                completeCursors, cancelGraceMillis);
+                completeCursors,
+                cancelGraceMillis);
     }
 
     /** Returns why the fields contradict each other, or null if they do not. */
@@ -84,7 +87,8 @@ public record LoginRequest(
                     + " must both be positive or both be 0";
         }
         if (cancelGraceMillis < 0 || cancelGraceMillis > (cancelOnDisconnect ? Records.MAX_CANCEL_GRACE_MILLIS : 0)) {
-            return "cancelGraceMillis=" + cancelGraceMillis + " needs cancelOnDisconnect, and must be from 0 to " + Records.MAX_CANCEL_GRACE_MILLIS;
+            return "cancelGraceMillis=" + cancelGraceMillis + " needs cancelOnDisconnect, and must be from 0 to "
+                    + Records.MAX_CANCEL_GRACE_MILLIS;
         }
         IntHashSet pairIds = new IntHashSet();
         for (PairCursor cursor : cursors) {

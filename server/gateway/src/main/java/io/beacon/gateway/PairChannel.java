@@ -54,6 +54,7 @@ final class PairChannel implements PairSubscription.Listener {
     private final GapRecovery gapRecovery;
 
     final PairTraffic traffic = new PairTraffic();
+    final PairSessions sessions = new PairSessions();
     final OwnerContact ownerContact;
 
     /** Consecutive within the shard. */
@@ -130,11 +131,11 @@ final class PairChannel implements PairSubscription.Listener {
     }
 
     void disconnectWaitingSessions() {
-        List<Session> sessions = new ArrayList<>(queue.listWaitingSessions());
+        List<Session> waitingSessions = new ArrayList<>(queue.listWaitingSessions());
         for (Slot slot = window.peekFirst(); slot != null; slot = slot.next) {
-            sessions.add(slot.getSessionPair().session);
+            waitingSessions.add(slot.getSessionPair().session);
         }
-        sessions.forEach(this::disconnectSession);
+        waitingSessions.forEach(this::disconnectSession);
     }
 
     void disconnectIfCutOff(Session session) {
@@ -262,8 +263,9 @@ final class PairChannel implements PairSubscription.Listener {
     }
 
     private void abandonCommands(String cause, boolean endsEverySession) {
-        for (Session session : resources.sessionTable().copySessions()) {
-            if (endsEverySession || session.usesPair(pairId)) {
+        boolean isRegistry = pairId == Records.SESSION_REGISTRY_PAIR_ID;
+        for (Session session : isRegistry ? resources.sessionTable().copySessions() : sessions.copySessions()) {
+            if (endsEverySession || !isRegistry || session.isWaitingForRegistry()) {
                 session.disconnect(DisconnectReason.UNAVAILABLE, cause + ": pairId=" + pairId);
             }
         }

@@ -154,20 +154,22 @@ final class Router {
         listOutstandingChannels().forEach(channel -> channel.reportOfferedCommands(batchBuffer));
     }
 
-    /** Runs at each tick. Returns true if contact with some pair's owner is lost. */
-    boolean checkOwnerContacts() {
+    /** Runs at each tick. Returns the channels that have lost contact with their owners. */
+    List<PairChannel> checkOwnerContacts() {
         long nowNanos = resources.clock().getNanos();
         if (nowNanos - lastTickNanos >= TransportTimeouts.SILENCE_TIMEOUT_NANOS) {
             watchAllChannels(); // Any owner may have closed its connection during this pause.
         }
         tickClock.getNanos(); // It must be read in every tick.
-        boolean lost = false;
+        List<PairChannel> lostChannels = new ArrayList<>();
         for (PairChannel channel : watchedChannels.getChannels()) {
             channel.ownerContact.onTick(nowNanos);
-            lost |= channel.ownerContact.isLost();
+            if (channel.ownerContact.isLost()) {
+                lostChannels.add(channel);
+            }
         }
         lastTickNanos = nowNanos;
-        return lost;
+        return lostChannels;
     }
 
     int allocateChannelIndex() {

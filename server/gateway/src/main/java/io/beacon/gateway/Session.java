@@ -1,13 +1,11 @@
 package io.beacon.gateway;
 
-import org.agrona.collections.IntHashSet;
-import io.beacon.cluster.Feature;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.OwnerConfirmations;
-import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
@@ -19,6 +17,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -128,11 +127,8 @@ public final class Session {
         return state == State.CLOSED;
     }
 
-    boolean usesPair(int pairId) {
-        if (pairId == Records.SESSION_REGISTRY_PAIR_ID) {
-            return login != null || (usedPairs != null && usedPairs.isWaitingForRegistry());
-        }
-        return pairsById.containsKey(pairId);
+    boolean isWaitingForRegistry() {
+        return login != null || (usedPairs != null && usedPairs.isWaitingForRegistry());
     }
 
     UsedPairs startRecordingPairs() {
@@ -350,6 +346,7 @@ public final class Session {
         long endRequestSequence = RequestSequences.createRequestSequence(generation, RequestSequences.MAX_COUNTER);
         for (SessionPair sessionPair : pairsById.values()) {
             sessionPair.channel.removeQueuedCommands(sessionPair);
+            sessionPair.channel.sessions.removeSession(sessionPair);
             int pairId = sessionPair.channel.getPairId();
             if (cancelOnDisconnect && sessionPair.forwarded) {
                 CommandFields fields =
@@ -365,18 +362,15 @@ public final class Session {
         disconnect(DisconnectReason.SUPERSEDED, "the session has a later login: generation=" + newGeneration);
     }
 
-    /** Ends a cancel-on-disconnect login that uses a pair whose owner may have cancelled its orders. */
-    void checkOwnerContact() {
+    /** Ends a cancel-on-disconnect login, because the owner of pairId may have cancelled its orders. */
+    void onOwnerLost(int pairId) {
         if (state != State.ACTIVE || !cancelOnDisconnect) {
             return;
         }
-        for (SessionPair sessionPair : pairsById.values()) {
-            // After a pause of this gateway, an order waits for commit evidence on a stream that is still open.
-            boolean used = sessionPair.forwarded || (sessionPair.hasQueuedCommands() && sessionPair.channel.hasOwner());
-            if (used && sessionPair.channel.ownerContact.isLost()) {
-                endLostLogin(sessionPair.channel.getPairId());
-                return;
-            }
+        SessionPair sessionPair = pairsById.get(pairId);
+        // After a pause of this gateway, an order waits for commit evidence on a stream that is still open.
+        if (sessionPair.forwarded || (sessionPair.hasQueuedCommands() && sessionPair.channel.hasOwner())) {
+            endLostLogin(pairId);
         }
     }
 
@@ -441,14 +435,16 @@ public final class Session {
         if (fencedPairIds != null) {
             fencedPairIds.add(pairId);
         }
-        CommandFields fields = manager.getControlFields().reset(EntryType.SESSION_FENCE, RequestSequences.createRequestSequence(generation, 0), pairId);
+        CommandFields fields = manager.getControlFields()
+                .reset(EntryType.SESSION_FENCE, RequestSequences.createRequestSequence(generation, 0), pairId);
         fields.relatedId = cancelGraceMillis;
         sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
     }
 
     /** Frees the state of a pair on which the session has no command and no order. */
     void removeUnusedPair(int pairId) {
-        pairsById.remove(pairId);
+        SessionPair sessionPair = pairsById.remove(pairId);
+        sessionPair.channel.sessions.removeSession(sessionPair);
     }
 
     void onControlOutcome(SessionPair sessionPair, OutcomeDecoder outcome) {
@@ -577,6 +573,7 @@ public final class Session {
     private SessionPair addPair(PairChannel channel, boolean recorded) {
         SessionPair sessionPair = new SessionPair(this, channel, recorded);
         pairsById.put(channel.getPairId(), sessionPair);
+        channel.sessions.addSession(sessionPair);
         manager.getBudget().recordGrowth(SessionPair.SIZE_BYTES);
         return sessionPair;
     }

@@ -117,8 +117,8 @@ final class SessionManager {
                 }
             }
         }
-        if (router.checkOwnerContacts()) {
-            resources.sessionTable().copySessions().forEach(Session::checkOwnerContact);
+        for (PairChannel channel : router.checkOwnerContacts()) {
+            channel.sessions.copySessions().forEach(session -> session.onOwnerLost(channel.getPairId()));
         }
         router.getPartitionLinks().renewCommitEvidence();
         router.reportOfferedCommands();

@@ -24,6 +24,9 @@ final class SessionPair {
 
     RecordState recordState;
 
+    /** The index in the channel's {@link PairSessions}. */
+    int channelIndex;
+
     final Session session;
     final PairChannel channel;
     final SlotQueue refusableCommands = new SlotQueue();

@@ -92,7 +92,8 @@ final class TestClient implements ConnectionHandler {
                 .firstUnresolvedRequestSequence(firstUnresolvedRequestSequence)
                 .unresolvedCount(getUnresolvedCount())
                 .instanceId(0)
-                .attemptNumber(0).cancelGraceMillis(cancelGraceMillis)
+                .attemptNumber(0)
+                .cancelGraceMillis(cancelGraceMillis)
                 .completeCursors(completeCursors ? BooleanType.TRUE : BooleanType.FALSE);
         LoginEncoder.CursorsEncoder group = login.cursorsCount(cursors.size());
         cursors.forEach((pairId, sequence) -> group.next().pairId(pairId).sequence(sequence));

@@ -1,6 +1,5 @@
 package io.beacon.websocket;
 
-import io.beacon.protocol.Records;
 import static io.beacon.websocketprotocol.Field.API_KEY;
 import static io.beacon.websocketprotocol.Field.CANCEL_ON_DISCONNECT;
 import static io.beacon.websocketprotocol.Field.CLIENT_ORDER_ID;
@@ -24,6 +23,7 @@ import io.beacon.gateway.CommandFields;
 import io.beacon.gateway.LoginRequest;
 import io.beacon.gateway.PairCursor;
 import io.beacon.protocol.Cursors;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
@@ -116,7 +116,7 @@ final class RequestDecoder {
                 (int) input.getOptionalInteger(Field.INSTANCE_ID, Integer.MAX_VALUE),
                 (int) input.getOptionalInteger(Field.ATTEMPT_NUMBER, Integer.MAX_VALUE),
                 input.getOptionalBoolean(Field.COMPLETE_CURSORS),
- (int) input.getOptionalInteger(Field.CANCEL_GRACE_MILLIS, Records.MAX_CANCEL_GRACE_MILLIS));
+                (int) input.getOptionalInteger(Field.CANCEL_GRACE_MILLIS, Records.MAX_CANCEL_GRACE_MILLIS));
     }
 
     /** The result is valid until the next call. accountId is the session's. */

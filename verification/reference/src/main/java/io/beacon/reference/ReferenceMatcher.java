@@ -1,6 +1,5 @@
 package io.beacon.reference;
 
-import java.util.Comparator;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
@@ -15,6 +14,7 @@ import io.beacon.protocol.codec.RulesEntryDecoder;
 import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -163,7 +163,10 @@ public final class ReferenceMatcher {
                     .remainingQuantity(reported.largestDecreaseNanos())
                     .filledQuantity(reported.highestBeforeDecreaseNanos());
             publisher.publishOutsideChain();
-            boolean hasGracePeriod = rulesVersion >= 4 && session.cancelOnDisconnect && entry.relatedId() >= 1 && entry.relatedId() <= 60_000;
+            boolean hasGracePeriod = rulesVersion >= 4
+                    && session.cancelOnDisconnect
+                    && entry.relatedId() >= 1
+                    && entry.relatedId() <= 60_000;
             boolean wasRunning = session.deadlineRunning;
             boolean cancelsOrders = (previousCancelOnDisconnect && !(previousHasGracePeriod && hasGracePeriod))
                     || (wasRunning && !(hasGracePeriod && entry.timestampNanos() < session.deadlineNanos));
@@ -171,7 +174,8 @@ public final class ReferenceMatcher {
             if (hasGracePeriod) {
                 session.graceGeneration = session.getGeneration();
                 session.graceNanos = entry.relatedId() * 1_000_000;
-                session.deadlineNanos = wasRunning ? session.deadlineNanos : entry.timestampNanos() + session.graceNanos;
+                session.deadlineNanos =
+                        wasRunning ? session.deadlineNanos : entry.timestampNanos() + session.graceNanos;
             }
             if (cancelsOrders) {
                 cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
@@ -205,7 +209,8 @@ public final class ReferenceMatcher {
     private void applySessionTimeout() {
         publisher.publishControl(rulesVersion < 4 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
         List<Session> expiredSessions = sessions.stream()
-                .filter(session -> rulesVersion >= 4 && session.deadlineRunning && session.deadlineNanos <= entry.price())
+                .filter(session ->
+                        rulesVersion >= 4 && session.deadlineRunning && session.deadlineNanos <= entry.price())
                 .sorted(Comparator.comparingLong(session -> session.deadlineNanos))
                 .toList();
         for (Session session : expiredSessions) {

@@ -23,7 +23,8 @@ final class Session {
     boolean lastLoginHasRelatedId;
     long loginSequence;
     /** The generation of the last fence with a grace period, or null. */
-    @Nullable Integer graceGeneration;
+    @Nullable
+    Integer graceGeneration;
 
     long graceNanos;
     long deadlineNanos;

@@ -82,14 +82,22 @@ final class Trader implements SessionListener {
         this(cluster, history, clientId, identity, cancelOnDisconnect, 0, gateways);
     }
 
-    Trader(SimulatedCluster cluster, HistoryWriter history, int clientId, ApiKeys.Identity identity, boolean cancelOnDisconnect, int cancelGraceMillis, List<Address> gateways) {
+    Trader(
+            SimulatedCluster cluster,
+            HistoryWriter history,
+            int clientId,
+            ApiKeys.Identity identity,
+            boolean cancelOnDisconnect,
+            int cancelGraceMillis,
+            List<Address> gateways) {
         this.history = history;
         this.clientId = clientId;
         this.identity = identity;
         world = cluster.world;
         process = world.startProcess("trader-" + clientId, environment -> {});
         ClientContext context = new ClientContext(process.getEnvironment(), ClientSettings.createDefault());
-        session = new ClientSession(context, gateways, cluster.apiKeys.createKey(identity), cancelOnDisconnect, cancelGraceMillis, this);
+        session = new ClientSession(
+                context, gateways, cluster.apiKeys.createKey(identity), cancelOnDisconnect, cancelGraceMillis, this);
         process.execute(session::start);
     }
 

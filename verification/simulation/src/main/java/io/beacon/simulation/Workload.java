@@ -95,7 +95,8 @@ final class Workload {
                 writer,
                 ++clientCount,
                 identity,
-cancelOnDisconnect, cancelOnDisconnect && clientCount % 2 == 0 ? cancelGraceMillis : 0,
+                cancelOnDisconnect,
+                cancelOnDisconnect && clientCount % 2 == 0 ? cancelGraceMillis : 0,
                 gateways);
         LOG.info("started {}: sessionId={}", started.getName(), identity.sessionId());
         for (Trader other : traders) {

@@ -75,7 +75,9 @@ class GracePeriodTest {
 
     private long countOrdersAfter(long delayMillis) {
         run.world.runFor(delayMillis * MILLISECOND);
-        return run.cluster.callAdmin(admin -> admin.getStatus().findPair(ScriptedRun.PAIR_ID).restingOrderCount()) - otherOrderCount;
+        return run.cluster.callAdmin(
+                        admin -> admin.getStatus().findPair(ScriptedRun.PAIR_ID).restingOrderCount())
+                - otherOrderCount;
     }
 
     private Trader startMaker(int graceMillis) {

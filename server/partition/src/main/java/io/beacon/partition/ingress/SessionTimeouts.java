@@ -37,7 +37,9 @@ final class SessionTimeouts {
         long monotonicNanos = environment.getMonotonicNanos();
         clockOffsetNanos = Math.max(clockOffsetNanos, deadline.getStartNanos() - monotonicNanos);
         long nowNanos = Math.max(environment.getEpochNanos(), monotonicNanos + clockOffsetNanos);
-        if (nowNanos >= deadline.deadlineNanos() && replica.getAppliedSequence() >= lastTimeoutSequence && sequencer.hasCapacity()) {
+        if (nowNanos >= deadline.deadlineNanos()
+                && replica.getAppliedSequence() >= lastTimeoutSequence
+                && sequencer.hasCapacity()) {
             lastTimeoutSequence = replica.getEntries().getNextSequence();
             sequencer.enqueueEntries(sequencer.getControlEntries().encodeSessionTimeout(nowNanos), 0, 1);
         }

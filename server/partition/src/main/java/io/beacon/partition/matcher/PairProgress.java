@@ -1,12 +1,12 @@
 package io.beacon.partition.matcher;
 
-import io.beacon.matching.SessionDeadline;
-import org.jspecify.annotations.Nullable;
 import io.beacon.matching.PairState;
+import io.beacon.matching.SessionDeadline;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.function.IntConsumer;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** What the event loop knows of a pair's state. The matcher fills one after each turn, so its values are consistent. */
 final class PairProgress {
@@ -27,7 +27,8 @@ final class PairProgress {
     long sizeBytes;
     boolean hasQueuedScans;
 
-    @Nullable SessionDeadline nextSessionDeadline;
+    @Nullable
+    SessionDeadline nextSessionDeadline;
 
     private final IntConsumer gatewayCollector = cancelOnDisconnectGatewayIds::addInt;
 

@@ -1,8 +1,8 @@
 package io.beacon.partition.matcher;
 
-import io.beacon.matching.SessionDeadline;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.matching.PairState;
+import io.beacon.matching.SessionDeadline;
 import io.beacon.matching.Snapshot;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.memory.MemoryBudget;

@@ -83,7 +83,10 @@ public final class ControlEntries {
     }
 
     public DirectBuffer encodeSessionTimeout(long expiryNanos) {
-        new EntryEncoder().wrap(clearBuffer(), 0).entryType(EntryType.SESSION_TIMEOUT).price(expiryNanos);
+        new EntryEncoder()
+                .wrap(clearBuffer(), 0)
+                .entryType(EntryType.SESSION_TIMEOUT)
+                .price(expiryNanos);
         return buffer;
     }
 
