@@ -18,6 +18,7 @@
         <include>docs/images/*.png</include>
         <include>examples/node/*.js</include>
         <include>examples/node/package*.json</include>
+        <include>examples/postgres-funds/*</include>
         <include>journal/**/*.md</include>
         <include>libraries/*/src/main/**/CatalogChange.java</include>
         <include>libraries/*/src/main/**/Feature.java</include>

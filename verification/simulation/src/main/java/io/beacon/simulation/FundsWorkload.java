@@ -152,7 +152,7 @@ final class FundsWorkload {
         simulation.cluster.callAdmin(admin -> admin.changePairSettings(pairId, settings));
     }
 
-    private static Trader.Command createCommand(
+    static Trader.Command createCommand(
             int pairId, EntryType type, long number, long accountId, long baseAmount, long quoteAmount) {
         return new Trader.Command(
                 pairId,

@@ -96,7 +96,10 @@ class FullRestartTest {
         run.injectFault(owner, NodeFault.KILL, SECOND);
         run.world.runFor(SECOND);
 
-        for (int index = 100_000;
+        // Slow rounds give the small books time to grow while the largest loads.
+run.world.runUntil(() -> run.cluster.getProcess(owner).isAlive(), SECOND);
+run.cluster.getProcess(owner).setRoundDelayNanos(MILLISECOND);
+for (int index = 100_000;
                 index < 120_000 && run.cluster.findOwner(PAIR_COUNT) == null && droppedCopyCount == 0;
                 index += 100) {
             run.world.runUntil(
@@ -104,7 +107,7 @@ class FullRestartTest {
             for (int pairId : pairIds) {
                 IntStream.range(index, index + 100).forEach(orderIndex -> sendOrder(pairId, orderIndex));
             }
-            run.world.runFor(MILLISECOND / 4);
+            run.world.runFor(MILLISECOND / 2);
         }
 
         checkOwners();

@@ -1,0 +1,79 @@
+import io.beacon.client.BeaconClient;
+import io.beacon.client.Pair;
+import io.beacon.client.Transfer;
+import io.beacon.client.TransferResult;
+import io.beacon.runtime.Address;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends one pair's transfers from the outbox of schema.sql, and stores their results. It has no state of its own, and exits at any
+ * failure: a restarted relay repeats the transfers without a stored result, which have no second effect.
+ */
+public final class FundsRelay {
+    /** It must stay below the 4,096 results that a pair stores for each issuer. */
+    private static final int BATCH_SIZE = 100;
+
+    private static final long POLL_INTERVAL_MILLIS = 5;
+
+    public static void main(String[] arguments) throws SQLException, InterruptedException {
+        String apiKey = System.getenv("BEACON_API_KEY");
+        String databaseUrl = System.getenv("JDBC_URL");
+        if (arguments.length != 3 || apiKey == null || databaseUrl == null) {
+            System.err.println("usage: BEACON_API_KEY=TRANSFER_KEY JDBC_URL=URL java FundsRelay.java HOST PORT SYMBOL");
+            System.exit(2);
+        }
+        Address gateway = new Address(arguments[0], Integer.parseInt(arguments[1]));
+        try (Connection database = DriverManager.getConnection(databaseUrl);
+                BeaconClient client = BeaconClient.connect(List.of(gateway), apiKey, report -> {})) {
+            Pair pair = client.getPair(arguments[2]);
+            while (true) {
+                Map<Long, CompletableFuture<TransferResult>> resultsByNumber = sendPendingTransfers(database, client, pair);
+                for (var result : resultsByNumber.entrySet()) {
+                    storeResult(database, pair, result.getKey(), result.getValue().join());
+                }
+                if (resultsByNumber.isEmpty()) {
+                    Thread.sleep(POLL_INTERVAL_MILLIS);
+                }
+            }
+        }
+    }
+
+    private static Map<Long, CompletableFuture<TransferResult>> sendPendingTransfers(
+            Connection database, BeaconClient client, Pair pair) throws SQLException {
+        Map<Long, CompletableFuture<TransferResult>> resultsByNumber = new TreeMap<>();
+        try (PreparedStatement query = database.prepareStatement(
+                "SELECT * FROM transfer_outbox WHERE symbol = ? AND moved_base IS NULL ORDER BY number LIMIT ?")) {
+            query.setString(1, pair.symbol());
+            query.setInt(2, BATCH_SIZE);
+            for (ResultSet row = query.executeQuery(); row.next(); ) {
+                Transfer transfer = new Transfer(
+                        row.getLong("number"),
+                        row.getInt("account_id"),
+                        pair.convertToLots(row.getBigDecimal("base")),
+                        pair.convertToQuoteUnits(row.getBigDecimal("quote")));
+                resultsByNumber.put(
+                        transfer.number(),
+                        row.getBoolean("is_grant") ? client.grantFunds(pair, transfer) : client.recallFunds(pair, transfer));
+            }
+        }
+        return resultsByNumber;
+    }
+
+    private static void storeResult(Connection database, Pair pair, long number, TransferResult result) throws SQLException {
+        try (PreparedStatement call = database.prepareStatement("CALL complete_transfer(?, ?, ?, ?)")) {
+            call.setString(1, pair.symbol());
+            call.setLong(2, number);
+            call.setBigDecimal(3, pair.convertToQuantity(result.baseAmount()));
+            call.setBigDecimal(4, pair.convertToQuoteAmount(result.quoteAmount()));
+            call.execute();
+        }
+    }
+}
