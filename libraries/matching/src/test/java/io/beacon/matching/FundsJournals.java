@@ -1,10 +1,10 @@
 package io.beacon.matching;
 
-import io.beacon.protocol.codec.FundsRulesEntryEncoder;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.FundsRulesEntryEncoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.TradingStatus;
@@ -71,14 +71,16 @@ final class FundsJournals {
         if (index % 500 == 9) {
             return Entries.createUnlimitedConfiguration();
         }
-        if (random.nextInt(150) > 0) { return null; }
-EntryEncoder rules = Entries.createFundsRules(
-                        random.nextInt(4) > 0,
-                        drawFeePpm(),
-                        drawFeePpm(),
-                        random.nextInt(4) > 0 ? 0 : random.nextLong(-1, 3 * profile.levelCount()));
-new FundsRulesEntryEncoder().wrap(rules.buffer(), 0).enabledEpochNanos(index % 2);
-return rules;
+        if (random.nextInt(150) > 0) {
+            return null;
+        }
+        EntryEncoder rules = Entries.createFundsRules(
+                random.nextInt(4) > 0,
+                drawFeePpm(),
+                drawFeePpm(),
+                random.nextInt(4) > 0 ? 0 : random.nextLong(-1, 3 * profile.levelCount()));
+        new FundsRulesEntryEncoder().wrap(rules.buffer(), 0).enabledEpochNanos(index % 2);
+        return rules;
     }
 
     private void convertOrder(EntryEncoder entry, EntryDecoder fields, int index) {

@@ -97,9 +97,9 @@ class FullRestartTest {
         run.world.runFor(SECOND);
 
         // Slow rounds give the small books time to grow while the largest loads.
-run.world.runUntil(() -> run.cluster.getProcess(owner).isAlive(), SECOND);
-run.cluster.getProcess(owner).setRoundDelayNanos(MILLISECOND);
-for (int index = 100_000;
+        run.world.runUntil(() -> run.cluster.getProcess(owner).isAlive(), SECOND);
+        run.cluster.getProcess(owner).setRoundDelayNanos(MILLISECOND);
+        for (int index = 100_000;
                 index < 120_000 && run.cluster.findOwner(PAIR_COUNT) == null && droppedCopyCount == 0;
                 index += 100) {
             run.world.runUntil(

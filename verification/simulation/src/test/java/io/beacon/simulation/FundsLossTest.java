@@ -1,19 +1,20 @@
 package io.beacon.simulation;
 
-import io.beacon.cluster.Role;
-import io.beacon.coordinator.api.AdminService;
-import java.util.List;
-import io.beacon.cluster.ApiKeys;
-import io.beacon.simulatedruntime.SimulatedDisk;
-import java.util.Map;
-import io.beacon.cluster.PairSettings;
-import io.beacon.protocol.codec.OutcomeReason;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.beacon.protocol.codec.EntryType;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.PairSettings;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.simulatedruntime.SimulatedDisk;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The journal's disks are replaced by copies from before a recall, and the operator accepts the loss. */
 class FundsLossTest {
@@ -32,7 +33,9 @@ class FundsLossTest {
 
         run.simulation.monitor.recordEntryLoss();
         // The feed keeps its copy of the catalog.
-run.cluster.catalog.members().stream().filter(member -> member.role() != Role.FEED).forEach(member -> run.injectFault(member, NodeFault.KILL, SECOND));
+        run.cluster.catalog.members().stream()
+                .filter(member -> member.role() != Role.FEED)
+                .forEach(member -> run.injectFault(member, NodeFault.KILL, SECOND));
         for (int index = 0; index < images.size(); index++) {
             run.cluster.getDisk(run.journals.get(index)).restoreImage(images.get(index));
         }
@@ -41,8 +44,8 @@ run.cluster.catalog.members().stream().filter(member -> member.role() != Role.FE
         run.confirmRestore();
         run.simulation.waitUntilReady();
 
-
-        assertThat(sendTransfer(EntryType.RECALL_FUNDS, 2).getRejectionCounts()).containsOnlyKeys(OutcomeReason.FUNDS_NOT_RECONCILED);
+        assertThat(sendTransfer(EntryType.RECALL_FUNDS, 2).getRejectionCounts())
+                .containsOnlyKeys(OutcomeReason.FUNDS_NOT_RECONCILED);
     }
 
     /** Returns the client that has received the ack. All clients are stopped then. */
@@ -55,7 +58,9 @@ run.cluster.catalog.members().stream().filter(member -> member.role() != Role.FE
         return issuer;
     }
 
-private List<SimulatedDisk.Image> copyJournals() {
-return run.journals.stream().map(member -> run.cluster.getDisk(member).copyImage()).toList();
-}
+    private List<SimulatedDisk.Image> copyJournals() {
+        return run.journals.stream()
+                .map(member -> run.cluster.getDisk(member).copyImage())
+                .toList();
+    }
 }

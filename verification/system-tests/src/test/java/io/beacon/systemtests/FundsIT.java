@@ -1,9 +1,5 @@
 package io.beacon.systemtests;
 
-import java.sql.DriverManager;
-import java.util.Map;
-import io.beacon.runtime.Address;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,9 +13,13 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.Address;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,7 +36,7 @@ class FundsIT {
 
     private static final Path EXAMPLE_DIRECTORY = Path.of("../../examples/postgres-funds");
 
-@TempDir
+    @TempDir
     Path directory;
 
     private TestCluster cluster;
@@ -50,7 +50,7 @@ class FundsIT {
             verifyNewPair();
             verifyRestore();
             assertThat(runCommand("replay BTC-USD", 0)).contains("PASSED");
-verifyRelayExample(databaseDirectory);
+            verifyRelayExample(databaseDirectory);
         }
     }
 
@@ -132,43 +132,54 @@ verifyRelayExample(databaseDirectory);
     }
 
     /** Each of 1,000 rounds grants 3 SOL and recalls 1. The relay is killed between sending transfers and storing their results. */
-private void verifyRelayExample(Path databaseDirectory) throws Exception {
-runCommand("pair add SOL-USD --funds-check", 0);
-String apiKey = runCommand("key create 101 --transfer", 0).strip();
-try (PostgresServer server = new PostgresServer(databaseDirectory)) {
-String url = "jdbc:" + server.url.replace("beacon@", "") + "?user=beacon";
-try (var connection = DriverManager.getConnection(url); var statement = connection.createStatement()) {
-statement.execute(Files.readString(EXAMPLE_DIRECTORY.resolve("schema.sql")));
-statement.execute("""
+    private void verifyRelayExample(Path databaseDirectory) throws Exception {
+        runCommand("pair add SOL-USD --funds-check", 0);
+        String apiKey = runCommand("key create 101 --transfer", 0).strip();
+        try (PostgresServer server = new PostgresServer(databaseDirectory)) {
+            String url = "jdbc:" + server.url.replace("beacon@", "") + "?user=beacon";
+            try (var connection = DriverManager.getConnection(url);
+                    var statement = connection.createStatement()) {
+                statement.execute(Files.readString(EXAMPLE_DIRECTORY.resolve("schema.sql")));
+                statement.execute("""
     INSERT INTO funded_pairs VALUES ('SOL-USD', 'SOL', 'USD');
     INSERT INTO balances VALUES (7, 'SOL', 5000);
     SELECT request_transfer('SOL-USD', n % 2 = 1, 7, 1 + n % 2 * 2, 0) FROM generate_series(1, 2000) n;
     """);
-}
-for (int resultCount : new int[] {130, 650, 1_310, 2_000}) {
-runRelayUntil(server, url, apiKey, resultCount);
-}
-assertThat(server.queryRows("SELECT amount::integer FROM balances WHERE asset = 'SOL'")).containsExactly("3000");
-}
-assertThat(runCommand("funds show SOL-USD --account 7", 0)).contains(" 2000.00000000 ");
-}
+            }
+            for (int resultCount : new int[] {130, 650, 1_310, 2_000}) {
+                runRelayUntil(server, url, apiKey, resultCount);
+            }
+            assertThat(server.queryRows("SELECT amount::integer FROM balances WHERE asset = 'SOL'"))
+                    .containsExactly("3000");
+        }
+        assertThat(runCommand("funds show SOL-USD --account 7", 0)).contains(" 2000.00000000 ");
+    }
 
-private void runRelayUntil(PostgresServer server, String url, String apiKey, int resultCount) throws Exception {
-Address gateway = cluster.getClientAddresses(Role.GATEWAY).get(0);
-Path log = directory.resolve("relay.log");
-ProcessBuilder builder = new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-cp", System.getProperty("java.class.path"), EXAMPLE_DIRECTORY.resolve("FundsRelay.java").toString(), gateway.host(), Integer.toString(gateway.port()), "SOL-USD");
-builder.environment().putAll(Map.of("BEACON_API_KEY", apiKey, "JDBC_URL", url));
-Process relay = builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
-try {
-while (server.queryRows("SELECT 1 FROM transfer_outbox WHERE moved_base > 0 AND number = " + resultCount).isEmpty()) {
-assertThat(relay.isAlive()).as(Files.readString(log)).isTrue();
-}
-} finally {
-relay.destroyForcibly().waitFor();
-}
-}
+    private void runRelayUntil(PostgresServer server, String url, String apiKey, int resultCount) throws Exception {
+        Address gateway = cluster.getClientAddresses(Role.GATEWAY).get(0);
+        Path log = directory.resolve("relay.log");
+        ProcessBuilder builder = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                EXAMPLE_DIRECTORY.resolve("FundsRelay.java").toString(),
+                gateway.host(),
+                Integer.toString(gateway.port()),
+                "SOL-USD");
+        builder.environment().putAll(Map.of("BEACON_API_KEY", apiKey, "JDBC_URL", url));
+        Process relay =
+                builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        try {
+            while (server.queryRows("SELECT 1 FROM transfer_outbox WHERE moved_base > 0 AND number = " + resultCount)
+                    .isEmpty()) {
+                assertThat(relay.isAlive()).as(Files.readString(log)).isTrue();
+            }
+        } finally {
+            relay.destroyForcibly().waitFor();
+        }
+    }
 
-private BeaconClient connectClient(String keyArguments) {
+    private BeaconClient connectClient(String keyArguments) {
         String apiKey = runCommand("key create " + keyArguments, 0).strip();
         return BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), apiKey, report -> {});
     }
