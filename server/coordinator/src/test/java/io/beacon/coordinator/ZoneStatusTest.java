@@ -52,6 +52,15 @@ class ZoneStatusTest {
     }
 
     @Test
+    void shouldRefuseToDrainASecondZone() {
+        cluster.completeRequest(admin -> admin.setZoneDraining(new ZoneRequest("1", false), true));
+
+        assertThatThrownBy(() ->
+                        cluster.completeRequest(admin -> admin.setZoneDraining(new ZoneRequest("2", false), true)))
+                .hasMessageContaining("journal groups [0] would have no quorum");
+    }
+
+    @Test
     void shouldReportMissingCapacity() {
         IntStream.rangeClosed(1, 12).forEach(pairId -> cluster.getLog(pairId).commandsPerSecond = 350_000);
         cluster.runMillis(3_000);

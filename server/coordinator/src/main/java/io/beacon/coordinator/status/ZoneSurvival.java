@@ -69,7 +69,7 @@ public final class ZoneSurvival {
         List<String> storeProblems = context.storeProblemSource.get();
         if (!hasMajority(
                 catalog.getMembers(Role.ZOOKEEPER),
-                member -> !catalog.zones().getZone(member).equals(zone)
+                member -> isRemainingZone(catalog.zones().getZone(member))
                         && storeProblems.stream().noneMatch(problem -> problem.startsWith(member.getName() + ":")))) {
             shortages.add("ZooKeeper would have no quorum");
         }
@@ -78,7 +78,7 @@ public final class ZoneSurvival {
     private void checkFeeds() {
         for (List<Integer> feedIndexes : context.feedSets.listFeedSets(catalog)) {
             if (streamRunningNodes(Role.FEED)
-                    .noneMatch(feed -> !isInside(feed) && feedIndexes.contains(feed.member.index()))) {
+                    .noneMatch(feed -> isRemainingZone(feed.zone) && feedIndexes.contains(feed.member.index()))) {
                 shortages.add("the pairs of feeds " + feedIndexes + " would have no feed");
                 return;
             }
@@ -132,12 +132,12 @@ public final class ZoneSurvival {
     }
 
     private void checkGateways() {
-        if (streamRunningNodes(Role.GATEWAY).allMatch(this::isInside)) {
+        if (streamRunningNodes(Role.GATEWAY).noneMatch(gateway -> isRemainingZone(gateway.zone))) {
             shortages.add("no gateway would remain");
             return;
         }
         GatewayLoad total = sumGatewayLoads(gateway -> true);
-        GatewayLoad outside = sumGatewayLoads(gateway -> !isInside(gateway));
+        GatewayLoad outside = sumGatewayLoads(gateway -> isRemainingZone(gateway.zone));
         if (total.connectionCount() > outside.maxConnectionCount()) {
             shortages.add("the gateways have " + total.connectionCount() + " connections, and the other zones' accept "
                     + outside.maxConnectionCount());
@@ -169,7 +169,12 @@ public final class ZoneSurvival {
 
     private boolean isReadyOutside(Member member) {
         NodeView node = context.view.findNode(member.role().getCode(), member.index());
-        return node != null && !isInside(node) && context.failures.isReady(node);
+        return node != null && isRemainingZone(node.zone) && context.failures.isReady(node);
+    }
+
+    /** A draining zone is about to be stopped. */
+    private boolean isRemainingZone(String otherZone) {
+        return !otherZone.equals(zone) && !catalog.zones().drainingNames().contains(otherZone);
     }
 
     private boolean isInside(NodeView node) {

@@ -1,0 +1,59 @@
+# Zones
+
+## Problem
+
+Release 0.3.0 did not know which machines fail together. An owner, its standby and both feeds could be in one zone, and a limit of 64 standbys per partition
+left 3,680 of 4,000 pairs without one. [The manual](../docs/zones.md) describes the result.
+
+## Where a zone is stored
+
+A zone is a rule in the catalog (`Zones`), not a component of `Member`. Members are compared by value to detect a replacement, so a component would have
+made every member look replaced when a running cluster gets zones.
+
+## Standbys
+
+| Change | Reason |
+|---|---|
+| The owner's zone is the largest penalty of a standby's rank | All three cases of `ZoneStandbyTest` failed without it and the changes below |
+| A source stays as the standby if the only other one is in the target's zone | Otherwise both copies are in one zone until a new standby has loaded |
+| A small standby prefers the zone of its pair's home, or else one from a rendezvous hash | Idle pairs do not migrate back to a zone that returns. With standbys only in the other two, the next failure would put five sixths of the pairs in one zone; now it puts two thirds there. Both figures are computed, not measured. |
+| That preference waits until the partition has been ready for 10 s | A flapping zone would otherwise receive and lose standbys in turn |
+| A settled standby is visited only by the audit, and its checkpoints are delegated only from 20 commands/s on | Each visit sent two messages every 200 ms, which is 40,000 a second with 4,000 standbys |
+| Loads are limited by estimated time, not by count | Two loads per round need 100 s for a partition's 1,000 standbys, and 40 need 5 s |
+
+The first version of that budget broke `OverloadRecoveryTest.shouldTakeNoPairFromAPartitionThatIsBusyWithItsStart`: a slow partition never finished its
+takeovers. The first guess was that orders were repeated before the partition had reported the last ones. Waiting for that report did not help. Charging the takeovers that
+were ordered but not yet reported did.
+
+## Draining
+
+Closing a gateway's connections, however gently, loses the command that a client has just sent, which its resume then reports as `NOT_SEQUENCED`. Only the client
+knows when it has nothing in flight. The gateway therefore sends `GatewayDraining`, and the client stops sending, collects its results and moves. A random delay of up to
+5 s spreads the logins.
+
+On real processes with 1,500 pairs and 300 sessions, one drain took 8 s. Draining and then stopping the zone, which had the leader, refused none of 110,113 commands. That
+run also accepted the drain of a second zone, whose stop would have ended the journal's quorum. A draining zone now counts as absent.
+
+## Would the other zones suffice?
+
+The policy's utilization is a lower bound until a partition has been saturated: it counts only matching time. It would call six partitions at 70% survivable. The check
+uses busy time instead, which is an upper bound, because a false warning costs less than a false assurance.
+
+## Status of thousands of pairs
+
+Sending only changed rows would not help, because a pair with one command a second changes in every second. The console and the metrics therefore get a page
+of 512 pairs, and the pairs that need attention. The leader still reads each pair's state to find those, and the overview still lists each partition's pair identifiers.
+With 1,500 pairs, the overview has 747 kB and a page 266 kB.
+
+## What the simulation found
+
+`ZoneFaultTest` fails a zone in each phase of a migration. These were the longest waits for a result when it was written, in simulated milliseconds, with the owner in the failed zone.
+
+| Fault | Traders of the other zones, leader outside; inside | Traders of the zone |
+|---|---|---|
+| Kill | 7; 519 | 4 |
+| Power loss, pause or full cut | 269; 518 | 293 to 521 |
+| Cut from the other zones only, in one or both directions | 269; 1,630 | 2,675 to 5,918 |
+| 20 to 60 ms slower | 267; 1,005 | Over 150 for as long as it lasted |
+
+When a cut ended, a source that had sealed its epoch inside the zone also took the pair back from a working owner.
