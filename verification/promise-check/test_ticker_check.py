@@ -41,5 +41,5 @@ class TickerCheckTest(HistoryTestCase):
         self.assert_violation("market_data_top_levels")
 
     def test_all_pairs_ticker_ends_before_the_last_trade(self):
-        self.tickers["tickers"] = [{"symbol": PAIR.symbol}]
+        self.tickers["tickers"] = [{"symbol": PAIR.symbol, "day": {"start_nanos": "0", "trade_count": 0}}]
         self.assert_violation("market_data_stale")

@@ -64,7 +64,7 @@ class TickerCheck:
             actual = self.pair.parse_price(last_trade["price"]), self.pair.parse_quantity(last_trade["quantity"])
             trades = self.trades[bisect_left(self.sequences, sequence):trade_count]
             self.compare_values("tickers", [actual], [(trade.price, trade.quantity) for trade in trades])
-        if "day" in ticker:
+        if ticker.get("day", {}).get("trade_count"):
             self.check_candle("tickers", ticker["day"], 1 << 63)
 
     def check_candle(self, kind: str, candle: Message, length_nanos: int) -> None:
