@@ -87,3 +87,27 @@ reports. A pair without that record was not read to its end, and makes the histo
 
 **Result.** With the control of 0.3.0, `long-tail` on 12 cores timed out with 12,159,149 reports at the sessions and 1,992,629
 in the streams. The journal supplied 10,170,451 outcomes, and no violation of any kind remained.
+
+**A control.** Two earlier runs on 12 cores had reported over 100,000 violations. Seed 12500697 was repeated on 30f209a8, and timed out with 12.3M
+reports at the sessions and 6.8M in the streams. That one recording was verified twice:
+
+| Input | Violations |
+|---|---|
+| Without `journal.history` | 114,714 |
+| With it | 0, and all 12,322,837 outcomes replayed |
+
+`ACK_NOT_IN_STREAM` and `REPORT_NOT_IN_STREAM` were deliveries beyond the end of a stream. `WRONG_EMITTER` was an epoch whose `EPOCH_START` the
+stream had not reached, and `INCOMPLETE_HISTORY` a stream that ended inside an entry.
+
+**A second artefact.** An attached run holds back the reports beyond its streams' ends. After a timeout it discarded them, and the journal's copy
+then showed them as `UNDELIVERED_REPORT`, 121 times in one run. They are now recorded. The cause is deduced from the code and from that run's
+cursors; no test covers it.
+
+## Funds
+
+The reference matcher would accept any error that it shares with the real one, such as a rule that creates money. `FundsChecker` therefore
+keeps a second ledger from the outcomes alone. It sees the real state only in queries and recalls, so a workload should query every account at its
+end. `FundsViolationTest` makes each of its three kinds fail.
+
+The reference was written from the rules, without reading the matcher. The first random comparison found one difference, and the error was the
+reference's: a replace that kept its priority released no funds.
