@@ -3,6 +3,7 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.beacon.cluster.Member;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -82,7 +84,12 @@ class SimulationTest {
 
         // The catalog's log is the first to restart its epochs.
         assertThatThrownBy(run::verifyRecovery).hasMessageContaining("two owners in one epoch");
-        assertThatThrownBy(run::verifyRecovery)
+        // Each pair's log can repeat its first epoch before any outcome is published.
+        assertThat(Stream.generate(() -> catchThrowable(run::verifyRecovery))
+                        .limit(run.cluster.catalog.pairs().size() + 1)
+                        .dropWhile(violation -> String.valueOf(violation).contains("two owners in one epoch"))
+                        .findFirst()
+                        .orElseThrow())
                 .isInstanceOf(AssertionError.class)
                 .hasMessageContaining("outcome changed");
     }
