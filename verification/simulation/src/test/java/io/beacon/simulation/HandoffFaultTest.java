@@ -111,6 +111,8 @@ class HandoffFaultTest {
     /** Vitess 16563. No replica receives the source's last entries, so only the handoff carries them. */
     @Test
     void shouldApplyOrdersOnceThatAreUncommittedAtSeal() {
+        run.sendOrders(1); // A session's first command on a pair waits for the registry, and would miss the seal.
+        run.waitUntilAckCount(initialAckCount + 1);
         AtomicBoolean delayed = new AtomicBoolean();
         AtomicInteger tailEntryCount = new AtomicInteger();
         run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
@@ -135,7 +137,7 @@ class HandoffFaultTest {
 
         assertThat(migration.isCompleted()).isTrue();
         assertThat(tailEntryCount).hasValue(11);
-        run.waitUntilAckCount(initialAckCount + 10);
+        run.waitUntilAckCount(initialAckCount + 11);
         run.verifyRecovery();
     }
 
