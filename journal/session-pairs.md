@@ -1,27 +1,46 @@
 # Fencing only the pairs that a session uses
 
-This is a design. Nothing in it is built or measured.
-
 ## Problem
 
-Only a pair knows whether a session has used it, so a login without state fences every pair. That costs one journal entry and one session record per pair, and the
-login waits for every unavailable pair. A resume that omits a cursor cannot be noticed either.
+Only a pair knew whether a session had used it, so a login without state fenced every pair. With 4,000 pairs, 2,000 such logins wrote 8 million entries and added 918 MB of
+session records. Each also waited for every pair without an owner.
 
 ## Design
 
-- Before a login's first command on a pair, the gateway commits `SESSION_USE` in the registry, which refuses an old generation. Either the next login learns of the
-  pair, or the command is never sent.
-- An entry, a record and an outcome each hold a bitmap of 256 pairs, so a mass cancel of 4,000 pairs needs 16 entries. Bytes 56 to 63 of `SessionExtensions` are free
-  for the head of a session's list and its completeness mark. The records need one more snapshot table.
-- A pair is recorded when `AdmissionQueue` would forward the command, not when it arrives. An order that is refused on an unavailable pair would otherwise make later
-  logins wait for that pair. The wait for a working registry must not count toward `max_queue_delay_millis`.
-- A set is complete from a first login, or once a login that fenced every pair has recorded its chains. A login without a connection position clears the mark, because its
-  gateway records nothing.
-- Cursors in a login declare their pairs in advance, which keeps a kill-switch key independent of the registry.
+Before a session's first command on a pair, the gateway commits `SESSION_USE` in the registry, which refuses an old generation. Either the next login learns of the pair, or the
+command is never sent. That needs no trust in the client's cursors, so released clients gain too.
 
-## Open points
+| Question | Decision |
+|---|---|
+| The unit | A bitmap of 256 pairs, which fits an entry, an outcome and a record. The new pairs of one round share an entry for each block. |
+| When a pair is recorded | When its first command has a credit. On arrival, an order that an unavailable pair refuses would make later logins wait for that pair. |
+| How long an order waits for the registry | As long as the registry commits. The pair's queue delay starts afterwards, or a slow network would refuse every first order. |
+| When a set is complete | From a key's first login, or once a login that fenced every pair has recorded its chains. A login at feature level 1 clears the mark. |
+| How a restore voids the sets | The mark is an identifier that gateways derive from the catalog's restores. I had planned a disk generation in `EPOCH_START`. The catalog needs no new field, and also shows a late import of a pair. |
+| Cursors that declare pairs in advance | Dropped. One `ListOrders` does the same. |
 
-- A restore or an accepted loss must invalidate every set. `historyBreak` in the registry's `EPOCH_START` shows that one has happened, but every later takeover repeats it.
-  The entry would need the disk generation itself.
-- A session's state for pair 0 must stay out of `Session.pairsById` after the login, or a client could send commands to the registry.
-- The simulator's liveness probes must use their pairs before the faults start, because a first command would need the registry.
+Two defects appeared while building it. Fences pass through the same queue as commands, so a fence of every pair recorded every pair. And the completion mark has the counter of
+`SESSION_END`, so a closed session's mark was resent to a new owner without its bitmaps. `UsedPairsTest` showed both.
+
+## Cost
+
+A session's first command on a pair takes two commits, and needs the registry. The registry stores 64 bytes for each session and block.
+
+## Scans of sessions
+
+Each shard visited every session ten times a second, twice for each catalog version, and once for each pair with a gap. A timer wheel now visits a session in the tick after its input or output,
+and at its timeout. A channel lists its own sessions. These were not timed alone. A FIX thread still ticks each of its connections, which are at most 1,024 by default.
+
+## Session records are not freed
+
+A login now creates none on unused pairs, except once after an upgrade or a restore. Each kind that remains is still needed:
+
+| Record | Why it stays |
+|---|---|
+| With a chain | A resume checks its cursor against the chain's end. |
+| With only a fence | It refuses a delayed command of a login that recorded no pairs, and no clock may bound that delay. |
+| Of a revoked key | A resent command would otherwise get a second result. |
+
+## Measurements
+
+2,000 keys with two pairs each, among 4,000, logged in without state. That took 3.0 entries per login instead of 4,001, and added no memory to the pairs.
