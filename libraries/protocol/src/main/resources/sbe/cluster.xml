@@ -220,8 +220,10 @@
     <field name="stopTimestampNanos" id="8" type="int64"/>
   </sbe:message>
 
-  <!-- Gateway to gateway, while the sender has no subscription to some pair. The answer is ActivePairs. -->
+  <!-- Gateway to gateway, while the sender has no subscription to some pair. The answer is ActivePairs, which is
+       empty if the receiver has the same hash of its active subscriptions. -->
   <sbe:message name="ListActivePairs" id="113">
+    <field name="activeEpochsHash" id="1" type="int64"/>
   </sbe:message>
 
   <!-- Gateway to gateway: the pairs whose owners have accepted the sender's current subscriptions. -->
@@ -365,7 +367,6 @@
     <field name="timestampNanos" id="4" type="int64"/>
     <field name="catalogVersion" id="5" type="int64"/>
     <field name="pairCount" id="6" type="int32"/>
-    <field name="maxPairId" id="7" type="int32"/>
   </sbe:message>
 
   <!-- Partition to consumer, before the first Route and for each new catalog: the partition's newest one. A partition

@@ -58,6 +58,13 @@ final class CommitEvidence {
         return !stallNanosByPairId.isEmpty() || nowNanos - responseNanos + stallNanos >= TIMEOUT_NANOS;
     }
 
+    /** Returns whether some journal group could commit within the timeout. */
+    boolean hasCommittingGroup(long nowNanos) {
+        return stallNanosByGroup
+                .longStream()
+                .anyMatch(stallNanos -> nowNanos - responseNanos + stallNanos < TIMEOUT_NANOS);
+    }
+
     void recordStatus(CommitStatusDecoder status, long nowNanos) {
         responseNanos = nowNanos;
         stallNanosByGroup.clear();

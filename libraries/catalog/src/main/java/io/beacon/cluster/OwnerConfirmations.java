@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OwnerConfirmations {
     /** The fields of OwnerConfirmed. arrivalNanos is on the consumer's monotonic clock. */
-    public record Response(long requestId, long lastSequence, long timestampNanos, int maxPairId, long arrivalNanos) {}
+    public record Response(long requestId, long lastSequence, long timestampNanos, long arrivalNanos) {}
 
     private record Waiter(long requestId, Runnable task) {}
 

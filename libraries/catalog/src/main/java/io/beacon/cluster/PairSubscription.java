@@ -291,6 +291,9 @@ public final class PairSubscription {
             retryLater();
             return;
         }
+        if (state != State.ACTIVE) {
+            links.toggleActiveEpoch(pairId, epoch);
+        }
         state = State.ACTIVE;
         retryNanos = MIN_RETRY_NANOS;
         firstAmbiguousSequence = batch.firstAmbiguousSequence();
@@ -390,6 +393,7 @@ public final class PairSubscription {
 
     private void endAttempt(State nextState) {
         if (state == State.ACTIVE) {
+            links.toggleActiveEpoch(pairId, epoch);
             listener.onInactive();
         }
         state = nextState;

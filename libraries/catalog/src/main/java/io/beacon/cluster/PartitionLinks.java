@@ -32,6 +32,7 @@ import io.beacon.runtime.Link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -78,6 +79,7 @@ public final class PartitionLinks {
     private final OutcomeCodec.Decoder outcomeDecoder = new OutcomeCodec.Decoder();
     private OwnerHeartbeatListener ownerHeartbeatListener = (partitionId, stalledGroups, stalledPairIds) -> {};
     private int lastSubscriptionId;
+    private long activeEpochsHash;
 
     private int gatewayLossMillis = Integer.MAX_VALUE;
     private final List<FrameListener> frameListeners = new ArrayList<>();
@@ -237,6 +239,22 @@ public final class PartitionLinks {
         return linksByPartitionId.values().stream()
                 .anyMatch(partition ->
                         partition.link.getConnection() != null && partition.commitEvidence.hasStall(nowNanos));
+    }
+
+    public boolean hasCommittingPartition() {
+        long nowNanos = environment.getMonotonicNanos();
+        return linksByPartitionId.values().stream()
+                .anyMatch(partition -> partition.commitEvidence.hasCommittingGroup(nowNanos));
+    }
+
+    /** Returns a hash of the pairs and epochs of all active subscriptions. */
+    public long getActiveEpochsHash() {
+        return activeEpochsHash;
+    }
+
+    /** Call when a subscription becomes active, and with the same values when that ends. */
+    void toggleActiveEpoch(int pairId, long epoch) {
+        activeEpochsHash ^= new SplittableRandom(new SplittableRandom(epoch).nextLong() + pairId).nextLong();
     }
 
     /** Requires a link to partitionId. */
@@ -445,7 +463,6 @@ public final class PartitionLinks {
                             response.requestId(),
                             response.lastSequence(),
                             response.timestampNanos(),
-                            response.maxPairId(),
                             environment.getMonotonicNanos()));
         }
 

@@ -155,8 +155,7 @@ final class TestPartition implements LogWriter.Listener {
                     .lastSequence(outcomes.size())
                     .timestampNanos(environment.getEpochNanos())
                     .catalogVersion(0)
-                    .pairCount(0)
-                    .maxPairId(pair.pairId());
+                    .pairCount(0);
             connection.send(message.getBuffer(), message.getLength());
             return;
         }

@@ -87,7 +87,10 @@ final class PeerGateways {
         environment.listen(
                 self.getInternalAddress(), ConnectionKind.INTERNAL, () -> (connection, buffer, offset, length) -> {
                     if (Messages.getTemplateId(buffer, offset) == ListActivePairsDecoder.TEMPLATE_ID) {
-                        sendActivePairs(connection);
+                        sendActivePairs(
+                                connection,
+                                Messages.wrapMessage(new ListActivePairsDecoder(), buffer, offset)
+                                        .activeEpochsHash());
                     }
                 });
     }
@@ -226,8 +229,10 @@ final class PeerGateways {
         peers.clear();
     }
 
-    private void sendActivePairs(Connection connection) {
-        List<PairChannel> channels = listActiveChannels();
+    private void sendActivePairs(Connection connection, long requesterHash) {
+        // With equal subscriptions, this gateway serves no pair that the requester lacks.
+        List<PairChannel> channels =
+                requesterHash == router.getPartitionLinks().getActiveEpochsHash() ? List.of() : listActiveChannels();
         ActivePairsEncoder.PairsEncoder pairs =
                 message.beginMessage(new ActivePairsEncoder()).pairsCount(channels.size());
         channels.forEach(channel -> pairs.next().pairId(channel.getPairId()).epoch(channel.ownerContact.getEpoch()));
@@ -273,7 +278,8 @@ final class PeerGateways {
         void sendRequest() {
             Connection connection = link.getConnection();
             if (connection != null) {
-                message.beginMessage(new ListActivePairsEncoder());
+                message.beginMessage(new ListActivePairsEncoder())
+                        .activeEpochsHash(router.getPartitionLinks().getActiveEpochsHash());
                 connection.send(message.getBuffer(), message.getLength());
             }
         }

@@ -2,6 +2,7 @@ package io.beacon.gateway;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.GatewayIds;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.DisconnectReason;
 import java.util.LinkedHashSet;
@@ -96,6 +97,7 @@ final class SessionManager {
 
     void updateCatalog(Catalog catalog) {
         registryHistory = RegistryHistory.readCatalog(catalog);
+        isolation.updateCatalog(catalog, GatewayIds.getMemberIndex(resources.gatewayId()));
         hasOtherGateway = catalog.getMembers(Role.GATEWAY).size() > 1;
         applyAccessLists();
     }
@@ -109,11 +111,11 @@ final class SessionManager {
     /** Runs every {@link #TICK_MILLIS}. Timeouts count ticks, so a pause of this process disconnects no client. */
     void onTick() {
         registryPositions.onTick();
-        if (hasOtherGateway && isolation.checkIsolation()) {
-            String text = "the gateway reaches no partition: timeoutMillis=" + IsolationDetector.TIMEOUT_MILLIS;
+        String isolationCause = hasOtherGateway ? isolation.checkIsolation() : null;
+        if (isolationCause != null) {
             for (Session session : resources.sessionTable().copySessions()) {
                 if (session.isAuthenticated()) {
-                    session.disconnect(DisconnectReason.UNAVAILABLE, text);
+                    session.disconnect(DisconnectReason.UNAVAILABLE, isolationCause);
                 }
             }
         }

@@ -28,7 +28,6 @@ import io.beacon.runtime.ConnectionKind;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
@@ -200,8 +199,7 @@ final class ScriptedPartition {
                         .lastSequence(pair.outcomes.size())
                         .timestampNanos(0)
                         .catalogVersion(0)
-                        .pairCount(knownPairIds.size())
-                        .maxPairId(Collections.max(knownPairIds));
+                        .pairCount(knownPairIds.size());
                 connection.send(message.getBuffer(), message.getLength());
             }
         }

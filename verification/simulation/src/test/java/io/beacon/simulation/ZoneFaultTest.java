@@ -75,9 +75,6 @@ class ZoneFaultTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the gateway keeps its sessions for over 2 s",
-            withExceptions = BrokenPromiseException.class)
     void shouldMoveTradersOffAGatewayWhoseZoneIsCutOff() {
         failZoneInMigration(ZoneFault.CUT_FROM_MEMBERS, MigrationPhase.PREPARE, 1, false);
 

@@ -1,7 +1,6 @@
 package io.beacon.partition.lifecycle;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.PairDefinition;
 import io.beacon.journal.client.LogWriter;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
@@ -82,8 +81,7 @@ final class OwnerConfirmer {
     private void completeRound() {
         completedRound++;
         Catalog catalog = context.getCatalog();
-        int maxPairId =
-                catalog.pairs().stream().mapToInt(PairDefinition::pairId).max().orElse(0);
+
         consumers.forEach((connection, consumer) -> {
             if (consumer.requestId != NO_REQUEST_ID && consumer.requestRound <= completedRound) {
                 context.beginMessage(new OwnerConfirmedEncoder())
@@ -92,8 +90,7 @@ final class OwnerConfirmer {
                         .lastSequence(replica.getOutcomes().getNextSequence() - 1)
                         .timestampNanos(context.getEnvironment().getEpochNanos())
                         .catalogVersion(catalog.version())
-                        .pairCount(catalog.pairs().size())
-                        .maxPairId(maxPairId);
+                        .pairCount(catalog.pairs().size());
                 context.sendMessage(connection);
                 consumer.requestId = NO_REQUEST_ID;
             }
