@@ -176,6 +176,7 @@ final class PairChannel implements PairSubscription.Listener {
     boolean canListFullBook() {
         return subscription.getOrderCreditLimit() == 0
                 && !hasWaitingSessions()
+                && queue.getCancelCount() < CreditPool.MIN_CREDIT_COUNT
                 && AdmissionQueue.MARGIN_DIVISOR * getWaitingNanos()
                         < TimeUnit.MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
     }

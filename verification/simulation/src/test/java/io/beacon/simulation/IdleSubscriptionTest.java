@@ -34,7 +34,10 @@ class IdleSubscriptionTest {
         run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             String host = receiver.getHost().getName();
             if (Messages.getTemplateId(buffer, offset) == OutcomeBatchDecoder.TEMPLATE_ID
-                    && host.startsWith(Role.GATEWAY.getLabel())) {
+                    && host.startsWith(Role.GATEWAY.getLabel())
+                    && Messages.wrapMessage(new OutcomeBatchDecoder(), buffer, offset)
+                                    .pairId()
+                            == ScriptedRun.PAIR_ID) {
                 cursorsByHost.put(
                         host,
                         Messages.wrapMessage(new OutcomeBatchDecoder(), buffer, offset)

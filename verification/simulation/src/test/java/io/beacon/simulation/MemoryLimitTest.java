@@ -127,17 +127,13 @@ class MemoryLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "1 seed in 20 has a latency of 50 ms or more",
-            withExceptions = BrokenPromiseException.class)
     void shouldAnswerTheListsThatOverloadAFullBookInUnder50Millis() {
-        verifyListLatencyAtMost(49, 200);
-    }
-
-    /** A regression guard at the maximum in journal/bugs/list-overload-exceeds-latency-bound.md. */
-    @Test
-    void shouldAnswerTheListsThatOverloadAFullBookWithinTheMeasuredMaximum() {
-        verifyListLatencyAtMost(58, LIST_OVERLOAD_SEED_COUNT);
+        for (int seed = 1; seed <= LIST_OVERLOAD_SEED_COUNT; seed++) {
+            run = new ScriptedRun(seed, createPlan());
+            assertThat(overloadFullBookWithLists().measureMaxLatencyMillis(500 * MILLISECOND))
+                    .as("seed=%d", seed)
+                    .isLessThan(50);
+        }
     }
 
     @Test
@@ -208,14 +204,6 @@ class MemoryLimitTest {
     void shouldDeliverAMissedAckWithoutAFeedOnAFullPartition() {
         long latencyMillis = measureLaggingGatewayLatencyMillis(LIMIT_BYTES, true);
         checkPromise(latencyMillis < 5_000, "latencyMillis=" + latencyMillis);
-    }
-
-    private void verifyListLatencyAtMost(long maxLatencyMillis, int seedCount) {
-        for (int seed = 1; seed <= seedCount; seed++) {
-            run = new ScriptedRun(seed, createPlan());
-            long latencyMillis = overloadFullBookWithLists().measureMaxLatencyMillis(500 * MILLISECOND);
-            checkPromise(latencyMillis <= maxLatencyMillis, "seed=" + seed + ", latencyMillis=" + latencyMillis);
-        }
     }
 
     private CommandFlow overloadFullBookWithLists() {
