@@ -49,7 +49,12 @@ final class AllowanceTable extends RecordPool {
         return stateHash;
     }
 
-    /** Returns the index of the account, or NO_RECORD. */
+    /** Includes the index. */
+long getSizeBytes() {
+return getPageBytes() + accountsById.getPageBytes();
+}
+
+/** Returns the index of the account, or NO_RECORD. */
     int findAccount(int accountId) {
         int index = cache[accountId & (cache.length - 1)];
         return index != NO_RECORD && getAccountId(index) == accountId ? index : searchIndexOutOfLine(accountId);

@@ -83,7 +83,8 @@ final class EntryPrefetcher {
         if (hasManySessions) {
             prefetchSessions(firstEntry, entryCount);
         }
-        if (usedBytes - sessions.getSizeBytes() < MIN_UNCACHED_BYTES) {
+        FundsLedger funds = book.getFunds();
+if (usedBytes - sessions.getSizeBytes() - (funds == null ? 0 : funds.allowances.getSizeBytes()) < MIN_UNCACHED_BYTES) {
             return;
         }
         int makerCount = findMakers(entryCount / ENTRIES_PER_MAKER);
