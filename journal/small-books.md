@@ -43,5 +43,6 @@ Only the last was built; the other figures are computed from the layouts.
 ## Costs
 
 - On a partition that is within half of its reserve, a book takes orders only while it has unused records. A small book now has few.
-- A book that never holds many orders, but uses many prices, adds and removes more tree levels.
+- A book that never holds many orders, but uses many prices, adds and removes more tree levels. With 20 orders on 375 prices per side, the speed
+  ratio to exchange-core fell from 1.26 to 1.21. With 100 orders on 30 prices it stayed at 1.3. [Funds](funds.md#speed) has the larger books.
 - A freeze or load of a small book uses up to 128 KiB until it ends.

@@ -50,11 +50,11 @@ final class AllowanceTable extends RecordPool {
     }
 
     /** Includes the index. */
-long getSizeBytes() {
-return getPageBytes() + accountsById.getPageBytes();
-}
+    long getSizeBytes() {
+        return getPageBytes() + accountsById.getPageBytes();
+    }
 
-/** Returns the index of the account, or NO_RECORD. */
+    /** Returns the index of the account, or NO_RECORD. */
     int findAccount(int accountId) {
         int index = cache[accountId & (cache.length - 1)];
         return index != NO_RECORD && getAccountId(index) == accountId ? index : searchIndexOutOfLine(accountId);

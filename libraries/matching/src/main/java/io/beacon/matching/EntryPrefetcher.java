@@ -84,7 +84,8 @@ final class EntryPrefetcher {
             prefetchSessions(firstEntry, entryCount);
         }
         FundsLedger funds = book.getFunds();
-if (usedBytes - sessions.getSizeBytes() - (funds == null ? 0 : funds.allowances.getSizeBytes()) < MIN_UNCACHED_BYTES) {
+        if (usedBytes - sessions.getSizeBytes() - (funds == null ? 0 : funds.allowances.getSizeBytes())
+                < MIN_UNCACHED_BYTES) {
             return;
         }
         int makerCount = findMakers(entryCount / ENTRIES_PER_MAKER);

@@ -1,0 +1,42 @@
+# Funds
+
+**Problem.** An account without money could buy any amount. A check in front of the gateway needs a durable write per order, and its own ordering and resume.
+So allowances are part of each pair's state ([rules](../docs/funds.md#rules)). The rejected options below were compared on paper, and not built.
+
+| Question | Decision | Rejected |
+|---|---|---|
+| How a transfer travels | As a client command, so it has an order's routing, resend, resume and cost | The admin API, which needs a coordinator for each grant |
+| Where an allowance is | Its own 64-byte record, found through a direct-mapped cache | The session's record is full, and a grant can precede the account's first session |
+| What an order stores | Nothing. Its reservation follows from price and remaining quantity, because fees come out of the proceeds. | A fee in quote for buyers, which a change of rate would alter |
+| Funds of a mass cancel whose reports are pending | The account's scan runs first, but only for a command that needs those funds | Totals per account and side miss the cancellations of one session |
+| Overflow | A grant keeps each asset's sum below 2^63, so no other operation can overflow | 128-bit balances do not fit in an ack |
+| Repeats | The last 4,096 results per issuer, about 300 KiB | All results grow without bound for a venue that funds each order. Only the last allows no pipelining. |
+| Turning the check on with resting orders | They are cancelled | If the matcher refused, the catalog would show a check that the pair lacks |
+| A market buy by quote amount | A new order type | Earlier rules would ignore an amount in a spare field, and spend more |
+| Fee rounding | Down, for each fill | Rounding up takes a whole lot from a one-lot buy. With a carried remainder, a client could not compute a fill's fee. |
+
+## A restore
+
+`EPOCH_START` already had `historyBreak`, but that stays set for ever. It now also has the group's disk or acceptance generation, and a rise stops the pair.
+The first version missed a log that had lost `FUNDS_RULES` itself: its `EPOCH_START` precedes the check, so it applied grant 1 again. An independent model-run check found that.
+The entry now has the time of the command that turned the check on.
+
+## Speed
+
+`AlternatingBenchmark` on a loaded 32-core machine, with the builds running at the same time. Each cell has the speed ratios to exchange-core of three runs.
+"Before" precedes [short pages](small-books.md) too.
+
+| `book` | Before | Check off | Check on |
+|---|---|---|---|
+| `SMALL` | 1.14, 1.26, 1.29 | 1.23, 1.28, 1.29 | 0.97, 1.02, 1.05 |
+| `SMALL_MANY_ACCOUNTS` | 1.00, 1.07, 1.08 | 1.05, 1.07, 1.08 | 0.82, 0.84, 0.85 |
+| `DEEP_LOGNORMAL` | 3.12, 3.16, 3.32 | 2.93, 3.06, 3.32 | 2.75, 2.87, 3.09 |
+| `DEEP` | 3.22, 3.50, 3.66 | 2.99, 3.00, 3.04 | 2.47, 2.83, 3.01 |
+
+The `DEEP` row is inconclusive: with the check off its ratio fell, but so did its time per command, from 185 to 236 ns to 163 to 200 ns.
+`SMALL_MANY_ACCOUNTS` first had 0.70 with the check, because its 4 MiB of allowances turned on the prefetching of a book that fits in the cache.
+
+## Comparison with the reference matcher
+
+The reference's side was written from the rules alone. Random journals showed three differences. The reference kept a reservation after a replace that lowered the quantity.
+The matcher fixed a market buy's budget at its start, which differs if the fee account trades, and it used account -1 to mean no account.
