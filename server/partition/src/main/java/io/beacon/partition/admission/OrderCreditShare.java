@@ -53,6 +53,13 @@ public final class OrderCreditShare {
         return extraCount > 0;
     }
 
+    /** Returns false if {@link #divideCredits} would leave this share at a positive currentEqualCount. */
+    public boolean needsDivision(long currentEqualCount) {
+        return getCreditCount() != currentEqualCount
+                || currentEqualCount == 0
+                || Math.min(MAX_CREDIT_LIMIT, (long) DEMAND_FACTOR * peakOrderCount) > currentEqualCount;
+    }
+
     /** orderCount is the number of orders without a result on one shard. */
     void recordDemand(long nowNanos, int orderCount) {
         if (orderCount >= getPeakOrderCount(nowNanos)) {
@@ -61,13 +68,14 @@ public final class OrderCreditShare {
         }
     }
 
-    private long getPeakOrderCount(long nowNanos) {
+    private int getPeakOrderCount(long nowNanos) {
         return nowNanos - peakNanos > PEAK_EXPIRY_NANOS ? 0 : peakOrderCount;
     }
 
     /** Replaces extraCount by at most maxCount, and returns it. */
     private long takeExtraCredits(long nowNanos, long maxCount) {
-        long requestedCount = Math.min(MAX_CREDIT_LIMIT, DEMAND_FACTOR * getPeakOrderCount(nowNanos));
+        peakOrderCount = getPeakOrderCount(nowNanos);
+        long requestedCount = Math.min(MAX_CREDIT_LIMIT, (long) DEMAND_FACTOR * peakOrderCount);
         extraCount = Math.max(0, Long.highestOneBit(Math.min(requestedCount, equalCount + maxCount)) - equalCount);
         return extraCount;
     }

@@ -27,6 +27,7 @@ public final class PairAdmission {
     private final List<ShardDemand> shards = new ArrayList<>();
     private double grantedWork = Double.POSITIVE_INFINITY;
     private long windowNanos;
+    private long periodStartNanos;
     private boolean saturated;
     private long commitLatencyNanos;
     private long offeredCommandCount;
@@ -151,8 +152,13 @@ public final class PairAdmission {
         return commitLatencyNanos;
     }
 
-    void endPeriod(long nowNanos, long periodNanos) {
-        workMeter.endPeriod(periodNanos);
+    void startPeriod(long nowNanos) {
+        periodStartNanos = nowNanos;
+    }
+
+    void endPeriod(long nowNanos) {
+        workMeter.endPeriod(nowNanos - periodStartNanos);
+        startPeriod(nowNanos);
         for (int index = shards.size() - 1; index >= 0; index--) {
             if (nowNanos - shards.get(index).reportNanos > DEMAND_TIMEOUT_NANOS + windowNanos) {
                 shards.remove(index).listed = false;

@@ -1,7 +1,8 @@
 package io.beacon.partition.admission;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.agrona.collections.ArrayListUtil;
+import java.util.List;
 
 /**
  * A partition's admission controller. A forwarded command can be neither refused nor overtaken, so all pairs together get
@@ -15,19 +16,29 @@ public final class PartitionAdmission {
     /** Lets the measured rate recover after a pause. A sustained saturation lowers it to what the partition drains. */
     private static final int MIN_PAIR_WORK = 256 * WorkMeter.ORDINARY_ENTRY_WORK;
 
+    /** More work than all shards' credits can hold, so that no pair's demand affects another's credits. */
+    private static final double UNLIMITED_WORK = 1e9;
+
+    /** A period then updates only this many pairs, in turn. */
+    private static final int UNLIMITED_SLICE_PAIR_COUNT = 32;
+
     /** Only the pairs with recent work or demand. */
-    private final ArrayList<PairAdmission> pairs = new ArrayList<>();
+    private final ArrayDeque<PairAdmission> pairs = new ArrayDeque<>();
+
+    private final List<PairAdmission> periodPairs = new ArrayList<>();
 
     private final FairShare fairShare = new FairShare();
 
     private final DrainRate drainRate;
     private long roundTripNanos;
     private double pairWork = Double.POSITIVE_INFINITY;
+    private long periodEndNanos;
     private long roundWork;
     private boolean roundBacklogged;
 
     public PartitionAdmission(long nowNanos, long loopBusyNanos) {
         drainRate = new DrainRate(nowNanos, loopBusyNanos);
+        periodEndNanos = nowNanos;
     }
 
     /** Call for each pair of a round, after its {@link WorkMeter} has recorded the round. */
@@ -37,6 +48,7 @@ public final class PartitionAdmission {
         if (!pair.listed) {
             pair.listed = true;
             pairs.add(pair);
+            pair.startPeriod(periodEndNanos);
             pair.grantWork(pairWork, getWindowNanos(), drainRate.isSaturated());
         }
     }
@@ -52,31 +64,41 @@ public final class PartitionAdmission {
         roundWork = 0;
         roundBacklogged = false;
         if (periodNanos > 0) {
-            updateCredits(nowNanos, periodNanos);
+            periodEndNanos = nowNanos;
+            updateCredits(nowNanos);
         }
     }
 
-    private void updateCredits(long nowNanos, long periodNanos) {
+    private void updateCredits(long nowNanos) {
+        int maxPairCount =
+                Math.min(pairWork, computeTotalWork()) >= UNLIMITED_WORK ? UNLIMITED_SLICE_PAIR_COUNT : pairs.size();
         long commitLatencyNanos = 0;
-        for (int index = 0; index < pairs.size(); index++) {
-            pairs.get(index).endPeriod(nowNanos, periodNanos);
-            commitLatencyNanos = Math.max(commitLatencyNanos, pairs.get(index).getCommitLatencyNanos());
+        while (!pairs.isEmpty() && periodPairs.size() < maxPairCount) {
+            PairAdmission pair = pairs.removeFirst();
+            periodPairs.add(pair);
+            pair.endPeriod(nowNanos);
+            commitLatencyNanos = Math.max(commitLatencyNanos, pair.getCommitLatencyNanos());
         }
         // A gateway is assumed to be as far away as the journal. Saturation would add its own queue to the latency.
         if (commitLatencyNanos > 0 && (!drainRate.isSaturated() || roundTripNanos == 0)) {
             roundTripNanos = 2 * commitLatencyNanos;
         }
-        double totalWork = drainRate.getCapacityPerSecond() * getWindowNanos() / 1e9;
         double minWork = Math.min(MIN_PAIR_WORK, drainRate.getSustainedPerSecond() * getWindowNanos() / 1e9);
-        pairWork = Math.max(minWork, fairShare.computeLimit(totalWork, pairs, PairAdmission::computeDemandWork, 1));
-        for (int index = pairs.size() - 1; index >= 0; index--) {
-            PairAdmission pair = pairs.get(index);
+        pairWork = Math.max(
+                minWork, fairShare.computeLimit(computeTotalWork(), periodPairs, PairAdmission::computeDemandWork, 1));
+        for (int index = 0; index < periodPairs.size(); index++) {
+            PairAdmission pair = periodPairs.get(index);
             pair.grantWork(pairWork, getWindowNanos(), drainRate.isSaturated());
-            if (pair.isIdle()) {
-                pair.listed = false;
-                ArrayListUtil.fastUnorderedRemove(pairs, index);
+            pair.listed = !pair.isIdle();
+            if (pair.listed) {
+                pairs.addLast(pair);
             }
         }
+        periodPairs.clear();
+    }
+
+    private double computeTotalWork() {
+        return drainRate.getCapacityPerSecond() * getWindowNanos() / 1e9;
     }
 
     private long getWindowNanos() {

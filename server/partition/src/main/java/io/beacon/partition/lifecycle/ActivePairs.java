@@ -1,13 +1,15 @@
 package io.beacon.partition.lifecycle;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
 
 /**
- * Selects the pairs that a round and a tick visit. An event schedules its pair for the next round and the next tick. The
+ * Selects the pairs that a round and a tick visit. An event schedules its pair for the next round and, unless it is a standby, the next tick. The
  * pair then stays scheduled only while it has pending work, so an idle pair is never visited. See journal/idle-pairs.md.
  */
 final class ActivePairs {
@@ -17,8 +19,15 @@ final class ActivePairs {
         private boolean inTick;
     }
 
+    /** A visit misses the processor's cache, so hundreds in one round would delay all commands by milliseconds. */
+    private static final int TICK_SLICE_PAIR_COUNT = 24;
+
     private List<PairLifecycle> roundPairs = new ArrayList<>();
-    private List<PairLifecycle> tickPairs = new ArrayList<>();
+    private final ArrayDeque<PairLifecycle> tickPairs = new ArrayDeque<>();
+
+    /** The first elements of tickPairs, which the current tick has yet to visit. */
+    private int dueTickCount;
+
     private List<PairLifecycle> emptyList = new ArrayList<>();
     private final IntHashSet changedPairIds = new IntHashSet();
 
@@ -31,9 +40,8 @@ final class ActivePairs {
             membership.inRound = true;
             roundPairs.add(pair);
         }
-        if (!membership.inTick) {
-            membership.inTick = true;
-            tickPairs.add(pair);
+        if (!pair.isStandby()) {
+            scheduleTick(pair);
         }
         if (changedPairIds.add(pair.getPairId())) {
             changedPairIdList.addInt(pair.getPairId());
@@ -45,8 +53,8 @@ final class ActivePairs {
         return roundPairs;
     }
 
-    /** The list may grow during an iteration, and may contain released pairs. */
-    List<PairLifecycle> getTickPairs() {
+    /** The result may contain released pairs. */
+    Collection<PairLifecycle> getTickPairs() {
         return tickPairs;
     }
 
@@ -62,6 +70,9 @@ final class ActivePairs {
             if (pairHasWork || pair.needsRound()) {
                 pair.scheduleRound();
             }
+            if (pair.isStandby() && pair.getState().needsTick()) {
+                scheduleTick(pair);
+            }
             hasWork |= pairHasWork;
         }
         pairs.clear();
@@ -69,11 +80,22 @@ final class ActivePairs {
         return hasWork;
     }
 
-    void runTick() {
-        List<PairLifecycle> pairs = tickPairs;
-        tickPairs = emptyList;
-        for (int index = 0; index < pairs.size(); index++) {
-            PairLifecycle pair = pairs.get(index);
+    /** Visits the pairs that the rounds since the last {@link #startTick} have not reached. */
+    void finishTick() {
+        while (dueTickCount > 0) {
+            runTickSlice();
+        }
+    }
+
+    void startTick() {
+        dueTickCount = tickPairs.size();
+        runTickSlice();
+    }
+
+    void runTickSlice() {
+        for (int count = Math.min(dueTickCount, TICK_SLICE_PAIR_COUNT); count > 0; count--) {
+            dueTickCount--;
+            PairLifecycle pair = tickPairs.removeFirst();
             pair.membership.inTick = false;
             if (!pair.isReleased()) {
                 pair.getState().onTick();
@@ -85,8 +107,6 @@ final class ActivePairs {
                 }
             }
         }
-        pairs.clear();
-        emptyList = pairs;
     }
 
     void takeChangedPairIds(IntConsumer consumer) {
@@ -95,6 +115,13 @@ final class ActivePairs {
         for (int pairId : pairIds) {
             changedPairIds.remove(pairId);
             consumer.accept(pairId);
+        }
+    }
+
+    private void scheduleTick(PairLifecycle pair) {
+        if (!pair.membership.inTick) {
+            pair.membership.inTick = true;
+            tickPairs.addLast(pair);
         }
     }
 }

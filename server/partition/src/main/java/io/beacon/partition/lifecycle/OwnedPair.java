@@ -254,7 +254,6 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
                 || ingress.needsTick()
                 || publisherSchedule.needsTick()
                 || credits.isOutOfMemory()
-                || admission.getCreditShare().hasExtraCredits()
                 || checkpoints.isOwnerStorePending(replica);
     }
 

@@ -33,6 +33,9 @@ public final class PairLifecycle {
 
         void removePair(int pairId);
 
+        /** Runs in each round of an owned book. */
+        void checkCreditShare(PairLifecycle pair);
+
         /** Adds the changes of an owner's counters to the partition's totals. */
         void addCommandCounts(long offeredCount, long appliedCount);
     }
@@ -218,6 +221,9 @@ public final class PairLifecycle {
         if (state instanceof OwnedPair) {
             listener.addCommandCounts(
                     admission.getOfferedCommandCount() - countedOfferedCount, appliedSequence - countedAppliedSequence);
+        }
+        if (isOwnedBook()) {
+            listener.checkCreditShare(this);
         }
         countedOfferedCount = admission.getOfferedCommandCount();
         countedAppliedSequence = appliedSequence;

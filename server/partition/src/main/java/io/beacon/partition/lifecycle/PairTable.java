@@ -16,8 +16,10 @@ import io.beacon.partition.publisher.SessionRegeneration;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.PairRole;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,10 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
     private final ActivePairs activePairs = new ActivePairs();
     private final PairSizes sizes = new PairSizes();
     private final FeedHeartbeats feedHeartbeats;
+
+    /** The books whose credit share may have to differ from equalCreditCount. */
+    private final Set<PairLifecycle> creditPairs = new LinkedHashSet<>();
+
     private long equalCreditCount;
     private long offeredCommandCount;
     private long appliedEntryCount;
@@ -105,6 +111,13 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
         appliedEntryCount += appliedCount;
     }
 
+    @Override
+    public void checkCreditShare(PairLifecycle pair) {
+        if (pair.getCreditShare().needsDivision(equalCreditCount)) {
+            creditPairs.add(pair);
+        }
+    }
+
     PairSizes getSizes() {
         return sizes;
     }
@@ -151,6 +164,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
 
     /** Sequences, exchanges work with the matcher and publishes. Returns true if work remains that needs no event. */
     public boolean runRound() {
+        activePairs.runTickSlice();
         List<PairLifecycle> pairs = activePairs.getRoundPairs();
         for (int index = 0; index < pairs.size(); index++) {
             PairLifecycle pair = pairs.get(index);
@@ -181,8 +195,9 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
     }
 
     public void onTick() {
+        activePairs.finishTick();
         services.checkpointPermits().onTick();
-        activePairs.runTick();
+        activePairs.startTick();
         if (++tickCount % FeedHeartbeats.INTERVAL_TICK_COUNT == 0) {
             feedHeartbeats.sendHeartbeats(getActivePairs());
         }
@@ -215,14 +230,18 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
         long equalCount = OrderCreditShare.computeEqualCount(consumerCreditCount, bookCount);
         if (equalCount != equalCreditCount) {
             equalCreditCount = equalCount;
+            sizes.owned.forEachPairAbove(-1, creditPairs::add);
             scheduleOwnedPairs();
         }
-        List<PairLifecycle> books = getActivePairs();
-        books.removeIf(pair -> !pair.isOwnedBook());
+        List<PairLifecycle> books = new ArrayList<>(creditPairs);
+        books.removeIf(pair -> pair.isReleased() || !pair.isOwnedBook());
         creditShares.clear();
         books.forEach(pair -> creditShares.add(pair.getCreditShare()));
         OrderCreditShare.divideCredits(services.context().getNanos(), consumerCreditCount, bookCount, creditShares);
         books.forEach(pair -> pair.limitOrderCredits(consumerCount));
+        creditPairs.removeIf(pair -> pair.isReleased()
+                || !pair.isOwnedBook()
+                || !pair.getCreditShare().hasExtraCredits());
     }
 
     public SessionRegeneration getSessionRegeneration() {
