@@ -22,16 +22,28 @@ The mark holds a hash of the state, not a position in a segment. A start archive
 field in the archive files. The hash is a sum over the logs, which an append updates with twelve multiplications. No file is written
 while both peers respond.
 
-## What remains
+## The image of a running voter
 
-A memory image of a *running* voter brings back a process that votes without its later entries, with or without a mark. Restarting that
-process before it reached anyone used to make it safe. That still holds unless the image was taken during an outage, the sponsor heard
-no later write, the absent peer returned and committed with the replica, and is absent again. The mark and the sponsor then look exactly as after an ordinary restart.
-The witness is in the same image, so only the coordinators' newest known commit shows the loss. The manual therefore says to reboot such a machine.
+Such an image brings back a process that votes without its later entries, with or without a mark. Under the old rule, restarting that
+process before it reached anyone made it safe. The first version of the mark lost entries there: the sponsor was cut off, the voter committed
+with the returned peer, and the image's mark then looked like that of an ordinary restart.
+
+| Option | Result |
+|---|---|
+| The voter sends the sponsor each write number, and the sponsor confirms only a process that it heard until its connection closed | Built, and it passed the three counterexamples. A reset or a quick restore still looks like the end of a process, so a losing case remained. |
+| Each reply waits for the sponsor's confirmation | Safe, but adds a round trip to every commit of an outage. |
+| **A marked voter's replies form no quorum with the absent peer** | Chosen. It needs no clock and no message: the reply's vector omits that peer's incarnation. |
+
+The exclusion ends when the sponsor has answered a comparison with a higher write number. If the sponsor fails first, the group stops although
+two replicas vote. That costs nothing if the absent peer's process ended, because its successor needs the sponsor anyway. So a closed
+connection creates a mark at once, and silence only after 30 s. `ReplicaRejoinTest` then showed that a peer which only the writers reach must not be excluded,
+so each writer reports the voters that it reaches.
+
+The argument assumes that a sponsor which an operator has declared lost or replaced does not still run.
 
 ## Evidence
 
-Each check was removed in turn. The random simulation, with 200 seeds, found none of these removals, so each has a case in `RestartMarkTest`.
+Each check was removed in turn. The random simulation, with 200 seeds, found none of the first seven removals tried, so each has a case in `RestartMarkTest`.
 
 | Removed | Failing case |
 |---|---|
@@ -41,6 +53,7 @@ Each check was removed in turn. The random simulation, with 200 seeds, found non
 | The named sponsor | An image whose later incarnation only the absent peer knows: an entry is lost |
 | The sponsor's vector and write number | An image of an earlier incarnation: an entry is lost |
 | The sponsor's write number | An image of a running voter: an entry is lost |
+| The exclusion | An image of a voter that its sponsor stopped hearing: an entry is lost |
 | The sponsor must vote | An image, and a sponsor with an old disk |
 
 `OldJournalDisksIT` restarts a real replica with its disk, with an old disk, and with an old disk and mark.

@@ -245,9 +245,11 @@
     </group>
   </sbe:message>
 
-  <!-- Writer to replica, once per connection. partitionId is negative if the writer is no partition. -->
+  <!-- Writer to replica, on each connection and after each change. partitionId is negative if the writer is no partition.
+         voterMask has a bit for each replica of the group that is connected to the writer, and votes. -->
   <sbe:message name="JournalWriterHello" id="225">
-    <field name="partitionId" id="1" type="int32"/>
+        <field name="partitionId" id="1" type="int32"/>
+        <field name="voterMask" id="2" type="int32"/>
   </sbe:message>
 
   <!-- Operator to learner: finish the current recovery without the journal member memberIndex. A learner whose own

@@ -42,7 +42,7 @@ final class FaultScenario {
 
     private boolean faultsStopped;
 
-    /** withMarks adds restart marks, long outages of one replica, and restored memory images of stopped replicas. */
+    /** withMarks adds restart marks, long outages of one replica, and restored memory images whose replica is then restarted. */
     FaultScenario(long seed, boolean withMarks) {
         group = new SimulatedGroup(seed, JournalSettings.createSmall(), withMarks);
         world = group.world;
@@ -184,6 +184,10 @@ final class FaultScenario {
     private void restartDuringOutage() {
         int absentIndex = pickReplica();
         network.healAll();
+        for (int index = 1; index < 3; index++) {
+            network.resetConnections(
+                    SimulatedGroup.getHostName(absentIndex), SimulatedGroup.getHostName((absentIndex + index) % 3), 0);
+        }
         network.isolate(SimulatedGroup.getHostName(absentIndex));
         world.schedule(3000 * MILLISECOND, network::healAll);
         boolean restoresImage = random.nextBoolean();
@@ -192,9 +196,10 @@ final class FaultScenario {
         if (restoresImage && machineImages[replicaIndex] != null) {
             machineImages[replicaIndex].restoreAndStart();
         } else {
-            group.killReplica(replicaIndex);
             machineImages[replicaIndex] = group.new MachineImage(replicaIndex);
-            group.startReplica(replicaIndex);
+            if (random.nextBoolean()) {
+                group.restartReplica(replicaIndex);
+            }
         }
         world.runFor(random.nextLong(400 * MILLISECOND));
     }

@@ -78,7 +78,7 @@ class RestartMarkTest {
         MachineImage image = group.new MachineImage(1);
         network.healAll();
         group.startReplica(1);
-        group.waitUntilReady();
+        group.waitUntilRedundant();
 
         restoreAfterCommitWithoutFirstReplica(image);
 
@@ -107,11 +107,11 @@ class RestartMarkTest {
     }
 
     @Test
-    void shouldWaitWithAMemoryImageOfAVoterWhoseSponsorKnowsALaterWrite() {
+    void shouldWaitWithAMemoryImageOfAVoterWhoseMarkWasDeletedSince() {
         isolateReplica(2);
         MachineImage image = group.new MachineImage(1);
-        writer.commitEntries(1);
-        group.world.runFor(SECOND);
+        network.healAll();
+        group.waitUntilRedundant();
 
         restoreAfterCommitWithoutFirstReplica(image);
 
@@ -119,10 +119,64 @@ class RestartMarkTest {
     }
 
     @Test
+    void shouldNeitherCommitNorGrantWithoutASponsorThatCouldConfirmAnImage() {
+        isolateReplica(2);
+        MachineImage image = group.new MachineImage(1);
+        isolateReplica(0);
+
+        writer.appendEntries(1);
+        group.world.runFor(SECOND);
+        Writer competitor = new SimulatedClient(group, 0).startTakeover(PAIR_ID);
+        group.world.runFor(SECOND);
+
+        assertThat(writer.getUncommittedCount()).isOne();
+        assertThat(competitor.log.getNextSequence()).isOne();
+        assertThat(group.getNotReadyReason(1)).contains("only once journal-0 has responded");
+        competitor.close();
+        group.killReplica(2);
+        image.restoreAndStart();
+        network.healAll();
+        new SimulatedClient(group, 1).takeOver(PAIR_ID).commitEntries(1);
+    }
+
+    @Test
+    void shouldCommitWithTheExcludedPeerOnceTheSponsorIsDeclaredLost() {
+        isolateReplica(2);
+        group.killReplica(0);
+        network.healAll();
+
+        assertThat(group.declareLost(0, 1, false).accepted()).isTrue();
+
+        writer.commitEntries(1);
+    }
+
+    @Test
+    void shouldCommitWithAPeerThatReturnsFromAShortSilenceAfterTheOtherHasFailed() {
+        network.isolate("journal-2");
+        group.world.runFor(20 * SECOND);
+        group.killReplica(0);
+        network.healAll();
+
+        writer.commitEntries(1);
+    }
+
+    @Test
+    void shouldCommitAfterARestartThatCloselyFollowsAPeersEnd() {
+        group.killReplica(2);
+        group.world.runFor(250 * MILLISECOND);
+        group.restartReplica(1);
+
+        writer.commitEntries(1);
+    }
+
+    @Test
     void shouldWaitWithAMemoryImageIfTheSponsorHasAnOldDiskToo() {
         isolateReplica(2);
         SimulatedDisk.Image sponsorDisk = group.getDisk(0).copyImage();
-        restoreAfterCommitWithoutFirstReplica(group.new MachineImage(1));
+        MachineImage image = group.new MachineImage(1);
+        network.healAll();
+        group.waitUntilRedundant();
+        restoreAfterCommitWithoutFirstReplica(image);
         group.killReplica(0);
         group.getDisk(0).restoreImage(sponsorDisk);
         group.getHost(0).getBootRecord().writeContent(new byte[0]);
@@ -154,11 +208,11 @@ class RestartMarkTest {
         assertThat(writer.getUncommittedCount()).isOne();
     }
 
-    /** Ends any other cut, and waits until the replica's connections have timed out. */
+    /** Ends any other cut, and waits until its peers consider the replica down. */
     private void isolateReplica(int replicaIndex) {
         network.healAll();
         network.isolate(SimulatedGroup.getHostName(replicaIndex));
-        group.world.runFor(5 * SECOND);
+        group.world.runFor(35 * SECOND);
     }
 
     private void restartWithDiskBefore(Runnable change) {

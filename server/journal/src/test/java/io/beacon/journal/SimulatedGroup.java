@@ -9,6 +9,7 @@ import io.beacon.journal.recovery.LostReplicaDeclaration;
 import io.beacon.journal.storage.JournalChecker;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.Marker;
+import io.beacon.runtime.disk.BootRecord;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedHost;
 import io.beacon.simulatedruntime.SimulatedProcess;
@@ -37,7 +38,7 @@ final class SimulatedGroup {
     private final SimulatedProcess[] processes = new SimulatedProcess[3];
     private long entryCount;
 
-    /** A copy of a stopped machine's disk and memory. */
+    /** A copy of a machine's disk and memory. */
     final class MachineImage {
         private final int replicaIndex;
         private final SimulatedDisk.Image disk;
@@ -57,7 +58,7 @@ final class SimulatedGroup {
         }
     }
 
-    /** The hosts have no tmpfs, so each restart needs both peers. */
+    /** Each restart loses its mark, and so needs both peers. */
     SimulatedGroup(long seed, JournalSettings settings) {
         this(seed, settings, false);
     }
@@ -114,9 +115,11 @@ final class SimulatedGroup {
         int replicaIndex = member.index();
         processes[replicaIndex] = world.startProcess(member.host(), environment -> {
             nodes[replicaIndex] = new JournalNode(environment, replicaCatalog, member, settings);
-            if (keepsMarks) {
-                nodes[replicaIndex].setMarkRecord(world.getHost(member.host()).getBootRecord());
+            BootRecord markRecord = world.getHost(member.host()).getBootRecord();
+            if (!keepsMarks) {
+                markRecord.writeContent(new byte[0]);
             }
+            nodes[replicaIndex].setMarkRecord(markRecord);
             nodes[replicaIndex].start();
         });
     }

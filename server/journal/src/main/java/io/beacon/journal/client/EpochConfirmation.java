@@ -51,7 +51,8 @@ final class EpochConfirmation {
         for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
             if (index != replicaIndex
                     && acknowledged[index]
-                    && IncarnationVectors.canFormQuorum(incarnationVector, incarnationVectors[index])) {
+                    && IncarnationVectors.canFormQuorum(
+                            replicaIndex, incarnationVector, index, incarnationVectors[index])) {
                 List<Runnable> confirmedTasks = currentTasks;
                 startRound();
                 confirmedTasks.forEach(Runnable::run);

@@ -346,7 +346,8 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
             Follower other = followers[index];
             if (other != follower
                     && channel.isQuorumVerified(replicaIndex, index)
-                    && IncarnationVectors.canFormQuorum(follower.incarnationVector, other.incarnationVector)) {
+                    && IncarnationVectors.canFormQuorum(
+                            replicaIndex, follower.incarnationVector, index, other.incarnationVector)) {
                 sequence = Math.max(sequence, Math.min(follower.matchSequence, other.matchSequence));
             }
         }

@@ -173,7 +173,8 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
             Grant other = grants[index];
             if (index != replicaIndex
                     && other != null
-                    && IncarnationVectors.canFormQuorum(incarnationVector, other.incarnationVector())) {
+                    && IncarnationVectors.canFormQuorum(
+                            replicaIndex, incarnationVector, index, other.incarnationVector())) {
                 adoptLog(
                         other.end().isAfter(end) ? other.end() : end,
                         Math.max(requiredLogSequence, other.requiredLogSequence()));

@@ -106,6 +106,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     /** Empty until the first writer starts. */
     private final MessageBuffer hello = new MessageBuffer();
 
+    private final JournalWriterHelloEncoder helloEncoder = new JournalWriterHelloEncoder();
     private boolean preVotePending;
 
     // The entries whose payload the codec holds.
@@ -302,10 +303,21 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     /** The incarnation alone would let a second writer of one process reuse the epoch of a closed one. */
     Promise createPromise(long epoch, int partitionId, long incarnation) {
         if (hello.getLength() == 0) {
-            hello.beginMessage(new JournalWriterHelloEncoder()).partitionId(partitionId);
-            links.broadcastMessage(hello);
+            hello.beginMessage(helloEncoder).partitionId(partitionId);
+            broadcastHello();
         }
         return new Promise(epoch, (incarnation ^ environment.getRandom().nextLong()) | Long.MIN_VALUE, partitionId);
+    }
+
+    private void broadcastHello() {
+        if (hello.getLength() > 0) {
+            int voterMask = 0;
+            for (int index = 0; index < voting.length; index++) {
+                voterMask |= voting[index] ? 1 << index : 0;
+            }
+            helloEncoder.voterMask(voterMask);
+            links.broadcastMessage(hello);
+        }
     }
 
     void addEndpoint(long ownerId, Endpoint endpoint) {
@@ -331,11 +343,10 @@ public final class WriterChannel implements ReplicaLinks.Listener {
 
     @Override
     public void onLinkChange(int replicaIndex) {
-        if (hello.getLength() > 0) {
-            links.sendMessage(replicaIndex, hello);
-        }
+
         acceptedPairIds.get(replicaIndex).clear();
         voting[replicaIndex] = false;
+        broadcastHello();
         probeTimers[replicaIndex] = new ProbeTimer();
         unverified[replicaIndex] = requiredEntry.sequence() > 0;
         relay.onLinkChange();
@@ -351,7 +362,10 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         awaitingResponse[replicaIndex] = false;
         if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
             var result = Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset);
-            voting[replicaIndex] |= result.lastSequence() >= 0;
+            if (!voting[replicaIndex] && result.lastSequence() >= 0) {
+                voting[replicaIndex] = true;
+                broadcastHello();
+            }
             if (result.requestId() == PeerRelay.PROBE_REQUEST_ID) {
                 probeTimers[replicaIndex].recordResponse(environment.getMonotonicNanos());
                 if (result.lastSequence() + 1 >= result.firstSequence()) {

@@ -7,6 +7,8 @@ public final class IncarnationVectors {
     private static final int BITS = 21;
     private static final long MAX_INCARNATION = (1L << BITS) - 1;
 
+    private static final long EXCLUSION_FLAG = Long.MIN_VALUE;
+
     private IncarnationVectors() {}
 
     public static long getIncarnation(long vector, int replicaIndex) {
@@ -28,8 +30,17 @@ public final class IncarnationVectors {
         return merged;
     }
 
+    /** Returns the vector for a reply that must not form a quorum with excludedIndex. No voter has the incarnation 0. */
+    static long excludeReplica(long vector, int excludedIndex) {
+        return (vector & ~(MAX_INCARNATION << (BITS * excludedIndex))) | EXCLUSION_FLAG;
+    }
+
     /** Replies with different vectors may include one that its sender has since forgotten. */
-    public static boolean canFormQuorum(long first, long second) {
-        return first == second;
+    public static boolean canFormQuorum(int firstIndex, long first, int secondIndex, long second) {
+        if (((first | second) & EXCLUSION_FLAG) == 0) {
+            return first == second;
+        }
+        return getIncarnation(first, firstIndex) == getIncarnation(second, firstIndex)
+                && getIncarnation(first, secondIndex) == getIncarnation(second, secondIndex);
     }
 }

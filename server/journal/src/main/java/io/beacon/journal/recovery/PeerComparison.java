@@ -1,5 +1,6 @@
 package io.beacon.journal.recovery;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.journal.LogPosition;
 import io.beacon.journal.ReplicaLinks;
@@ -14,6 +15,7 @@ import io.beacon.protocol.codec.JournalCompareDecoder;
 import io.beacon.protocol.codec.JournalCompareEncoder;
 import io.beacon.protocol.codec.JournalComparisonDecoder;
 import io.beacon.protocol.codec.JournalComparisonEncoder;
+import io.beacon.protocol.codec.JournalWriterHelloDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
@@ -33,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class PeerComparison {
     /** A committed entry that this replica lacked at reportNanos, and the promise of the peer that reported it. */
     private record Target(LogPosition position, Promise promise, long reportNanos) {}
+
+    private record Writer(int partitionId, int voterMask) {}
 
     private static final class Lag {
         private final PairLog log;
@@ -55,9 +59,12 @@ public final class PeerComparison {
         private final PeerLiveness outgoing;
         private final PeerLiveness incoming;
         private long requestSentNanos = RunClock.NEVER;
+        private long requestWriteNumber;
         private int slowResponseMillis;
         private boolean reachedByThirdReplica;
         private boolean respondedOnLink;
+        /** When the peer counts as down, unless it responds first. */
+        private long outageStartNanos = SILENT_OUTAGE_NANOS;
 
         /** When each writer was first reported as connected to this peer, but not to this replica. */
         private Map<Integer, Long> missingNanosByPartitionId = Map.of();
@@ -66,6 +73,20 @@ public final class PeerComparison {
             this.member = member;
             outgoing = new PeerLiveness(clock);
             incoming = new PeerLiveness(clock);
+        }
+
+        void recordLinkChange(long nowNanos) {
+            if (respondedOnLink && outgoing.getSilenceNanos() < CONTACT_TIMEOUT_NANOS) {
+                outageStartNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
+            }
+            respondedOnLink = false;
+        }
+
+        /** A process's last request may be read after its other connection has closed. */
+        void recordRequestTime(long nowNanos) {
+            if (nowNanos >= outageStartNanos || outageStartNanos - nowNanos > RESPONSE_TIMEOUT_NANOS) {
+                outageStartNanos = nowNanos + SILENT_OUTAGE_NANOS;
+            }
         }
 
         boolean isResponding() {
@@ -79,6 +100,10 @@ public final class PeerComparison {
 
     private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    /** A silent peer may still vote, and a restart mark would exclude it. One that has closed its connection has usually ended. */
+    private static final long SILENT_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MIN_SLOW_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -100,7 +125,7 @@ public final class PeerComparison {
     private final LoadedEntries loadedEntries;
     private final MessageBuffer message = new MessageBuffer();
     private final Map<Integer, Lag> lagsByPairId = new LinkedHashMap<>();
-    private final Map<Connection, Integer> partitionIdsByConnection = new LinkedHashMap<>();
+    private final Map<Connection, Writer> writersByConnection = new LinkedHashMap<>();
     private final Map<Connection, ChangedLogs> changedLogsByConnection = new LinkedHashMap<>();
 
     /** When the last request was sent whose response left no changed log unreported. */
@@ -139,6 +164,9 @@ public final class PeerComparison {
             return "no peer reaches it at " + self.getInternalAddress();
         }
         for (int index = 0; index < peers.size(); index++) {
+            if (mark.excludesMember(peers.get(index).member.index()) && !mark.isMarked()) {
+                return "it does not commit with " + peers.get(index).member.getName() + " yet";
+            }
             String sender = findDisconnectedSender(peers.get(index), peers.get(1 - index));
             if (sender != null) {
                 return sender + " reaches " + peers.get(index).member.getName() + ", but not this replica at "
@@ -165,12 +193,12 @@ public final class PeerComparison {
                         .allMatch(lag -> lag.oldest.reportNanos() > startNanos + MAX_LAG_NANOS);
     }
 
-    public void onWriterHello(Connection connection, int partitionId) {
-        partitionIdsByConnection.put(connection, partitionId);
+    public void onWriterHello(Connection connection, JournalWriterHelloDecoder hello) {
+        writersByConnection.put(connection, new Writer(hello.partitionId(), hello.voterMask()));
     }
 
     public void onConnectionClosed(Connection connection) {
-        partitionIdsByConnection.remove(connection);
+        writersByConnection.remove(connection);
         ChangedLogs changedLogs = changedLogsByConnection.remove(connection);
         if (changedLogs != null) {
             storage.getState().stopTracking(changedLogs);
@@ -179,17 +207,46 @@ public final class PeerComparison {
 
     public void onLinkChange(int peerIndex) {
         peers.get(peerIndex).outgoing.cancelRequest();
-        peers.get(peerIndex).respondedOnLink = false;
+        peers.get(peerIndex).recordLinkChange(clock.getNanos());
         sendRequest(peerIndex);
-        selectSponsor();
     }
 
-    private void selectSponsor() {
-        mark.selectSponsor(peers.get(0).isResponding(), peers.get(1).isResponding());
+    /** Returns why this voter and a peer that responds commit nothing, or null. */
+    public @Nullable String getExclusionReason() {
+        for (int index = 0; index < peers.size(); index++) {
+            Peer peer = peers.get(index);
+            Peer sponsor = peers.get(1 - index);
+            if (mark.excludesMember(peer.member.index()) && peer.isResponding() && sponsor.isSilent()) {
+                return "it commits with " + peer.member.getName() + " only once " + sponsor.member.getName()
+                        + " has responded; if that replica cannot return, see `beacon journal declare-lost`";
+            }
+        }
+        return null;
+    }
+
+    private void updateMark() {
+        for (int index = 0; index < peers.size(); index++) {
+            Peer peer = peers.get(index);
+            boolean down = clock.getNanos() >= peer.outageStartNanos
+                    || (mark.wasOmitted(index) && !peer.outgoing.hasResponded() && !peer.incoming.hasResponded());
+            int peerMask = 1 << (peer.member.index() % Catalog.JOURNAL_GROUP_SIZE);
+            if (down
+                    && writersByConnection.values().stream().anyMatch(writer -> (writer.voterMask() & peerMask) != 0)) {
+                withdrawMark(index);
+            } else if (down && peers.get(1 - index).isResponding()) {
+                mark.createMark(1 - index);
+            }
+        }
+    }
+
+    private void withdrawMark(int excludedIndex) {
+        if (mark.tryWithdrawMark(excludedIndex)) {
+            sendRequest(1 - excludedIndex);
+        }
     }
 
     public void onTimer() {
-        selectSponsor();
+        updateMark();
         if (isRecovered.getAsBoolean()) {
             loadedEntries.announceLogs();
         }
@@ -209,6 +266,8 @@ public final class PeerComparison {
         for (Peer peer : peers) {
             if (peer.member.index() == request.memberIndex()) {
                 peer.incoming.recordResponse();
+                peer.recordRequestTime(clock.getNanos());
+                withdrawMark(peers.indexOf(peer));
                 mark.recordPeerWriteNumber(request.memberIndex(), request.writeNumber());
                 peer.slowResponseMillis = request.slowResponseMillis();
                 peer.reachedByThirdReplica = request.reachedByThirdReplica() == BooleanType.TRUE;
@@ -216,11 +275,13 @@ public final class PeerComparison {
         }
         ChangedLogs changedLogs = changedLogsByConnection.computeIfAbsent(
                 connection, key -> storage.getState().startTracking());
-        List<PairLog> logs = changedLogs.removeLogs(request.maxLogCount());
+        // A row's acceptedSequence counts as a vote.
+        int maxLogCount = mark.excludesMember(request.memberIndex()) ? 0 : request.maxLogCount();
+        List<PairLog> logs = changedLogs.removeLogs(maxLogCount);
         JournalComparisonEncoder response = message.beginMessage(new JournalComparisonEncoder())
-                .complete(logs.size() < request.maxLogCount() ? BooleanType.TRUE : BooleanType.FALSE);
-        JournalComparisonEncoder.WritersEncoder writers = response.writersCount(partitionIdsByConnection.size());
-        partitionIdsByConnection.values().forEach(partitionId -> writers.next().partitionId(partitionId));
+                .complete(logs.size() < maxLogCount ? BooleanType.TRUE : BooleanType.FALSE);
+        JournalComparisonEncoder.WritersEncoder writers = response.writersCount(writersByConnection.size());
+        writersByConnection.values().forEach(writer -> writers.next().partitionId(writer.partitionId()));
         JournalComparisonEncoder.LogsEncoder rows = response.logsCount(logs.size());
         for (PairLog log : logs) {
             rows.next()
@@ -246,13 +307,16 @@ public final class PeerComparison {
         Peer peer = peers.get(peerIndex);
         peer.outgoing.recordResponse();
         peer.respondedOnLink = true;
+        peer.outageStartNanos = nowNanos + SILENT_OUTAGE_NANOS;
+        mark.onPeerResponse(peerIndex, peer.requestWriteNumber);
+        withdrawMark(peerIndex);
         boolean complete = response.complete() == BooleanType.TRUE;
         Map<Integer, Long> missingNanos = new TreeMap<>();
         for (JournalComparisonDecoder.WritersDecoder writer : response.writers()) {
             int partitionId = writer.partitionId();
             missingNanos.put(partitionId, peer.missingNanosByPartitionId.getOrDefault(partitionId, nowNanos));
         }
-        partitionIdsByConnection.values().forEach(missingNanos::remove);
+        writersByConnection.values().forEach(writer -> missingNanos.remove(writer.partitionId()));
         peer.missingNanosByPartitionId = missingNanos;
         JournalComparisonDecoder.LogsDecoder rows = response.logs();
         for (JournalComparisonDecoder.LogsDecoder row : rows) {
@@ -327,6 +391,7 @@ public final class PeerComparison {
         Peer thirdReplica = peers.get(1 - peerIndex);
         peer.outgoing.recordRequest();
         peer.requestSentNanos = clock.getNanos();
+        peer.requestWriteNumber = mark.getWriteNumber();
         // Half of the timeout, so that a stopped replica is withdrawn here before the recipient misses it.
         boolean reached = thirdReplica.incoming.getSilenceNanos() < CONTACT_TIMEOUT_NANOS / 2;
         long slowNanos = peer.outgoing.isSlowerThan(thirdReplica.outgoing, MIN_SLOW_RESPONSE_NANOS)

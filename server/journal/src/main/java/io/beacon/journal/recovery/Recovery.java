@@ -186,7 +186,9 @@ public final class Recovery {
         if (peerIndex < 0) {
             onResult.accept(new Result(false, "memberIndex=" + memberIndex + " is not a peer of " + self.getName()));
         } else if (isRecovered()) {
-            onResult.accept(new Result(true, "already votes; nothing changed"));
+            onResult.accept(new Result(
+                    true,
+                    mark.releaseSponsor(peerIndex) ? "commits with its other peer" : "already votes; nothing changed"));
         } else if (peers.get(1 - peerIndex).lost) {
             onResult.accept(new Result(false, peers.get(1 - peerIndex).member.getName() + " is already declared lost"));
         } else if ((storage.isIncomplete() || storage.isRestored()) && !acceptDataLoss) {
@@ -559,7 +561,7 @@ public final class Recovery {
                     return;
                 }
                 phase = Phase.RECOVERED;
-                mark.onVotingStarted(incarnation);
+                mark.onVotingStarted(incarnation, hasOmittedPeer());
                 routes.clearRecoveryRelays();
                 LOG.info("{} votes from now on: incarnation={}", self.getName(), incarnation);
             }));

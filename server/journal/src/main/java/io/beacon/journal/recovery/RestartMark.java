@@ -1,20 +1,23 @@
 package io.beacon.journal.recovery;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.JournalStorage;
 import io.beacon.journal.storage.ReplicaState;
 import io.beacon.runtime.disk.BootRecord;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's record, outside its disk, of the state that it has acknowledged. If the next process loads exactly that state, it needs
  * only one peer to vote again. docs/formats/journal.md has the layout.
  *
- * <p>A restored memory image brings an old mark back together with its disk. So a mark exists only while one peer is silent, and names
- * the other as its sponsor. Every later incarnation has then registered with that sponsor, whose answer voids the mark.
+ * <p>A restored memory image brings an old mark back together with its disk. So a mark names one peer as its sponsor, and the voter
+ * forms quorums only with the sponsor until that has learned that the mark is deleted. The sponsor therefore either holds everything
+ * that an image lacks, or knows that its mark is void.
  */
 public final class RestartMark {
     /** The disk held everything that the replica had acknowledged up to writeNumber. sponsorIndex is a peerIndex. */
@@ -27,12 +30,18 @@ public final class RestartMark {
     private static final int BATCH_COUNT_BITS = 42;
 
     private final BootRecord bootRecord;
+    private final List<Member> peers;
     private final ReplicaState state;
     private final @Nullable Proof proof;
     /** By replicaIndex, the highest writeNumber that this process has received. */
     private final long[] peerWriteNumbers = new long[Catalog.JOURNAL_GROUP_SIZE];
 
+    /** Stays set after the mark is deleted, until the sponsor has received a writeNumber above markedWriteNumber. */
     private int sponsorIndex = NO_SPONSOR;
+
+    private boolean proofUsed;
+    private boolean marked;
+    private long markedWriteNumber;
     private long durableFingerprint;
     /** The process may end after it has written a batch, and before it learns that the sync has completed. */
     private long writtenFingerprint;
@@ -40,7 +49,8 @@ public final class RestartMark {
     private long writeNumber;
 
     /** storage must be as it was loaded. */
-    public RestartMark(BootRecord bootRecord, JournalStorage storage) {
+    public RestartMark(BootRecord bootRecord, JournalStorage storage, List<Member> peers) {
+        this.peers = peers;
         this.bootRecord = bootRecord;
         state = storage.getState();
         durableFingerprint = state.getFingerprint();
@@ -63,6 +73,22 @@ public final class RestartMark {
         writeMark();
     }
 
+    /** Returns the vector for an acknowledgement or a grant that is sent now. */
+    public long restrictVector(long incarnationVector) {
+        return sponsorIndex == NO_SPONSOR
+                ? incarnationVector
+                : IncarnationVectors.excludeReplica(
+                        incarnationVector, peers.get(1 - sponsorIndex).index() % Catalog.JOURNAL_GROUP_SIZE);
+    }
+
+    boolean isMarked() {
+        return marked;
+    }
+
+    boolean excludesMember(int memberIndex) {
+        return sponsorIndex != NO_SPONSOR && peers.get(1 - sponsorIndex).index() == memberIndex;
+    }
+
     /** Returns null unless the previous process left a mark that matches the loaded state. */
     @Nullable
     Proof getProof() {
@@ -82,8 +108,15 @@ public final class RestartMark {
         return peerWriteNumbers[replicaIndex];
     }
 
-    void onVotingStarted(long incarnation) {
+    /** Returns whether this process has recovered without the peer. */
+    boolean wasOmitted(int peerIndex) {
+        return proofUsed && proof != null && peerIndex != proof.sponsorIndex();
+    }
+
+    void onVotingStarted(long incarnation, boolean withProof) {
+        proofUsed = withProof;
         writeNumber = incarnation << BATCH_COUNT_BITS;
+        sponsorIndex = NO_SPONSOR;
         deleteMark();
     }
 
@@ -92,16 +125,43 @@ public final class RestartMark {
         deleteMark();
     }
 
-    /** The sponsor stays while both peers are silent. */
-    void selectSponsor(boolean firstPeerResponds, boolean secondPeerResponds) {
-        int respondingIndex = firstPeerResponds ? 0 : 1;
-        if (firstPeerResponds && secondPeerResponds && sponsorIndex != NO_SPONSOR) {
-            writeNumber++;
-            deleteMark();
-        } else if (firstPeerResponds != secondPeerResponds && sponsorIndex != respondingIndex && isVoting()) {
-            sponsorIndex = respondingIndex;
+    /** Has no effect while an earlier mark of the other sponsor may still be confirmed. */
+    void createMark(int peerIndex) {
+        if (!bootRecord.equals(BootRecord.NONE)
+                && isVoting()
+                && !marked
+                && (sponsorIndex == NO_SPONSOR || sponsorIndex == peerIndex)) {
+            sponsorIndex = peerIndex;
+            marked = true;
             writeMark();
         }
+    }
+
+    /** Deletes the mark if it excludes the peer. */
+    boolean tryWithdrawMark(int peerIndex) {
+        if (!marked || peerIndex == sponsorIndex) {
+            return false;
+        }
+        writeNumber++;
+        deleteMark();
+        return true;
+    }
+
+    void onPeerResponse(int peerIndex, long requestWriteNumber) {
+        if (!marked && peerIndex == sponsorIndex && requestWriteNumber > markedWriteNumber) {
+            sponsorIndex = NO_SPONSOR;
+        }
+    }
+
+    /** Returns whether the peer, which an operator has declared lost, was the sponsor. */
+    boolean releaseSponsor(int peerIndex) {
+        if (peerIndex != sponsorIndex) {
+            return false;
+        }
+        writeNumber++;
+        deleteMark();
+        sponsorIndex = NO_SPONSOR;
+        return true;
     }
 
     private boolean isVoting() {
@@ -109,12 +169,13 @@ public final class RestartMark {
     }
 
     private void deleteMark() {
-        sponsorIndex = NO_SPONSOR;
+        marked = false;
         bootRecord.writeContent(new byte[0]);
     }
 
     private void writeMark() {
-        if (sponsorIndex != NO_SPONSOR) {
+        if (marked) {
+            markedWriteNumber = writeNumber;
             byte[] content = new byte[LENGTH];
             ByteBuffer mark = ByteBuffer.wrap(content)
                     .order(ByteOrder.LITTLE_ENDIAN)

@@ -79,7 +79,7 @@ public final class Acceptor {
                         .ownerId(ownerId)
                         .lastSequence(end.sequence())
                         .lastEpoch(end.epoch())
-                        .incarnationVector(vector)
+                        .incarnationVector(replies.restrictVector(vector))
                         .maxDiskGeneration(generation)
                         .requiredLogSequence(requiredLogSequence);
                 connection.send(message.getBuffer(), message.getLength());

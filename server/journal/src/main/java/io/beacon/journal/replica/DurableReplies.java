@@ -6,6 +6,7 @@ import io.beacon.protocol.codec.JournalAcksEncoder;
 import io.beacon.runtime.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -33,6 +34,7 @@ public final class DurableReplies {
 
     private static final int MAX_OPEN_REPLY_COUNT = 1 << 16;
 
+    private final LongUnaryOperator vectorRestriction;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalAcksEncoder acksEncoder = new JournalAcksEncoder();
     private final JournalAckEncoder ackEncoder = new JournalAckEncoder();
@@ -42,6 +44,15 @@ public final class DurableReplies {
     private List<Runnable> sealedActions = new ArrayList<>();
     private int openReplyCount;
     private long sealedVector;
+
+    DurableReplies(LongUnaryOperator vectorRestriction) {
+        this.vectorRestriction = vectorRestriction;
+    }
+
+    /** Returns the vector for a vote that is sent now. */
+    long restrictVector(long incarnationVector) {
+        return vectorRestriction.applyAsLong(incarnationVector);
+    }
 
     boolean hasOpenReplies() {
         return openReplyCount > 0;
@@ -96,7 +107,7 @@ public final class DurableReplies {
     }
 
     void releaseSealedReplies() {
-        message.beginMessage(acksEncoder).incarnationVector(sealedVector);
+        message.beginMessage(acksEncoder).incarnationVector(restrictVector(sealedVector));
         for (int index = 0; index < sealedOutboxes.size(); index++) {
             Outbox outbox = sealedOutboxes.get(index);
             outbox.connection.send(message.getBuffer(), message.getLength(), outbox.sealedAcks, 0, outbox.sealedLength);

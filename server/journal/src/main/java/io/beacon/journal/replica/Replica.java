@@ -65,7 +65,7 @@ public final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private final DurableReplies replies = new DurableReplies();
+    private final DurableReplies replies = new DurableReplies(this::restrictVector);
     private final GroupMembers group;
     private final JournalStorage storage;
     private final ReplicaLinks peers;
@@ -99,7 +99,7 @@ public final class Replica {
         Member self = group.self();
         List<Member> peerMembers = group.listPeers();
         storage = new JournalStorage(environment, files, settings, loaded, this::onBatchDurable);
-        mark = new RestartMark(bootRecord, storage);
+        mark = new RestartMark(bootRecord, storage, peerMembers);
         peers = new ReplicaLinks(environment, group::listPeers, new PeerListener());
         routes = new PeerRoutes(self, peerMembers, peers, environment.getRandom());
         relay = new ReplicaRelay(peerMembers, peers);
@@ -134,7 +134,10 @@ public final class Replica {
             return history.getDiscardReason();
         }
         String failure = storage.getFailureMessage();
-        return failure != null ? "cannot write the journal: " + failure : recovery.getNotReadyReason();
+        if (failure != null) {
+            return "cannot write the journal: " + failure;
+        }
+        return recovery.isRecovered() ? comparison.getExclusionReason() : recovery.getNotReadyReason();
     }
 
     public @Nullable String getDegradedReason() {
@@ -182,6 +185,10 @@ public final class Replica {
         }
         readServer.serveWaitingReads();
         return storage.canWriteBatch() && replies.hasOpenReplies();
+    }
+
+    private long restrictVector(long incarnationVector) {
+        return mark.restrictVector(incarnationVector);
     }
 
     private void onBatchDurable() {
@@ -351,9 +358,7 @@ public final class Replica {
                     onCompare(connection, Messages.wrapMessage(new JournalCompareDecoder(), buffer, offset));
                 case JournalWriterHelloDecoder.TEMPLATE_ID ->
                     comparison.onWriterHello(
-                            connection,
-                            Messages.wrapMessage(new JournalWriterHelloDecoder(), buffer, offset)
-                                    .partitionId());
+                            connection, Messages.wrapMessage(new JournalWriterHelloDecoder(), buffer, offset));
                 case JournalDeclareLostDecoder.TEMPLATE_ID ->
                     onDeclareLost(connection, Messages.wrapMessage(new JournalDeclareLostDecoder(), buffer, offset));
                 case JournalBackupStartDecoder.TEMPLATE_ID -> backups.onStart(connection);
