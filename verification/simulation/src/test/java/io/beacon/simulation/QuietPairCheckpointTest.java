@@ -15,10 +15,10 @@ class QuietPairCheckpointTest {
         ScriptedRun run = new ScriptedRun(
                 1,
                 TestPlans.createPlan(
-                        "{coordinator: {max_standby_count_per_partition: 0}, partition: {checkpoint_entry_count: 400}}"));
+                        "{coordinator: {max_standby_count_per_partition: 0}, partition: {checkpoint_entry_count: 30000}}"));
         AtomicInteger storeCount = run.countSends(run.source, StoreCheckpointDecoder.TEMPLATE_ID);
 
-        for (int orderCount = 0; orderCount < 15; orderCount++) {
+        for (int orderCount = 0; orderCount < 850 && storeCount.get() == 0; orderCount++) {
             run.sendOrders(1);
             run.world.runFor(SECONDS.toNanos(intervalSeconds));
         }

@@ -19,8 +19,11 @@ public final class CheckpointSchedule {
     /** Each store has a fixed cost, so a faster pair stores no more often than one with this rate. */
     private static final long MAX_COUNTED_WORK_PER_SECOND = 15_000;
 
-    /** A busy journal writes about one archive file per second. Reading a pair's few entries from one takes as long as this much work. */
-    private static final long READ_WORK_PER_SECOND = 50;
+    /**
+     * A busy journal writes about one archive file per second, and a replay reads each that has an entry of the pair. This many seconds
+     * with entries count as checkpointEntryCount. A lower setting must not make thousands of quiet pairs store more often.
+     */
+    private static final long ACTIVE_SECONDS_PER_INTERVAL = 600;
 
     private static final long DELEGATION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -155,7 +158,8 @@ public final class CheckpointSchedule {
                 Math.max(context.getSettings().checkpointEntryCount(), 2 * replica.getRestingOrderCount());
         long workCount = computeReplayWorkCount(replica);
         long activeSeconds = Math.min(workCount, TimeUnit.NANOSECONDS.toSeconds(context.getNanos() - checkpointNanos));
-        return Math.max(workCount, activeSeconds * READ_WORK_PER_SECOND) >= intervalWorkCount * intervalCount;
+        long readWorkCount = activeSeconds * context.getSettings().checkpointEntryCount() / ACTIVE_SECONDS_PER_INTERVAL;
+        return Math.max(workCount, readWorkCount) >= intervalWorkCount * intervalCount;
     }
 
     private boolean canStore(PairReplica replica) {
