@@ -33,7 +33,8 @@ The entry now has the time of the command that turned the check on.
 | `DEEP_LOGNORMAL` | 3.12, 3.16, 3.32 | 2.93, 3.06, 3.32 | 2.75, 2.87, 3.09 |
 | `DEEP` | 3.22, 3.50, 3.66 | 2.99, 3.00, 3.04 | 2.47, 2.83, 3.01 |
 
-The `DEEP` row is inconclusive: with the check off its ratio fell, but so did its time per command, from 185 to 236 ns to 163 to 200 ns.
+The `DEEP` row is inconclusive: with the check off its ratio fell, but so did its time per command, from 185 to 236 ns to 163 to 200 ns. Four further runs of each gave
+3.24 to 3.64 before, and 3.20 to 3.47 with the check off.
 `SMALL_MANY_ACCOUNTS` first had 0.70 with the check, because its 4 MiB of allowances turned on the prefetching of a book that fits in the cache.
 
 ## Comparison with the reference matcher
