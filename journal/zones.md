@@ -57,3 +57,10 @@ With 1,500 pairs, the overview has 747 kB and a page 266 kB.
 | 20 to 60 ms slower | 267; 1,005 | Over 150 for as long as it lasted |
 
 When a cut ended, a source that had sealed its epoch inside the zone also took the pair back from a working owner.
+
+## A zone's return is still noticed
+
+With 2,000 pairs, the simulated return of a zone keeps every second's p99 under 50 ms, but that test charges no CPU time. On real processes, `zone-loss-long-tail` at a scale
+of 0.2 on a contended machine (one run) went from 25 ms to 713 and 778 ms in the two seconds after a paused zone continued. No pair was taken over. The zone's gateway started
+1,564 gap recoveries at once, its feed had 258 gaps, 2,002 former owners caught up as standbys, and the scenario migrated the hot pair into the zone. None of these is
+paced, and their shares were not measured.
