@@ -118,6 +118,7 @@ class OldJournalDisksIT {
                             + replica.getInternalAddress());
             cluster.processes.killMember(cluster.file.getMember("journal-2"));
             placeOrder(cluster, apiKey, 1);
+            cluster.processes.awaitReady(() -> Files.exists(mark) ? null : "no restart mark: path=" + mark, TIMEOUT);
             cluster.processes.killMember(replica);
             byte[] oldMark = Files.readAllBytes(mark);
             copyDirectory(replicaDirectory, directory.resolve("copy"));
