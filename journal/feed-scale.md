@@ -17,6 +17,17 @@
 
 The shares are from one profile each, and the changes were not timed separately.
 
+On an idle 32-core machine, `long-tail` at its full rate had one feed killed for 3 s and the other paused for 3 s. The two commits ran alternately, and also differ by other changes.
+
+| | bc182c24 | fa13d99d |
+|---|---|---|
+| Regenerations | 1,887, 3,279, 2,203 | 34, 1, 1 |
+| "disk is behind" | 54, 67, 59 | 0 |
+| Finished within the load's duration plus 62 s | 0 of 3 | 3 of 3, without a violation |
+| Highest p99 of any population in a second from the kill on | No report | 37, 55, 36 ms |
+
+The 55 ms were in the second in which the paused feed continued.
+
 ## Copies and histories
 
 Another feed may still hold a discarded history. Comparing one overlapping outcome would prove the history only for a range next to a stored one. Each response

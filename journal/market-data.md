@@ -51,3 +51,7 @@ The ticker of all pairs has no bid or offer. Outcomes do not determine them with
 
 A state is sampled every 100 ms and encoded when its first subscriber needs it. A subscriber holds a version number per message and no bytes. The first design gave
 each slow subscriber its own list of all tickers, 1.2 MB for 4,000 pairs; pages of 100 pairs with their own versions replaced it before it was built.
+
+The first run with 10,000 subscribers, at 200,000 commands/s on an overloaded machine, ended their subscriptions because the book fell 2 s behind. Each round applied about 500 changes
+and then wrote to 256 sockets. The books now come first, and a book without subscribers of its updates encodes none. With five runnable threads per core, the book still fell behind,
+and 63% of the thread's samples were in its replay.

@@ -19,6 +19,9 @@ final class StreamIndex {
     private final TreeMap<Long, BlockRun> runs = new TreeMap<>();
     private long lastSequence;
 
+    /** Nearly every lookup is for this block, and a search of a quiet pair's tree misses the CPU cache at each level. */
+    private @Nullable Block lastAddedBlock;
+
     /** Returns the highest sequence known to be published. Any earlier outcome may be missing. */
     long getLastSequence() {
         return lastSequence;
@@ -37,12 +40,19 @@ final class StreamIndex {
 
     void clear() {
         blocks.clear();
+        lastAddedBlock = null;
         runs.clear();
         lastSequence = 0;
     }
 
     @Nullable
     Block findBlock(long sequence) {
+        if (isInLastAddedBlock(sequence)) {
+            return lastAddedBlock;
+        }
+        if (sequence > lastSequence) {
+            return null;
+        }
         Map.Entry<Long, Block> entry = blocks.floorEntry(sequence);
         return entry != null && sequence < entry.getValue().getEndSequence() ? entry.getValue() : null;
     }
@@ -55,7 +65,7 @@ final class StreamIndex {
 
     /** Returns whether sequence is neither in memory nor on disk. */
     boolean isMissing(long sequence) {
-        return getPresentEnd(sequence) == sequence;
+        return !isInLastAddedBlock(sequence) && getPresentEnd(sequence) == sequence;
     }
 
     /** Returns the end of the block or run that holds sequence, or sequence itself if it is missing. */
@@ -90,10 +100,14 @@ final class StreamIndex {
 
     void addBlock(Block block) {
         blocks.put(block.firstSequence, block);
+        lastAddedBlock = block;
     }
 
     void removeBlock(Block block) {
         blocks.remove(block.firstSequence);
+        if (block.equals(lastAddedBlock)) {
+            lastAddedBlock = null;
+        }
     }
 
     /** Replaces each run that overlaps location, as a regenerated one does after a restart. Returns the bytes added. */
@@ -119,6 +133,12 @@ final class StreamIndex {
 
     void removeSegment(long segmentNumber) {
         runs.values().removeIf(run -> run.getSegmentNumber() == segmentNumber);
+    }
+
+    private boolean isInLastAddedBlock(long sequence) {
+        return lastAddedBlock != null
+                && sequence >= lastAddedBlock.firstSequence
+                && sequence < lastAddedBlock.getEndSequence();
     }
 
     private @Nullable BlockRun findRun(long sequence) {

@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class MarketDataServer {
     private static final Logger LOG = LoggerFactory.getLogger(MarketDataServer.class);
     private static final int MAX_BYTES_PER_POLL = 1 << 20;
+    private static final int MAX_SKIPPED_TOPIC_POLL_COUNT = 16;
     private static final int MAX_LOADS_PER_TASK = 4;
     private static final long LOAD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long CATALOG_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -65,6 +66,8 @@ public final class MarketDataServer {
 
     private SharedStatistics statistics = new SharedStatistics();
     private @Nullable List<DecimalPair> servedPairs;
+    private boolean booksBehind;
+    private int skippedTopicPollCount;
     private int nextConnectionIndex;
     private long publishedCatalogVersion;
     private BooleanSupplier catalogCheck = () -> true;
@@ -130,7 +133,7 @@ public final class MarketDataServer {
     public void start() {
         environment.addPoller(deferredRequests::handleRequests);
         environment.addPoller(this::poll);
-        environment.addPoller(topics::sendChanges);
+        environment.addPoller(this::pollTopics);
         environment.scheduleRepeating(Topics.SAMPLE_NANOS, topics::sampleTopics);
         environment.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), this::onSecond);
         environment.scheduleRepeating(CATALOG_POLL_NANOS, this::publishStatuses);
@@ -221,6 +224,7 @@ public final class MarketDataServer {
         boolean hasMore = true;
         if (unservedCount == 0) {
             hasMore = pollBooks();
+            booksBehind = hasMore;
             unservedCount = logReaders.size();
         }
         int sentBytes = 0;
@@ -231,6 +235,15 @@ public final class MarketDataServer {
             sentBytes += logReaders.get(nextConnectionIndex).sendMessages();
         }
         return hasMore || sentBytes > 0;
+    }
+
+    /** The books come first: a late message is replaced by a newer one, but a book that falls behind ends its subscriptions. */
+    private boolean pollTopics() {
+        if (booksBehind && ++skippedTopicPollCount <= MAX_SKIPPED_TOPIC_POLL_COUNT) {
+            return true;
+        }
+        skippedTopicPollCount = 0;
+        return topics.sendChanges();
     }
 
     private boolean pollBooks() {

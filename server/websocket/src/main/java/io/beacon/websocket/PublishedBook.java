@@ -51,6 +51,8 @@ final class PublishedBook implements BookFollower.Listener {
     private long loadDeadlineNanos;
 
     private boolean closed;
+    private boolean updatesRequested;
+    private boolean logsUpdates;
 
     PublishedBook(MarketDataServer server, DecimalPair pair) {
         this.server = server;
@@ -69,8 +71,18 @@ final class PublishedBook implements BookFollower.Listener {
         }
     }
 
+    /** Starts to encode updates, which a book with only tickers and top levels does not need. */
+    void enableUpdateLog() {
+        updatesRequested = true;
+        // The log would lack the changes that a partly applied command has already made.
+        if (!logsUpdates && !isInsideCommand()) {
+            logsUpdates = true;
+            updateLog.startAfter(getSequence());
+        }
+    }
+
     boolean isReady() {
-        return current;
+        return current && logsUpdates;
     }
 
     long getNanos() {
@@ -147,6 +159,9 @@ final class PublishedBook implements BookFollower.Listener {
                 && (follower.isCancelling()
                         ? ++cancellingSliceCount < MAX_CANCELLING_SLICES_PER_POLL
                         : getUnpublishedCount() < BATCH_SIZE));
+        if (updatesRequested) {
+            enableUpdateLog();
+        }
         if (getUnpublishedCount() > 0 && !follower.isCancelling()) {
             long delayNanos = nextPublishNanos - server.environment.getMonotonicNanos();
             if (getUnpublishedCount() >= BATCH_SIZE || (delayNanos <= 0 && follower.isBetweenEntries())) {
@@ -196,7 +211,7 @@ final class PublishedBook implements BookFollower.Listener {
     @Override
     public void onQuantityChange(boolean buy, long price, long quantityChange) {
         (buy ? bids : asks).addQuantity(price, quantityChange);
-        if (follower.isLoaded() && !exceedsUpdateLimit()) {
+        if (logsUpdates && follower.isLoaded() && !exceedsUpdateLimit()) {
             (buy ? touchedBidPrices : touchedAskPrices).add(price);
         }
     }
@@ -222,6 +237,9 @@ final class PublishedBook implements BookFollower.Listener {
             trades.forEach(this::writeTrade);
             trades.clear();
             tradeLog.appendMessage(getSequence(), output.endArray().copyMessage());
+        }
+        if (!logsUpdates) {
+            return;
         }
         if (exceedsUpdateLimit()) {
             touchedBidPrices.clear();

@@ -271,6 +271,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
             PublishedBook book = server.openBook(pair);
             server.subscriptionCount++;
             book.subscriberCount++;
+            book.enableUpdateLog();
             subscriptions.add(new Subscription(
                     book, channel.equals("book"), request.afterSequence(), request.historyId(), output, stream));
             if (!readsLogs) {

@@ -7,7 +7,6 @@ import io.beacon.protocol.codec.Side;
 import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.JsonOutput;
 import io.beacon.websocketprotocol.Labels;
-import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the fields of trades and candles into the current JSON object. */
@@ -30,16 +29,12 @@ final class TradeMessages {
                     .writeString(Field.QUOTE_VOLUME, "0")
                     .writeInteger(Field.TRADE_COUNT, 0);
         }
-        BigDecimal quoteUnit =
-                pair.definition().tickSize().multiply(pair.definition().lotSize());
         return output.writeString(Field.OPEN, pair.tick().formatCount(candle.open()))
                 .writeString(Field.HIGH, pair.tick().formatCount(candle.high()))
                 .writeString(Field.LOW, pair.tick().formatCount(candle.low()))
                 .writeString(Field.CLOSE, pair.tick().formatCount(candle.close()))
                 .writeString(Field.VOLUME, pair.lot().formatCount(candle.volume()))
-                .writeString(
-                        Field.QUOTE_VOLUME,
-                        quoteUnit.multiply(new BigDecimal(candle.quoteVolume())).toPlainString())
+                .writeString(Field.QUOTE_VOLUME, pair.createQuoteUnit().formatCount(candle.quoteVolume()))
                 .writeInteger(Field.TRADE_COUNT, candle.tradeCount());
     }
 }

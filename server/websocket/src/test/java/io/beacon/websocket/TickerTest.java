@@ -108,6 +108,21 @@ class TickerTest {
     }
 
     @Test
+    void shouldServeUpdatesOfABookThatATickerHasLoaded() {
+        subscribe("'channel':'ticker'").expectMessage("{'type':'subscribed'}");
+        MarketView view = new MarketView(venue, 2);
+        traders.sendCommands(200);
+        view.waitUntilComplete();
+        traders.sendCommands(200);
+
+        view.connectToFeed(1);
+        traders.sendCommands(200);
+
+        Map<String, BigDecimal> expected = traders.listMatcherLevels();
+        assertThat(view.updateLevels()).isNotEmpty().isEqualTo(expected);
+    }
+
+    @Test
     void shouldEndTheSubscriptionsOfAFeedThatIsCutOff() {
         JsonClient client =
                 subscribe("'channel':'ticker'", "'channel':'candles','interval':'1h'", "'channel':'book','depth':5");
