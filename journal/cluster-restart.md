@@ -1,0 +1,25 @@
+# Restarting a cluster with thousands of pairs
+
+## Problem
+
+A restart of every member under load took 12 to 16 s, and 57 s with 4,000 pairs. The logs and profiles of such restarts, with 4,000 pairs on a heavily contended
+machine, showed these causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A replica tested every byte of up to two unused segments for a batch header, before that code was compiled | 21 s from its start to its vote in one run | Horspool's search for the salt: 4 to 5 s in three runs. The old code also took 5 s when only the replicas started, so the gain depends on contention. |
+| An archive read decoded 256 index rows for each file of its binary search, returned one file's entries, and waited for the event loop's sync | About 130 collections and 53 CPU seconds per replica | A cache of decompressed pages, up to 32 files per read and 64 reads per task: 14 to 26 CPU seconds, in restarts without clients |
+| A reader repeated a queued read on the next replica after 100 ms | By reading the code | Its timeout allows for the client's other waiting reads |
+| A returning replica copied four logs at a time | By reading the code | Up to 64 short logs |
+| `String.format` built each archive path | 37 of the read worker's 115 samples | Concatenation |
+| Each replica parsed the catalog copy of every member on its machine, and the launcher each copy four times | 107 of the main thread's 221 samples | Equal copies are parsed once |
+| The launcher and each node built the model of all commands | 0.3 of 1.2 CPU seconds for `--help` | `node` and `cluster` build only their own |
+
+The warm-up of partitions and gateways still takes 4 s. It overlaps the replicas' recovery and the election, and without it the backlog would meet uncompiled code.
+
+## Quiet pairs
+
+A pair with one command per second reached 30,000 entries, and so its first checkpoint, after eight hours. A busy journal writes an archive file about
+every second, so its takeover would read one entry from each of up to 30,000 files (computed). It now gets a checkpoint after about 600 seconds with
+entries, which is 7 checkpoints per second for 4,000 such pairs. My first version counted each second as 50 units of work. With a low
+`checkpoint_entry_count`, every quiet pair then stored one every few seconds.
