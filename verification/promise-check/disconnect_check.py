@@ -23,12 +23,15 @@ def check_cancel_on_disconnect(session, login_end_times, order_login_indexes, st
         if not session.cancel_on_disconnect:
             continue
         check_login_ends(session.name, pair_id, chain, login_end_times, order_login_indexes, findings)
+        cancellation_nanos = {}  # By generation. One entry cancels all orders of a login, and a scan may report them later.
         for ack, last_outcome in iterate_order_lifetimes(session.name, pair_id, chain, findings):
+            end_nanos = last_outcome.timestamp_nanos
+            if last_outcome.reason == DISCONNECTED:
+                end_nanos = cancellation_nanos.setdefault(ack.request_sequence >> p.GENERATION_SHIFT, end_nanos)
             login_index = bisect_left(login_end_times, ack.timestamp_nanos / 1e9)
             if login_index == len(login_end_times):
                 continue
-            delay_seconds = streams.compute_trading_seconds(
-                pair_id, login_end_times[login_index], last_outcome.timestamp_nanos / 1e9)
+            delay_seconds = streams.compute_trading_seconds(pair_id, login_end_times[login_index], end_nanos / 1e9)
             max_delay_seconds = max(max_delay_seconds, delay_seconds)
             if delay_seconds > CANCELLATION_TIMEOUT_SECONDS:
                 findings.report_violation("late_cancellation", f"{session.name} {pair_id=} {delay_seconds=} {last_outcome}")

@@ -30,6 +30,13 @@ class DisconnectCheckTest(HistoryTestCase):
         self.cancel_orders(30)
         self.assert_no_violation()
 
+    def test_deferred_report_of_a_prompt_cancellation_is_correct(self):
+        self.cancel_orders(1.1, STREAM[2:3])
+        for tick in range(12, 100):
+            self.append_outcome(STREAM[1], tick * TICK_NANOS / 1e9)
+        self.cancel_orders(10, STREAM[3:4])
+        self.assert_no_violation()
+
     def test_order_stays_open(self):
         self.cancel_orders(1.1, STREAM[2:3])
         self.assert_violation("not_cancelled")
