@@ -64,7 +64,7 @@ public final class CoordinatorNode {
         context = new CoordinatorContext(environment, catalog, member, apiKeys, settings);
         connections = new NodeConnections(context, this::isLeading, this::isCatalogConfirmed, this::scheduleRound);
         election = new LeaderElection(
-                environment, context, store, apiKeys, connections::distributeCatalog, this::runRound);
+                environment, context, store, apiKeys, connections::distributeCatalog, this::startTerm);
         admin = new AdminService(context, election::getLeader, election::resignLeadership);
         verdicts = new PartitionVerdicts(environment, context, this::runRound);
         isolation = new LeaderIsolation(context, store);
@@ -129,13 +129,18 @@ public final class CoordinatorNode {
     }
 
     private void scheduleRound() {
-        if (isLeading() && !roundScheduled) {
+        if (!roundScheduled) {
             roundScheduled = true;
             environment.schedule(EVENT_DELAY_NANOS, () -> {
                 roundScheduled = false;
                 runRound();
             });
         }
+    }
+
+    private void startTerm() {
+        isolation.startTerm();
+        runRound();
     }
 
     private void runRound() {

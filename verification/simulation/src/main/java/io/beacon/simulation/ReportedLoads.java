@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** The partitions' latest load reports. Those carry only changes, so this observes them from the start of a run. */
 final class ReportedLoads {
@@ -28,6 +29,17 @@ final class ReportedLoads {
                 recordLoad(Messages.wrapMessage(new PartitionLoadDecoder(), buffer, offset));
             }
         });
+    }
+
+    /** Returns how many pairs the partitions that pass filter report as owned. */
+    long countOwnedPairs(IntPredicate filter) {
+        return copiesByPartitionId.entrySet().stream()
+                .filter(entry -> filter.test(entry.getKey()))
+                .flatMap(entry -> entry.getValue().entrySet().stream())
+                .filter(entry -> entry.getValue().role() == PairRole.OWNER)
+                .map(Map.Entry::getKey)
+                .distinct()
+                .count();
     }
 
     private void recordLoad(PartitionLoadDecoder load) {

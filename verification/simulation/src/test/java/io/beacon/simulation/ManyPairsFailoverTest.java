@@ -1,18 +1,23 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three partitions with 200 pairs each. All times are simulated. */
 class ManyPairsFailoverTest {
@@ -32,10 +37,19 @@ class ManyPairsFailoverTest {
             }
         });
 
+        // Each quiet pair first stores one checkpoint, which changes its row.
+        for (int count = 0; count < 60 && (count == 0 || !reportedPairIds.isEmpty()); count++) {
+            reportedPairIds.clear();
+            run.world.runFor(SECOND);
+        }
+        assertThat(reportedPairIds).isEmpty();
+
         run.sendOrders(1);
         run.world.runFor(SECOND);
 
-        assertThat(reportedPairIds).containsOnly(ScriptedRun.PAIR_ID);
+        assertThat(reportedPairIds)
+                .contains(ScriptedRun.PAIR_ID)
+                .isSubsetOf(Records.SESSION_REGISTRY_PAIR_ID, ScriptedRun.PAIR_ID);
     }
 
     @Test
@@ -49,6 +63,63 @@ class ManyPairsFailoverTest {
         run.simulation.waitUntilReady();
 
         assertThat(countTakeovers()).isZero();
+    }
+
+    /** The pairs that the second partition has just taken over have then lost two copies in a row. */
+    @ParameterizedTest
+    @ValueSource(ints = {20, 1_000})
+    void shouldRecoverPromptlyFromTheLossOfTwoPartitions(int intervalMillis) {
+        run.cluster
+                .catalog
+                .getMembers(Role.PARTITION)
+                .forEach(partition -> setJournalDelay(partition, 5 * MILLISECOND));
+        run.world.runFor(3 * SECOND);
+
+        run.injectFault(run.source, NodeFault.KILL, 60 * SECOND);
+        run.world.runFor(intervalMillis * MILLISECOND);
+        run.injectFault(run.target, NodeFault.KILL, 60 * SECOND);
+        run.world.runFor(SECOND);
+
+        assertThat(run.simulation.loads.countOwnedPairs(partitionId -> partitionId == 2))
+                .isEqualTo(PAIR_COUNT + 1);
+    }
+
+    /** On an overloaded machine, each partition's links to the journal stall for longer than a timeout, at different times. */
+    @Test
+    void shouldTakeOnlyABudgetOfPairsOverWhileAllJournalLinksAreStarved() {
+        run.simulation.workload.startSending(PAIR_COUNT);
+        run.world.runFor(3 * SECOND);
+
+        List<Member> partitions = run.cluster.catalog.getMembers(Role.PARTITION);
+        partitions.forEach(partition -> setJournalDelay(partition, 100 * MILLISECOND));
+        run.world.runFor(300 * MILLISECOND);
+        for (int count = 0; count < 30; count++) {
+            Member partition = run.cluster.getMember(Role.PARTITION, count % 3);
+            setJournalDelay(partition, 700 * MILLISECOND);
+            run.world.runFor(150 * MILLISECOND);
+            setJournalDelay(partition, 0);
+            run.world.runFor(150 * MILLISECOND);
+        }
+        run.world.runFor(2 * SECOND);
+
+        assertThat(countTakeovers()).isLessThanOrEqualTo(20);
+        assertThat(run.simulation.findClusterProblem()).isNull();
+    }
+
+    @Test
+    void shouldTakeEveryPairFromAPartitionThatAloneIsCutOffFromTheJournal() {
+        run.world.runFor(3 * SECOND);
+
+        run.injectFault(run.source, NodeFault.CUT, 60 * SECOND, run.journals);
+        run.world.runFor(700 * MILLISECOND);
+
+        assertThat(run.simulation.loads.countOwnedPairs(partitionId -> partitionId != 0))
+                .isEqualTo(PAIR_COUNT + 1);
+    }
+
+    private void setJournalDelay(Member partition, long delayNanos) {
+        run.journals.forEach(
+                journal -> run.world.getNetwork().setLinkDelayNanos(partition.host(), journal.host(), delayNanos));
     }
 
     private int countTakeovers() {

@@ -11,6 +11,7 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.coordinator.admin.AdminMessages.ZoneRequest;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.api.AdminService;
+import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -82,9 +84,6 @@ class ZoneFaultTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the source takes the pair back when the cut ends",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotFenceTheOwnerWhenASealedSourcesZoneReturns() {
         failZoneInMigration(ZoneFault.CUT, MigrationPhase.CUTOVER, 0, true);
         run.world.runFor(4 * SECOND);
@@ -123,6 +122,33 @@ class ZoneFaultTest {
         assertThat(getStatus().pairs()).allMatch(pair -> pair.available() && pair.ownerPartitionId() % ZONE_COUNT != 0);
         checkLatency(flows, 2, 19);
         assertThat(getStatus().partitions().get(0).standbyPairIds()).hasSizeGreaterThan(300);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "KILL, false, 60",
+        "KILL, true, 60",
+        "PAUSE, false, 250",
+        "PAUSE, true, 250",
+        "POWER_LOSS, false, 250",
+        "POWER_LOSS, true, 250",
+        "CUT, true, 250"
+    })
+    void shouldTakeOverEveryPairOfAZoneOnceAndWithoutAnElection(
+            ZoneFault fault, boolean leaderInside, int limitMillis) {
+        int pairCount = 120;
+        startTrading(pairCount);
+        moveLeader(0, leaderInside);
+
+        injectFault(0, fault);
+
+        run.world.runFor(limitMillis * MILLISECOND);
+
+        assertThat(run.simulation.loads.countOwnedPairs(partitionId -> partitionId % ZONE_COUNT != 0))
+                .isEqualTo(pairCount + 1);
+        run.world.runFor((FAULT_SECONDS + 2) * SECOND);
+        assertThat(getStatus().pairs())
+                .allMatch(pair -> Epochs.getTerm(pair.epoch()) == (pair.homePartitionId() % ZONE_COUNT == 0 ? 2 : 1));
     }
 
     @Test

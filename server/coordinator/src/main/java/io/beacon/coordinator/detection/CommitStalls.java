@@ -10,9 +10,7 @@ import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 
 /** Tells an owner that is cut off from its journal group from one whose group is down or slow. */
 public final class CommitStalls {
@@ -27,6 +25,14 @@ public final class CommitStalls {
     /** By this time after a group has stopped, every partition has reported it as unreachable. */
     private static final long PROBE_SKEW_NANOS = MILLISECONDS.toNanos(350);
 
+    private static final long MAX_PROMPT_SILENCE_NANOS = PROBE_SKEW_NANOS / PeerLiveness.SLOW_FACTOR;
+
+    /** A partition that the group has answered promptly for this long shows that the group is not overloaded. */
+    private static final long MIN_PROMPT_MILLIS = 2_000;
+
+    /** A link that was only starved has timed out and reconnected by this time. */
+    private static final long MAX_STARVATION_MILLIS = 5_000;
+
     private final CoordinatorContext context;
     private final Map<Integer, Long> quorumMissingNanos = new HashMap<>();
 
@@ -39,7 +45,18 @@ public final class CommitStalls {
     /** The result of {@link #computeTimeoutFactor} in this round. */
     private final Map<Writer, Integer> timeoutFactorsByWriter = new HashMap<>();
 
-    private final Set<Writer> cutOffWriters = new HashSet<>();
+    private final Map<Writer, Cut> cutsByWriter = new HashMap<>();
+
+    /** When each partition last waited for longer than MAX_PROMPT_SILENCE_NANOS for the group. */
+    private final Map<Writer, Long> delayedNanosByWriter = new HashMap<>();
+
+    /** Whether a partition reaches no quorum of a group, while another partition could serve its pairs. */
+    enum Cut {
+        NONE,
+        /** The other partitions have had delays too, so the replicas may only be overloaded. */
+        SUSPECTED,
+        CONFIRMED
+    }
 
     private record Writer(PartitionView partition, int group) {}
 
@@ -63,24 +80,42 @@ public final class CommitStalls {
                 quorumMissingNanos.put(group, context.clock.getNanos());
             }
         }
-        context.view.firstPairsByGroup.values().forEach(this::updateCutOffWriters);
+        context.view.firstPairsByGroup.values().forEach(this::updateCuts);
     }
 
     /** The report of an idle pair does not change with a cut, so the start of one makes all pairs of the partition pending. */
-    private void updateCutOffWriters(PairView firstPair) {
-        int group = firstPair.definition.journalGroup();
+    private void updateCuts(PairView firstPair) {
         for (PartitionView partition : context.view.partitions) {
-            boolean cutOff = partition.getJournalSilenceNanos(group) >= Math.min(getTimeoutNanos(), PROBE_SKEW_NANOS)
-                    && isCutOffAlone(partition, firstPair)
-                    && context.clock.hasElapsed(
-                            groupUnreachableNanos.getOrDefault(group, RunClock.NEVER),
-                            context.settings.commitStallTimeoutMillis());
-            if (!cutOff) {
-                cutOffWriters.remove(new Writer(partition, group));
-            } else if (cutOffWriters.add(new Writer(partition, group))) {
+            Cut cut = classifyCut(partition, firstPair);
+            if (cutsByWriter.put(new Writer(partition, firstPair.definition.journalGroup()), cut) != cut
+                    && cut != Cut.NONE) {
                 partition.index.ownersBySize.forEach(owner -> context.view.pendingPairs.addPair(owner.pair));
             }
         }
+    }
+
+    private Cut classifyCut(PartitionView partition, PairView firstPair) {
+        int group = firstPair.definition.journalGroup();
+        long silenceNanos = partition.getJournalSilenceNanos(group);
+        long outageNanos = groupUnreachableNanos.getOrDefault(group, RunClock.NEVER);
+        if (silenceNanos < Math.min(getTimeoutNanos(), PROBE_SKEW_NANOS)
+                || !isCutOffAlone(partition, firstPair)
+                || !context.clock.hasElapsed(outageNanos, context.settings.commitStallTimeoutMillis())) {
+            return Cut.NONE;
+        }
+        boolean lasting = silenceNanos >= MILLISECONDS.toNanos(MAX_STARVATION_MILLIS)
+                && context.clock.hasElapsed(outageNanos, MAX_STARVATION_MILLIS);
+        return lasting || context.view.partitions.stream().anyMatch(other -> isAnsweredPromptly(other, group))
+                ? Cut.CONFIRMED
+                : Cut.SUSPECTED;
+    }
+
+    private boolean isAnsweredPromptly(PartitionView partition, int group) {
+        return context.failures.isRunning(partition)
+                && !partition.delayed
+                && context.clock.hasElapsed(
+                        delayedNanosByWriter.getOrDefault(new Writer(partition, group), RunClock.NEVER),
+                        MIN_PROMPT_MILLIS);
     }
 
     /** Returns whether a running partition reaches the group. */
@@ -88,6 +123,9 @@ public final class CommitStalls {
         long nowNanos = context.clock.getNanos();
         boolean reachable = false;
         for (PartitionView partition : context.view.partitions) {
+            if (partition.getJournalSilenceNanos(group) > MAX_PROMPT_SILENCE_NANOS) {
+                delayedNanosByWriter.put(new Writer(partition, group), nowNanos);
+            }
             if (partition.reachesJournal(group)) {
                 partition.journalContactNanosByGroup.put(group, nowNanos);
                 reachable |= context.failures.isRunning(partition);
@@ -120,9 +158,8 @@ public final class CommitStalls {
                 && context.clock.getNanos() - startNanos >= PROBE_SKEW_NANOS << doublingCount;
     }
 
-    /** Returns whether the owner's commits stall because it reaches no quorum, while another partition does. */
-    boolean isCutOff(PairCopy owner) {
-        return cutOffWriters.contains(new Writer(owner.partition, owner.pair.definition.journalGroup()));
+    Cut getCut(PairCopy owner) {
+        return cutsByWriter.getOrDefault(new Writer(owner.partition, owner.pair.definition.journalGroup()), Cut.NONE);
     }
 
     /** Returns whether the owner's commits stall for longer than its own rounds and the state of its journal group explain. */

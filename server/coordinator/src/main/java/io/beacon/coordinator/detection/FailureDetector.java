@@ -136,7 +136,7 @@ public final class FailureDetector {
 
     /** A partition whose event loop is busy runs while its process answers probes, until the transport closes its connection. */
     public boolean isRunning(NodeView node) {
-        if (node.connection == null) {
+        if (node.connection == null || node.zoneSilent) {
             return false;
         }
         long silenceNanos = node.heartbeats.getSilenceNanos();

@@ -37,9 +37,11 @@ public final class OwnerFaults {
                 && (!context.failures.isLastResort(owner.partition) || hasReadyHost(owner.pair))) {
             return new Fault("most gateways cannot reach it", false);
         }
-        boolean cutOff = stalls.isCutOff(owner);
-        if (cutOff || stalls.isStalled(owner)) {
-            return new Fault("its commits stalled for " + owner.getJournalWaitNanos() / 1_000_000 + " ms", !cutOff);
+        CommitStalls.Cut cut = stalls.getCut(owner);
+        if (cut != CommitStalls.Cut.NONE || stalls.isStalled(owner)) {
+            return new Fault(
+                    "its commits stalled for " + owner.getJournalWaitNanos() / 1_000_000 + " ms",
+                    cut != CommitStalls.Cut.CONFIRMED);
         }
         if (isReplaceable(owner.partition, owner.pair) && hasWaitingCommands(owner.pair)) {
             return new Fault("the gateways get no response, so it is slow, stopped or isolated", true);
@@ -73,7 +75,12 @@ public final class OwnerFaults {
 
     /** Returns whether a pair still trades on an owner that this leader cannot hear, so that another leader should try first. */
     public boolean isServingUnheard(PartitionView owner) {
+        // The gateways notice the silence of a partition without waiting commands last, so its zone decides.
         return owner.verdict == Verdict.CUT_OFF_FROM_COORDINATOR
+                && !(owner.zoneSilent
+                        && context.view.partitions.stream()
+                                .anyMatch(other ->
+                                        other.sharesZoneWith(owner) && other.stalled && other.connection != null))
                 && !context.clock.hasElapsed(owner.verdictNanos, 3 * context.settings.heartbeatTimeoutMillis());
     }
 

@@ -59,6 +59,7 @@ public final class PartitionVerdicts {
 
     /** Call before each round of decisions. */
     public void updateVerdicts() {
+        ZoneSilences.updateSilences(context.view, pauseTimeout.getNanos());
         List<NodeView> gateways = context.view.nodes.stream()
                 .filter(node -> node.member.role() == Role.GATEWAY && context.failures.isRunning(node))
                 .toList();
@@ -158,8 +159,9 @@ public final class PartitionVerdicts {
 
     /** The probe tells a hang from a network cut. It starts early, so that its result precedes the takeover. */
     private void probePort(PartitionView partition) {
-        if (2 * partition.heartbeats.getSilenceNanos()
-                < MILLISECONDS.toNanos(context.settings.heartbeatTimeoutMillis())) {
+        if (!partition.zoneSilent
+                && 2 * partition.heartbeats.getSilenceNanos()
+                        < MILLISECONDS.toNanos(context.settings.heartbeatTimeoutMillis())) {
             partition.probeSent = false;
             partition.probeAccepted = false;
         } else if (!partition.probeSent && partition.connection != null) {

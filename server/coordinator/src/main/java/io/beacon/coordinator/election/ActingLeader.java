@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Orders takeovers while the store elects no leader, which lasts several seconds if ZooKeeper's own leader fails too. A
  * coordinator acts once a majority of the coordinators has heard no leader for the session timeout, when a working store
- * would have replaced it, or sooner while the gateways get no response from a partition. So does one that is elected but
+ * would have replaced it, or sooner while the gateways get no response from a partition, and at once if the leader has failed
+ * together with an owner. So does one that is elected but
  * cannot read the catalog. It reads and writes no record. See journal/failure-detection.md.
  */
 public final class ActingLeader {
@@ -33,6 +34,8 @@ public final class ActingLeader {
     private static final long RELAY_TIMEOUT_NANOS = 3 * CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS;
 
     private static final long OUTAGE_TIMEOUT_NANOS = 7 * CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS / 4;
+
+    private static final long MAX_RELAY_DELAY_NANOS = CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS;
 
     private final CoordinatorContext context;
     private final PartitionVerdicts verdicts;
@@ -42,6 +45,8 @@ public final class ActingLeader {
     private @Nullable OwnershipReconciler ownership;
 
     private LeaderContact reportedContact = LeaderContact.HEARD;
+    private boolean leaderDown;
+    private long leaderDownNanos;
 
     public ActingLeader(CoordinatorContext context, PartitionVerdicts verdicts, CoordinatorStore store) {
         this.verdicts = verdicts;
@@ -60,7 +65,12 @@ public final class ActingLeader {
 
     /** Call in each round. */
     public void reconcileOwners(CoordinatorClient coordinators, boolean leading) {
-        if (!leading && verdicts.hasUnresponsivePartition() && getOwnContact() != reportedContact) {
+        boolean wasLeaderDown = leaderDown;
+        leaderDown = isLeaderDown();
+        if (!wasLeaderDown) {
+            leaderDownNanos = context.clock.getNanos();
+        }
+        if (!leading && (leaderDown || verdicts.hasUnresponsivePartition()) && getOwnContact() != reportedContact) {
             broadcastStatus(coordinators, false);
         }
         if (leading || !isLeaderMissing() || !(context.openingCatalogLog || isChosen())) {
@@ -96,7 +106,33 @@ public final class ActingLeader {
                         .anyMatch(copy -> copy.pair.definition.journalGroup() == group && copy.appliedSequence > 0));
     }
 
+    /** Returns whether the last leader's process has ended, or its zone is silent. */
+    private boolean isLeaderDown() {
+        List<NodeView> leaders = context.view.nodes.stream()
+                .filter(node -> node.leaderContact == LeaderContact.LEADING)
+                .toList();
+        return !leaders.isEmpty() && leaders.stream().allMatch(ActingLeader::isDown);
+    }
+
+    private static boolean isDown(NodeView node) {
+        return node.connection == null || node.zoneSilent;
+    }
+
+    /** A later heartbeat, which any node may relay, shows that only this coordinator has lost the leader. */
+    private boolean hasLeaderFailedWithOwner() {
+        long silenceNanos =
+                Math.min(context.leaderHeartbeats.getSilenceNanos(), context.relayedLeaderHeartbeats.getSilenceNanos());
+        return leaderDown
+                && silenceNanos + MAX_RELAY_DELAY_NANOS >= context.clock.getNanos() - leaderDownNanos
+                && context.view.partitions.stream()
+                        .anyMatch(partition ->
+                                (isDown(partition) || partition.stalled) && !partition.index.ownersBySize.isEmpty());
+    }
+
     private boolean isLeaderMissing() {
+        if (hasLeaderFailedWithOwner()) {
+            return true;
+        }
         if (verdicts.hasUnresponsivePartition()) {
             return Math.min(
                             context.leaderHeartbeats.getSilenceNanos(),

@@ -19,7 +19,6 @@ import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.RunClock;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,9 +39,6 @@ public final class OwnershipReconciler {
     private static final Logger LOG = LoggerFactory.getLogger(OwnershipReconciler.class);
     /** Reports of different partitions arrive in any order, so a new owner's may follow the old one's. */
     private static final long REPORT_SKEW_MILLIS = 100;
-
-    /** How long a partition takes over no further suspect while it loads one. */
-    private static final long SUSPECT_INTERVAL_MILLIS = 5_000;
 
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 5;
 
@@ -81,8 +77,7 @@ public final class OwnershipReconciler {
     private final PairSelector selector;
     private final OptionalTakeovers optionalTakeovers;
 
-    /** The last recovery of a quarantine's suspect that each partition was ordered to run. */
-    private final Map<Integer, Recovery> suspectRecoveriesByPartitionId = new HashMap<>();
+    private final SuspectBatches suspectBatches;
 
     private final Set<PartitionView> roundSuspectedPartitions = new HashSet<>();
     /** Created for the first takeover of a round. */
@@ -91,6 +86,7 @@ public final class OwnershipReconciler {
     private @Nullable PlacementPlan lastResortPlan;
     private @Nullable MemoryReservations roundReservations;
     private List<PairView> roundPairs = List.of();
+    private int roundOrderCount;
     private long maxDiskGeneration;
 
     public OwnershipReconciler(CoordinatorContext context, ControlState control, Placements placements) {
@@ -100,6 +96,7 @@ public final class OwnershipReconciler {
         clock = context.clock;
         dutyCycle = new DutyCycle(context.elapsedClock);
         stalls = new CommitStalls(context);
+        suspectBatches = new SuspectBatches(clock);
         selector = new PairSelector(context);
         optionalTakeovers = new OptionalTakeovers(context);
         clusterStart = new ClusterStart(context, placements);
@@ -117,6 +114,8 @@ public final class OwnershipReconciler {
         stalls.updateQuorums();
         optionalTakeovers.refundMovesOfFailedOwners();
         clusterStart.updateProgress();
+        suspectBatches.expireOrders();
+        roundOrderCount = 0;
         plan = null;
         lastResortPlan = null;
         roundReservations = null;
@@ -163,6 +162,7 @@ public final class OwnershipReconciler {
         if (isTakeoverProgressing(pair, recovery) || (owner == null && isOwnerExpected(pair, recovery))) {
             return false;
         }
+        suspectBatches.removePair(pair);
         if (working) {
             recovery.target = null;
             return false;
@@ -279,13 +279,14 @@ public final class OwnershipReconciler {
                 target.getId(),
                 describeCause(pair, stalledOwner));
         recovery.target = target;
-        suspectRecoveriesByPartitionId.values().remove(recovery);
-        if (pair.quarantine.isSuspect()) {
-            suspectRecoveriesByPartitionId.put(target.getId(), recovery);
-        }
+        suspectBatches.recordOrder(pair, target);
         recovery.observedEpoch = pair.highestEpoch;
         recovery.orderedNanos = clock.getNanos();
         sendOrder(pair, recovery, target);
+        // Batches that double let the partitions start on the busiest pairs while the others are still being placed.
+        if (Integer.bitCount(++roundOrderCount) == 1) {
+            context.view.partitions.forEach(PartitionView::flushConnection);
+        }
     }
 
     private PlacementPlan selectPlan(boolean lastResort) {
@@ -310,7 +311,7 @@ public final class OwnershipReconciler {
                     && reservations.allowsTakeover(pair, successor)
                     && clusterStart.allowsOwner(successor, pair)
                     && (stalledOwner == null || faults.canSucceed(successor, stalledOwner.partition, pair))
-                    && !(suspect && isLoadingSuspect(partitionId));
+                    && suspectBatches.hasRoom(successor, pair);
         };
         int successorId = selectedPlan.assignSuccessor(
                 pair.getId(), suspect, filter.and(partitionId -> !pair.quarantine.hasThrownOn(partitionId)));
@@ -320,14 +321,6 @@ public final class OwnershipReconciler {
         return successorId < 0 && reserved != null && (reservedIsReady || lastResort) && filter.test(reserved.getId())
                 ? reserved
                 : context.view.findPartition(successorId);
-    }
-
-    /** A partition loads one suspect at a time, so that its loss can be attributed. */
-    private boolean isLoadingSuspect(int partitionId) {
-        Recovery recovery = suspectRecoveriesByPartitionId.get(partitionId);
-        return recovery != null
-                && recovery.target != null
-                && !clock.hasElapsed(recovery.orderedNanos, SUSPECT_INTERVAL_MILLIS);
     }
 
     /** Makes a partition that runs but cannot commit or load the last choice for a while. */
@@ -378,7 +371,7 @@ public final class OwnershipReconciler {
 
     private void finishRecovery(PairCopy owner, Recovery recovery) {
         recoveries.remove(owner.pair);
-        suspectRecoveriesByPartitionId.values().remove(recovery);
+        suspectBatches.removePair(owner.pair);
         if (recovery.target != null) {
             LOG.info(
                     "pair has an owner: pairId={}, epoch={}, partitionId={}, recoveryMillis={}",

@@ -36,6 +36,9 @@ public final class PairQuarantine {
     /** Reached by an owner and two copies that never served, or by five owners. */
     private static final int QUARANTINE_WEIGHT = 5;
 
+    /** The suspects of a lost partition are taken over in at most this many batches. */
+    private static final int MAX_BATCH_COUNT = 8;
+
     private static final int MAX_FAILURE_COUNT = 16;
     private static final int MAX_CAUSE_LENGTH = 300;
     private static final long[] RETRY_DELAYS_MILLIS = {0, 2_000, 8_000, 30_000, 120_000, 600_000};
@@ -66,6 +69,7 @@ public final class PairQuarantine {
     private final RunClock clock;
     private final List<Failure> failures = new ArrayList<>();
     private long firstLossNanos = RunClock.NEVER;
+    private int maxBatchSize = 1;
 
     /** The failed retries since the quarantine began, or -1 outside a quarantine. */
     private int retryCount = -1;
@@ -112,6 +116,8 @@ public final class PairQuarantine {
             firstLossNanos = clock.getNanos()
                     - copy.partition.heartbeats.getSilenceNanos() / (verdict == Verdict.SILENT ? 2 : 1);
         }
+        boolean failedInBatch = isSuspect() && copy.role == PairRole.TAKING_OVER;
+        maxBatchSize = failedInBatch ? 1 : Math.max(1, copy.partition.copies.size() / MAX_BATCH_COUNT);
         boolean replacement = copy.roleNanos > firstLossNanos;
         addFailure(new Failure(
                 copy.partition,
@@ -123,7 +129,7 @@ public final class PairQuarantine {
                 clock.getNanos()));
     }
 
-    /** Call in each round. Forgets the losses of processes that were only paused or cut off, and disproved failures. */
+    /** Call periodically. Forgets the losses of processes that were only paused or cut off, and disproved failures. */
     void updateFailures(PairView pair, List<PartitionView> partitions, FailureDetector detector) {
         if (failures.isEmpty()) {
             return;
@@ -143,6 +149,9 @@ public final class PairQuarantine {
         failures.removeIf(failure -> failure.exception() == null
                 && failure.incarnation() == failure.partition().incarnation
                 && detector.isRunning(failure.partition()));
+        if (failures.size() < SUSPECT_FAILURE_COUNT && retryCount < 0) {
+            return;
+        }
         List<PartitionView> restarted = getStoppedPartitions().stream()
                 .filter(partition -> !partition.hasProcessFailed())
                 .filter(partition -> partition.notReadyReason == null)
@@ -162,6 +171,14 @@ public final class PairQuarantine {
     /** Returns whether the pair's takeover should be kept apart from other pairs, to show whether it causes the failures. */
     boolean isSuspect() {
         return failures.size() >= SUSPECT_FAILURE_COUNT;
+    }
+
+    /**
+     * Returns how many suspects one partition may take over together with this one, itself included. Two lost partitions make
+     * hundreds of pairs suspects, so only those of a batch that has failed are taken over one at a time.
+     */
+    int getMaxBatchSize() {
+        return retryCount < 0 ? maxBatchSize : 1;
     }
 
     /**

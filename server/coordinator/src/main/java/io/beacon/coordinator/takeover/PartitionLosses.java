@@ -4,6 +4,7 @@ import io.beacon.coordinator.detection.FailureDetector;
 import io.beacon.coordinator.detection.Verdict;
 import io.beacon.coordinator.view.ClusterView;
 import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.PairRole;
 import java.util.ArrayList;
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
 
 /** Records the loss of each partition process in the {@link PairQuarantine} of the pairs that it held. */
 public final class PartitionLosses {
+    /** The pairs with failures take turns, because a lost partition leaves thousands of them for up to a minute. */
+    private static final int MAX_UPDATED_PAIR_COUNT = 64;
+
     private PartitionLosses() {}
 
     /** Call before each round of decisions. */
@@ -32,8 +36,14 @@ public final class PartitionLosses {
         for (PartitionView partition : lostPartitions) {
             recordLoss(view, partition, partition.verdict == Verdict.CRASHED ? Verdict.CRASHED : Verdict.SILENT);
         }
-        view.failedPairs.forEach(pair -> pair.quarantine.updateFailures(pair, view.partitions, failures));
-        view.failedPairs.removeIf(pair -> !pair.quarantine.hasFailures());
+        for (PairView pair :
+                view.failedPairs.stream().limit(MAX_UPDATED_PAIR_COUNT).toList()) {
+            pair.quarantine.updateFailures(pair, view.partitions, failures);
+            view.failedPairs.remove(pair);
+            if (pair.quarantine.hasFailures()) {
+                view.failedPairs.add(pair);
+            }
+        }
     }
 
     /** Call when a partition has restarted. No pair has caused a restart after a network cut or a power loss. */

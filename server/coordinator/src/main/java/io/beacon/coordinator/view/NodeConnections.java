@@ -242,6 +242,9 @@ public final class NodeConnections {
                 context.leaderHeartbeats.recordResponse();
             }
             if (node != null) {
+                if (node.leaderContact != contact) {
+                    onChange.run();
+                }
                 node.leaderContact = contact;
                 node.heardGatewayCount = status.heardGatewayCount();
                 node.heardPartitionCount = status.heardPartitionCount();

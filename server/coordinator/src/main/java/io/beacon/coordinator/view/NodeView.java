@@ -27,6 +27,9 @@ public class NodeView {
     /** Whether its last connection was already silent when it closed. */
     public boolean closedAfterTimeout;
 
+    /** Whether every member of its zone has become silent. */
+    public boolean zoneSilent;
+
     public @Nullable Connection connection;
     /** Orders the connections that this coordinator has accepted; 0 until the member has connected. */
     public long connectionNumber;

@@ -113,6 +113,12 @@ public final class PartitionView extends NodeView {
         };
     }
 
+    public void flushConnection() {
+        if (connection != null) {
+            connection.flush();
+        }
+    }
+
     public boolean hearsGateway() {
         return peers.getStatus(Role.GATEWAY, PeerStatuses.ANY_GATEWAY_INDEX) == PeerStatus.RESPONSIVE;
     }

@@ -358,8 +358,10 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     public void onTick() {
         if (replica != null && getRole() == PairRole.STANDBY) {
             checkpoints.storeAsStandby(replica);
-        } else if (getRole() == PairRole.TAKING_OVER && !takingBack) {
-            announceReplayProgress();
+        } else if (getRole() == PairRole.TAKING_OVER) {
+            if (!takingBack) {
+                announceReplayProgress();
+            }
             checkOrderExpiry();
         }
     }
