@@ -43,7 +43,8 @@ The argument assumes that a sponsor which an operator has declared lost or repla
 
 ## Evidence
 
-Each check was removed in turn. The random simulation, with 200 seeds, found none of the first seven removals tried, so each has a case in `RestartMarkTest`.
+Each check was removed in turn: the exclusion and the write number from the final design, and the others from the first version. The random
+simulation, with 200 seeds, found none of the eight removals that it ran with, so each has a case in `RestartMarkTest`.
 
 | Removed | Failing case |
 |---|---|
