@@ -37,3 +37,7 @@ instead names the sender's last entry, and the receiver stores it only if that i
 
 With one heartbeat per relay, an idle pair has no batch at which the second feed could leave the owner. I assumed that waiting for the next outcome was harmless, but `FeedRelayTest`
 requires one copy from the owner. The first feed now announces each stream's end when a relay starts.
+
+## An idle feed
+
+One run each, with 40 and 10,000 pairs: the feed's thread used 33 and 34 ms of CPU per second, the process had 132 open files in both, and its live heap was 19 and 62 MB.

@@ -52,6 +52,6 @@ The ticker of all pairs has no bid or offer. Outcomes do not determine them with
 A state is sampled every 100 ms and encoded when its first subscriber needs it. A subscriber holds a version number per message and no bytes. The first design gave
 each slow subscriber its own list of all tickers, 1.2 MB for 4,000 pairs; pages of 100 pairs with their own versions replaced it before it was built.
 
-The first run with 10,000 subscribers, at 200,000 commands/s on an overloaded machine, ended their subscriptions because the book fell 2 s behind. Each round applied about 500 changes
-and then wrote to 256 sockets. The books now come first, and a book without subscribers of its updates encodes none. With five runnable threads per core, the book still fell behind,
-and 63% of the thread's samples were in its replay.
+`tools/measure_tickers.py` has no result on an idle machine yet. With three to six runnable threads per core, its 10,000 subscriptions were refused because the book was not current.
+I assumed that sending starved the book: a round applied about 500 changes and then wrote to 256 sockets. The books now come first, and a book without subscribers of its updates encodes none.
+Neither gain was measured, and the refusals continued. In the one run that showed their time, the book had not loaded within `timeout_seconds`, so the tool now waits for it first.

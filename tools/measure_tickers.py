@@ -16,6 +16,7 @@ import socket
 import time
 
 WARMUP_SECONDS = 8
+MAX_ATTEMPT_COUNT = 60
 TIMESTAMP_PATTERN = re.compile(rb'"timestamp_nanos":"(\d+)","(bids?)"')
 
 
@@ -34,6 +35,17 @@ def open_subscriber(host: str, port: int, symbol: str) -> socket.socket:
         connection.sendall(bytes([0x81, 0x80 | len(payload), 0, 0, 0, 0]) + payload)
     connection.setblocking(False)
     return connection
+
+
+def wait_for_book(host: str, port: int, symbol: str) -> None:
+    """Subscribes until the feed has loaded the book, which it then keeps for book_expiry_seconds."""
+    for _ in range(MAX_ATTEMPT_COUNT):
+        with open_subscriber(host, port, symbol) as connection:
+            time.sleep(1)
+            connection.settimeout(30)
+            if b'"type":"depth"' in connection.recv(1 << 16):
+                return
+    raise TimeoutError(f"the feed sent no levels: symbol={symbol}, attempt_count={MAX_ATTEMPT_COUNT}")
 
 
 def count_ages(arguments: argparse.Namespace) -> collections.Counter[int]:
@@ -72,6 +84,7 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=8)
     parser.add_argument("--seconds", type=int, default=15)
     arguments = parser.parse_args()
+    wait_for_book(arguments.host, arguments.port, arguments.symbol)
     with multiprocessing.Pool(arguments.processes) as pool:
         results = pool.map(count_ages, [arguments] * arguments.processes, chunksize=1)
     ages = sorted(age for counts_by_age in results for age in counts_by_age.elements())
