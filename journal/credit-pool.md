@@ -42,3 +42,8 @@ The minimum of a saturated pair is a separate change. After 0.2 s of uninterrupt
 which brings the sustained overload of `OrderBurstTest` under 50 ms.
 
 A source that runs for 5 of every 25 ms still misses the cutover bound (`CutoverLatencyTest`). Its saturation is interrupted too often for that rule.
+
+## Cost
+
+On an idle 32-core machine at c738d8d9, `slice`, `long-tail`, `wide-makers` and `choke` refused nothing. `wide-makers` had a worst window of 21.1 ms with the
+pool and 17.5 without it, in one run each. Its gateway queue's p99 stayed under 0.1 ms in both, so the difference is probably noise. `weak-source` was not run.
