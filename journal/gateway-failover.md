@@ -86,3 +86,16 @@ client has seen no delay yet. Sessions with cancel-on-disconnect keep the long t
 
 The three probes that confirm a slow gateway took 3 s only because each result was cached for 1 s. With 200 ms, and 500 ms of slow heartbeats instead of 700, a session
 leaves within 2 s. The ratio of ten is unchanged.
+
+## What remains after a kill
+
+Four runs of `slice`'s load with a smaller book killed one of two gateways, on an idle 32-core machine. I sampled the connections and each thread's CPU time every 40 ms.
+
+| Time after the kill, ms | State |
+|---|---|
+| 75 to 120 | The killed gateway's sockets have closed |
+| 150 to 210 | All 3,000 sessions have connected again |
+| Until 465 to 606 | The survivor's four shards are fully busy. They used 75% of their time for half of the load before the kill |
+
+So the survivor lacks the CPU to work off the backlog. I had expected code that was not compiled yet. With resumes in the warm-up, recovery took 469 and 479 ms, against 606 and 465 without.
+The steal times were 11%, 3%, 15% and 1%. That change was not kept.

@@ -44,3 +44,8 @@ A login now creates none on unused pairs, except once after an upgrade or a rest
 ## Measurements
 
 2,000 keys with two pairs each, among 4,000, logged in without state. That took 3.0 entries per login instead of 4,001, and added no memory to the pairs.
+In one run on an idle 32-core machine, all had logged in within 0.4 s. The slowest of a bystander's 30 to 38 orders took 64 and 111 ms in the two rounds, so the bound of 50 ms is missed.
+It was 22 ms during first logins and 19 ms during resumes, which write at least as many entries. The cause of that difference is not known.
+
+`many-sessions` ran once on that machine, with heavy steal time, and failed. The cluster was ready after 38 s, the 200,000 logins took 40 s, and one takeover was ordered. 1,100 commands
+had no result 30 s after the load.

@@ -93,7 +93,8 @@ public final class GatewayWarmUp {
         new SecureRandom().nextBytes(secret);
         cluster.startThread("shard", environment -> {
             environment.shortenBulkReads();
-            new GatewayShard(environment, catalog, gateway, new ApiKeys(secret), 0).start();
+            // Shard 0 would also listen on the member's first port, which is not reserved.
+            new GatewayShard(environment, catalog, gateway, new ApiKeys(secret), 1).start();
         });
         cluster.startThread(
                 "clients",
