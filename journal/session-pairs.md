@@ -49,3 +49,6 @@ It was 22 ms during first logins and 19 ms during resumes, which write at least 
 
 `many-sessions` ran once on that machine, with heavy steal time, and failed. The cluster was ready after 38 s, the 200,000 logins took 40 s, and one takeover was ordered. 1,100 commands
 had no result 30 s after the load.
+
+24,000 sessions on two gateways showed the same twice on an overloaded machine, with 43,597 and 33,228 pending commands. A client thread queues its connects, and still runs those that have timed out
+in that queue, so the retries can keep it full. With abandoned connects skipped, one run left no command pending.
