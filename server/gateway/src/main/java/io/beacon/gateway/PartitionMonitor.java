@@ -171,7 +171,9 @@ final class PartitionMonitor {
     private boolean updateStatuses() {
         long totalDelayNanos = 0;
         int delayedCount = 0;
+        long roundTripNanos = Long.MAX_VALUE;
         for (Peer peer : peers) {
+            roundTripNanos = Math.min(roundTripNanos, peer.pings.getMeanResponseTimeNanos());
             peer.peakDelayNanos =
                     Math.max(peer.resultDelayNanos, Math.min(peer.peakDelayNanos, UNREACHABLE_NANOS) - TICK_NANOS);
             totalDelayNanos += peer.peakDelayNanos;
@@ -182,7 +184,7 @@ final class PartitionMonitor {
         for (Peer peer : peers) {
             long otherDelayNanos = (totalDelayNanos - peer.peakDelayNanos) / Math.max(1, delayedCount - 1);
             boolean late = peer.peakDelayNanos >= Math.max(MIN_LATE_NANOS, SLOW_FACTOR * otherDelayNanos);
-            changed |= statuses.setStatus(Role.PARTITION, peer.partitionId, classifyPeer(peer, late));
+            changed |= statuses.setStatus(Role.PARTITION, peer.partitionId, classifyPeer(peer, late, roundTripNanos));
             boolean overdue =
                     late || (peer.resultDelayNanos >= TICK_NANOS && peer.frames.getSilenceNanos() >= TICK_NANOS);
             if (overdue || peer.pings.isWaiting()) {
@@ -196,10 +198,12 @@ final class PartitionMonitor {
         return changed;
     }
 
-    private PeerStatus classifyPeer(Peer peer, boolean late) {
+    /** roundTripNanos is that of the fastest partition. An idle partition sends nothing during a round trip. */
+    private PeerStatus classifyPeer(Peer peer, boolean late, long roundTripNanos) {
         long stallNanos = peer.getStallNanos();
-        if (stallNanos >= UNREACHABLE_NANOS
-                || Math.min(peer.pings.getWaitNanos(), peer.resultDelayNanos) >= ONE_WAY_CUT_NANOS) {
+        if (stallNanos >= Math.max(UNREACHABLE_NANOS, SLOW_FACTOR * roundTripNanos)
+                || Math.min(peer.pings.getWaitNanos(), peer.resultDelayNanos)
+                        >= Math.max(ONE_WAY_CUT_NANOS, SLOW_FACTOR * roundTripNanos)) {
             return PeerStatus.UNREACHABLE;
         }
         if (stallNanos >= MIN_STALL_NANOS && isUnresponsive(peer, stallNanos)) {

@@ -41,7 +41,7 @@ public final class PartitionVerdicts {
     private @Nullable PartitionView slowPartition;
 
     private long slowNanos = RunClock.NEVER;
-    private long sharedUnreachabilityNanos = RunClock.NEVER;
+
     private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
 
     /** onChange runs when a probe has new evidence between two rounds. */
@@ -76,15 +76,18 @@ public final class PartitionVerdicts {
                         hadTimeToConnect(partition) ? indirectGateways : List.of(),
                         !gateways.isEmpty() || !hadTimeToConnect(partition) || partition.hearsGateway()))
                 .toList());
-        if (matrix.isUnreachabilityShared()) {
-            sharedUnreachabilityNanos = clock.getNanos();
-        }
+
         for (int index = 0; index < partitions.size(); index++) {
             PartitionView partition = partitions.get(index);
             Column column = matrix.columns().get(index);
             partition.delayed = column.isDelayed();
             partition.stalled = column.isStalled();
-            confirmVerdict(partition, matrix.decideVerdict(index));
+            if (column.isRunning() && column.isUnreachable()) {
+                partition.unreachableNanos = clock.getNanos();
+            }
+        }
+        for (int index = 0; index < partitions.size(); index++) {
+            confirmVerdict(partitions.get(index), matrix.decideVerdict(index));
         }
         if (!tickScheduled) {
             probeProcesses();
@@ -179,9 +182,8 @@ public final class PartitionVerdicts {
         if (!clock.hasElapsed(partition.candidateNanos, candidate.confirmationMillis)) {
             return;
         }
-        // The gateways' links recover from a shared cut or delay at different times.
-        if (candidate == Verdict.CUT_OFF_FROM_GATEWAYS
-                && !clock.hasElapsed(sharedUnreachabilityNanos, context.settings.reconnectGraceMillis())) {
+        // A shared cut or delay makes the partitions unreachable at different times.
+        if (candidate == Verdict.CUT_OFF_FROM_GATEWAYS && !hasContinuouslyReachablePartition()) {
             return;
         }
         Verdict verdict = candidate == Verdict.SLOW && !recordSlowness(partition) ? Verdict.HEALTHY : candidate;
@@ -190,6 +192,12 @@ public final class PartitionVerdicts {
             partition.verdict = verdict;
             partition.verdictNanos = clock.getNanos();
         }
+    }
+
+    private boolean hasContinuouslyReachablePartition() {
+        return context.view.partitions.stream()
+                .anyMatch(partition -> context.failures.isRunning(partition)
+                        && clock.hasElapsed(partition.unreachableNanos, context.settings.reconnectGraceMillis()));
     }
 
     /** Returns false if other partitions share it. */

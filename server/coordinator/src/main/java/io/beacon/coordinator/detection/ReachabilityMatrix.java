@@ -40,7 +40,7 @@ record ReachabilityMatrix(List<Column> columns) {
             boolean ready,
             Execution execution) {
 
-        private boolean isRunning() {
+        boolean isRunning() {
             return heartbeats == Heartbeats.REGULAR || heartbeats == Heartbeats.OVERDUE;
         }
 
@@ -56,7 +56,7 @@ record ReachabilityMatrix(List<Column> columns) {
             return 2 * countGateways(minStatus) > gatewayStatuses.size();
         }
 
-        private boolean isUnreachable() {
+        boolean isUnreachable() {
             int unreachableCount =
                     countGateways(PeerStatus.UNREACHABLE) + Collections.frequency(pingStatuses, PeerStatus.UNREACHABLE);
             return !hearsGateway || 2 * unreachableCount > gatewayStatuses.size() + pingStatuses.size();
@@ -105,15 +105,6 @@ record ReachabilityMatrix(List<Column> columns) {
         return column.hasGatewayMajority(PeerStatus.LATE) && column.execution() == Execution.THROTTLED
                 ? Verdict.SLOW
                 : Verdict.HEALTHY;
-    }
-
-    /** Returns whether the gateways reach no partition although several run. */
-    boolean isUnreachabilityShared() {
-        return !hasReachablePartition()
-                && columns.stream()
-                                .filter(column -> column.isRunning() && column.isUnreachable())
-                                .count()
-                        > 1;
     }
 
     private boolean hasReachablePartition() {

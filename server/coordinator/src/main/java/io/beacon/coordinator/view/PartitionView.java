@@ -83,6 +83,9 @@ public final class PartitionView extends NodeView {
     /** Whether the gateways get no response from it. */
     public boolean stalled;
 
+    /** When it last ran while most gateways could not reach it. */
+    public long unreachableNanos = RunClock.NEVER;
+
     PartitionView(Member member, PolicySettings settings, RunClock clock) {
         super(member, clock);
         overload = new OverloadDetector(settings);
