@@ -64,7 +64,7 @@ public final class CoordinatorNode {
         context = new CoordinatorContext(environment, catalog, member, apiKeys, settings);
         connections = new NodeConnections(context, this::isLeading, this::isCatalogConfirmed, this::scheduleRound);
         election = new LeaderElection(
-                environment, context, store, apiKeys, connections::distributeCatalog, this::startTerm);
+                environment, context, store, apiKeys, connections::distributeCatalog, this::runRound);
         admin = new AdminService(context, election::getLeader, election::resignLeadership);
         verdicts = new PartitionVerdicts(environment, context, this::runRound);
         isolation = new LeaderIsolation(context, store);
@@ -136,11 +136,6 @@ public final class CoordinatorNode {
                 runRound();
             });
         }
-    }
-
-    private void startTerm() {
-        isolation.startTerm();
-        runRound();
     }
 
     private void runRound() {
