@@ -77,6 +77,10 @@ final class OrderBook extends RecordPool {
         funds = ledger;
     }
 
+    long getLevelPageBytes() {
+        return segments.getPageBytes() + treeNodes.getPageBytes();
+    }
+
     long getUnusedLevelBytes() {
         return Math.min(segments.getUnusedBytes(), treeNodes.getUnusedBytes());
     }

@@ -149,6 +149,11 @@ public final class PairState implements AutoCloseable {
         return book.getUnusedLevelBytes();
     }
 
+    /** Returns the size of the pages of those two pools. */
+    public long getLevelPageBytes() {
+        return book.getLevelPageBytes();
+    }
+
     /** Returns the smallest number of unused records among the pools that a new order may need. */
     public long getReusableRecordCount() {
         return book.getReusableRecordCount();

@@ -41,6 +41,7 @@ final class CreditUpdater {
         growthLimit.setReserveLimitBytes(budget.computeReserveLimitBytes(servingBytes, replica.getSizeBytes()));
         growthLimit.recordSize(
                 replica.getSizeBytes(),
+                replica.getLevelPageBytes(),
                 replica.getUnusedOrderBytes(),
                 replica.getUnusedLevelBytes(),
                 Math.min(sizeLimitBytes, feedLimits.getLimitBytes(replica.getPairId())));

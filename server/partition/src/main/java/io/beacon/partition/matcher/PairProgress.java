@@ -22,6 +22,7 @@ final class PairProgress {
     TradingStatus tradingStatus = TradingStatus.NULL_VAL;
     long restingOrderCount;
     long unusedOrderBytes;
+    long levelPageBytes;
     long unusedLevelBytes;
     long reusableRecordCount;
     long sizeBytes;
@@ -44,6 +45,7 @@ final class PairProgress {
         tradingStatus = state.getTradingStatus();
         restingOrderCount = state.getRestingOrderCount();
         unusedOrderBytes = state.getUnusedOrderBytes();
+        levelPageBytes = state.getLevelPageBytes();
         unusedLevelBytes = state.getUnusedLevelBytes();
         reusableRecordCount = state.getReusableRecordCount();
         hasQueuedScans = state.hasQueuedScans();

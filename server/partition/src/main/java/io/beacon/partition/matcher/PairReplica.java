@@ -253,6 +253,10 @@ public final class PairReplica {
         return progress.unusedOrderBytes;
     }
 
+    public long getLevelPageBytes() {
+        return progress.levelPageBytes;
+    }
+
     public long getUnusedLevelBytes() {
         return progress.unusedLevelBytes;
     }

@@ -14,6 +14,12 @@ public final class GrowthLimit {
     /** Price levels may exceed the limit by this part of it, or a book that was once full of orders had none to reuse. A feed can replay that much. */
     private static final int LEVEL_ALLOWANCE_DIVISOR = 8;
 
+    /**
+     * Orders in flight take a book beyond its limit. Up to this part of the limit, their pages do not reduce the allowance for
+     * price levels. A feed can replay 1.16 times the limit, which covers both parts.
+     */
+    private static final int MAX_OVERSHOOT_DIVISOR = 64;
+
     private final int pairId;
     private long reserveLimitBytes = Long.MAX_VALUE;
     private boolean reached;
@@ -28,11 +34,13 @@ public final class GrowthLimit {
         reserveLimitBytes = limitBytes;
     }
 
-    public void recordSize(long sizeBytes, long unusedOrderBytes, long unusedLevelBytes, long limitBytes) {
+    public void recordSize(
+            long sizeBytes, long levelPageBytes, long unusedOrderBytes, long unusedLevelBytes, long limitBytes) {
         long excessBytes = Math.max(0, sizeBytes - limitBytes);
         long orderExcessBytes = Math.max(excessBytes, sizeBytes - reserveLimitBytes);
+        long overshootBytes = Math.min(Math.max(0, excessBytes - levelPageBytes), limitBytes / MAX_OVERSHOOT_DIVISOR);
         reached = unusedOrderBytes < orderExcessBytes
-                || unusedLevelBytes < excessBytes - limitBytes / LEVEL_ALLOWANCE_DIVISOR;
+                || unusedLevelBytes < excessBytes - overshootBytes - limitBytes / LEVEL_ALLOWANCE_DIVISOR;
         if (reached && !logged) {
             LOG.warn(
                     "the book has reached its share of direct_memory_mebibytes, so new orders are refused: pairId={}, sizeBytes={}, limitBytes={}",
