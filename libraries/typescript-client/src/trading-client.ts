@@ -132,6 +132,9 @@ export class TradingClient extends EventEmitter<TradingEvents> {
 
   #submitCommand(type: string, fields: { symbol: string }): Promise<Result> {
     return new Promise((resolve, reject) => {
+      if ("type" in fields) {
+        throw new TypeError("a command has no field type; an order's type is order_type");
+      }
       // The copy isolates the command from later changes, and throws for a value that JSON cannot represent.
       const copy = JSON.parse(JSON.stringify({ ...fields, type })) as Command["fields"];
       const command = { fields: copy, submitMillis: performance.now(), resolve, reject };

@@ -68,3 +68,8 @@ test("sorts a book exactly, from the feed that serves the pair", async (context)
   assert.deepEqual(book.getBids(), [["10.0", "4"], ["9.0", "2"], ["8.0", "6"]]);
   assert.deepEqual(book.getAsks(1), [["9007199254740992.5", "5"]]);
 });
+
+test("rejects type in place of order_type", async (context) => {
+  const client = await connectClient(context, {});
+  await assert.rejects(client.placeOrder({ ...ORDER, type: "post_only" }), /order_type/);
+});

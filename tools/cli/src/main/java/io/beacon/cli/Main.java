@@ -1,5 +1,7 @@
 package io.beacon.cli;
 
+import io.beacon.client.ClientException;
+
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.runtime.disk.FileDisk;
 import java.io.IOException;
@@ -94,6 +96,7 @@ public final class Main {
         if (failure instanceof IllegalArgumentException
                 || failure instanceof IllegalStateException
                 || failure instanceof UncheckedIOException
+                || failure instanceof ClientException
                 || failure instanceof AdminException
                 || failure instanceof FileDisk.DirectoryLockedException
                 || failure.getClass() == IOException.class) {

@@ -34,6 +34,8 @@ public final class Database {
         properties.setProperty("ApplicationName", "beacon");
         properties.setProperty("tcpKeepAlive", "true");
         properties.setProperty("socketTimeout", "120");
+        // A paused process would otherwise keep its cursors locked against its replacement.
+        properties.setProperty("options", "-c idle_in_transaction_session_timeout=10s");
         if (defaultPassword != null) {
             properties.setProperty("password", defaultPassword);
         }
