@@ -389,6 +389,11 @@ final class FailoverLink {
         }
 
         @Override
+        public boolean isConnectAbandoned() {
+            return attempt != this;
+        }
+
+        @Override
         public void onConnectFailed() {
             if (attempt == this) {
                 failOver("cannot connect to " + getAddress());

@@ -25,4 +25,9 @@ public interface ConnectionHandler {
      * @param permanent whether another attempt will fail too, unless a certificate or the configuration changes
      */
     default void onHandshakeFailed(String cause, boolean permanent) {}
+
+    /** Returns whether the caller has stopped waiting for an outgoing connection. One that has not started yet then fails without a socket. */
+    default boolean isConnectAbandoned() {
+        return false;
+    }
 }

@@ -1,7 +1,6 @@
 package io.beacon.cli;
 
 import io.beacon.client.ClientException;
-
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.runtime.disk.FileDisk;
 import java.io.IOException;

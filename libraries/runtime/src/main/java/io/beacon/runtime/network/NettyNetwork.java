@@ -176,7 +176,11 @@ public final class NettyNetwork {
                 .whenCompleteAsync(
                         (resolved, failure) -> scheduleSetup(
                                 kind,
-                                () -> connectResolved(address, failure == null ? resolved : List.of(), kind, handler)),
+                                () -> connectResolved(
+                                        address,
+                                        failure == null && !handler.isConnectAbandoned() ? resolved : List.of(),
+                                        kind,
+                                        handler)),
                         loop::execute);
     }
 
