@@ -96,14 +96,6 @@ class OrderBurstTest {
         assertThat(queueObserver.maxQueuedCount).isPositive();
     }
 
-    @Test
-    void shouldRespondWithinBoundToABurstOnASlowPartition() {
-        sendBurst(10_000, 3 * MICROSECOND);
-
-        long resultNanos = run.trader.getLongestResultNanos();
-        checkPromise(resultNanos < 50 * MILLISECOND, "resultNanos=" + resultNanos);
-    }
-
     /** A latency of 65 ms or more fails the test despite its annotation. */
     @Test
     @ExpectedToFail(
