@@ -18,6 +18,9 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Snapshot transfer](snapshot-transfer.md)
 - [A move must repay its cost](move-gain.md)
 - [Telling a busy partition from a stopped one](process-probes.md)
+- [Evacuating a starved partition](evacuation.md)
+- [Zones](zones.md)
+- [Failover with thousands of pairs](failover-at-scale.md)
 
 ## Matching
 
@@ -28,6 +31,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [The partition as stages](partition-stages.md)
 - [A partition's memory budget](partition-memory.md)
 - [Trying each memory budget at ten times its size](memory-budgets.md)
+- [Funds](funds.md)
 
 ## Journal and catalog
 
@@ -45,6 +49,8 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Changing members and the secret of a running cluster](operator-changes.md)
 - [A one-way import instead of merging catalogs](catalog-import.md)
 - [One feature level, and snapshots that outlive a release](feature-level.md)
+- [Voting with one peer after a restart](restart-mark.md)
+- [Restarting a cluster with thousands of pairs](cluster-restart.md)
 
 ## Sessions and admission
 
@@ -63,6 +69,8 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [A FIX logon on a slow network](fix-slow-logon.md)
 - [WebSocket: Netty's decoders on the environment's connections](websocket.md)
 - [Commands for all pairs, recent fills and the drop copy](trader-features.md)
+- [A pool of order credits for each partition](credit-pool.md)
+- [A grace period before cancel-on-disconnect](grace-periods.md)
 
 ## Feeds
 
@@ -73,6 +81,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Exports](export.md)
 - [When an export is complete](export-completeness.md)
 - [How a cursor identifies its history](cursor-history.md)
+- [The PostgreSQL sink](postgres-sink.md)
 
 ## Runtime and operations
 
@@ -94,6 +103,9 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Load generator](load-generator.md)
 - [Fencing only the pairs that a session uses](session-pairs.md)
 - [Small books](small-books.md)
+- [Partitions and gateways visit only active pairs](idle-pairs.md)
+- [Idle journal logs](idle-logs.md)
+- [Feeds with thousands of pairs](feed-scale.md)
 
 ## Verification
 

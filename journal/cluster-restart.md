@@ -17,7 +17,7 @@ machine, showed these causes.
 
 The warm-up of partitions and gateways still takes 4 s. It overlaps the replicas' recovery and the election, and without it the backlog would meet uncompiled code.
 
-`restart-long-tail` repeats such a restart. Its only run so far, at a fifth of its rates and a load average of 134 on 32 cores, had no violation and recovered
+`restart-long-tail` repeats such a restart. Its only run so far, at a fifth of its rates and a load average of 134 on 32 cores, left no command unresolved and recovered
 after 28.6 s. The changes have not been timed on an idle machine, together or separately.
 
 ## Quiet pairs

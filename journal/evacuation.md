@@ -22,6 +22,18 @@ all the time would detect no earlier, and would cost 500 round trips a second fo
 The move budget allows about ten such takeovers, and the partition's other pairs then stayed starved. One token for a whole evacuation was rejected, because one
 false verdict would move a thousand pairs. Instead the budget ends after twelve pauses in a row, provided that no other partition is slow.
 
+## On real processes
+
+Three alternating runs of `weak-source` before and after both changes, on an otherwise idle machine whose host withheld up to 10% of its CPU time:
+
+| | Before | After |
+|---|---|---|
+| Worst window, ms | 98, 139, 70 | 83, 65, 41 |
+| Refused commands, % | 0.03, 0.22, 0.05 | 0, 0, 0 |
+| Steal time, % | 6, 5, 1 | 10, 1, 0 |
+
+`choke` had no takeover in either version. Its worst windows were infinite (23% steal), 44 and 44 ms before, and 168, 141 and 38 after, which remains unexplained.
+
 ## What is left
 
 Commands wait through the three pauses. Without a standby, a large pair's snapshot still comes from the starved source.

@@ -58,6 +58,6 @@ round trips of its fastest link.
 
 ## What failed
 
-`LeaderIsolation` did not restart its timeout at an election. That is fixed, but seed 57001414 of commit ff6d8074 still fails with the
+`LeaderIsolation` does not restart its timeout at an election. A restart failed seed 6 and `ConfirmedRestrictionTest`, and was reverted. Seed 57001414 of commit ff6d8074 also failed with the
 fix applied there. Neither coordinator can learn across the cut that the other hears no more gateways. They would have to
 publish those counts in ZooKeeper.
