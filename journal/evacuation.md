@@ -34,6 +34,9 @@ Three alternating runs of `weak-source` before and after both changes, on an oth
 
 `choke` had no takeover in either version. Its worst windows were infinite (23% steal), 44 and 44 ms before, and 168, 141 and 38 after, which remains unexplained.
 
+Three later runs on 64804e77 had worst windows of 54, 44 and 95 ms, and responses of 64, 50 and 102 ms. The simulator's gain therefore does not bring real
+processes under the bound.
+
 ## What is left
 
 Commands wait through the three pauses. Without a standby, a large pair's snapshot still comes from the starved source.
