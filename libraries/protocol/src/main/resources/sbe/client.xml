@@ -22,7 +22,7 @@
       <validValue name="FALSE">0</validValue>
       <validValue name="TRUE">1</validValue>
     </enum>
-    <!-- The first five, and GRANT_FUNDS to RECONCILE_FUNDS, are client commands. -->
+    <!-- The first five, GRANT_FUNDS to RECONCILE_FUNDS, and CANCEL_ALL_AFTER are client commands. -->
     <enum name="EntryType" encodingType="uint8">
       <validValue name="NEW_ORDER">1</validValue>
       <validValue name="CANCEL">2</validValue>
@@ -51,6 +51,9 @@
       <validValue name="RECONCILE_FUNDS">25</validValue>
       <validValue name="FUNDS_RULES">26</validValue>
       <validValue name="SESSION_TIMEOUT">27</validValue>
+      <validValue name="UNCROSS">28</validValue>
+      <validValue name="CANCEL_ALL_AFTER">29</validValue>
+      <validValue name="HISTORY_BREAK">30</validValue>
     </enum>
     <enum name="Side" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -76,6 +79,7 @@
       <validValue name="CANCEL_ONLY">1</validValue>
       <validValue name="HALTED">2</validValue>
       <validValue name="DELISTED">3</validValue>
+      <validValue name="AUCTION">4</validValue>
     </enum>
     <enum name="OutcomeType" encodingType="uint8">
       <validValue name="ACCEPTED">1</validValue>
@@ -89,8 +93,8 @@
       <validValue name="OPEN_ORDER">9</validValue>
       <validValue name="USED_PAIRS">10</validValue>
     </enum>
-    <!-- REQUESTED to OPERATOR tell why an order was cancelled, KEY_REVOKED to PRICE_BAND and INSUFFICIENT_FUNDS also why a command was
-         rejected, and the others only that. -->
+    <!-- REQUESTED to OPERATOR and CANCEL_ALL_AFTER tell why an order was cancelled, and KEY_REVOKED to PRICE_BAND and INSUFFICIENT_FUNDS also
+         why a command was rejected. AUCTION marks a fill of an uncross. The others are only for rejections. -->
     <enum name="OutcomeReason" encodingType="uint8">
       <validValue name="NONE">0</validValue>
       <validValue name="INVALID_ENTRY_TYPE">1</validValue>
@@ -136,6 +140,11 @@
       <validValue name="TRANSFER_MISMATCH">41</validValue>
       <validValue name="HISTORY_MISMATCH">42</validValue>
       <validValue name="PAIR_OPEN">43</validValue>
+      <validValue name="AUCTION">44</validValue>
+      <validValue name="PAIR_AUCTION">45</validValue>
+      <validValue name="PAIR_UNCROSSING">46</validValue>
+      <validValue name="INVALID_TIMEOUT">47</validValue>
+      <validValue name="CANCEL_ALL_AFTER">48</validValue>
     </enum>
     <enum name="RefusalReason" encodingType="uint8">
       <validValue name="OVERLOADED">1</validValue>
@@ -188,7 +197,7 @@
       <type name="relatedId" primitiveType="int64"/>
       <type name="timestampNanos" primitiveType="int64"/>
     </composite>
-    <!-- View of an EPOCH_START or SEAL entry, or of its outcome. A SEAL names the next epoch and its owner. -->
+    <!-- View of an EPOCH_START, SEAL or HISTORY_BREAK entry, or of its outcome. A SEAL names the next epoch and its owner. -->
     <composite name="EpochEntry">
       <ref name="entryType" type="EntryType"/>
       <type name="epoch" primitiveType="int64" offset="20"/>
@@ -239,6 +248,7 @@
       <ref name="entryType" type="EntryType"/>
       <ref name="tradingStatus" type="TradingStatus"/>
       <type name="revision" primitiveType="int64" offset="20"/>
+      <type name="auctionEndNanos" primitiveType="int64"/>
       <type name="timestampNanos" primitiveType="int64" offset="60"/>
     </composite>
     <!-- View of an ACCESS_REVISION entry, or of its outcome. -->

@@ -12,6 +12,8 @@ public final class Rejections {
             case PAIR_NOT_CONFIGURED,
                     PAIR_HALTED,
                     PAIR_CANCEL_ONLY,
+                    PAIR_AUCTION,
+                    PAIR_UNCROSSING,
                     REPORTS_PENDING,
                     ACCOUNT_ORDER_LIMIT,
                     BOOK_FULL,
