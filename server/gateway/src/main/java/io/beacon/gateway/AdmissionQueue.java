@@ -293,7 +293,7 @@ final class AdmissionQueue {
                 // Not on arrival: an order that an unavailable pair refuses must not make later logins wait for that
                 // pair.
                 sessionPair.recordState = RecordState.REQUESTED;
-                sessionPair.session.getUsedPairs().requestRecord(sessionPair);
+                sessionPair.session.getPairs().getUsedPairs().requestRecord(sessionPair);
             }
         }
         scheduleSession(sessionPair);

@@ -160,7 +160,7 @@ final class PeerGateways {
 
     /** Ends a session that may be missing outcomes, unless its resume would only make its other pairs unavailable too. */
     private void checkIdleSession(Session session) {
-        List<SessionPair> pairs = session.copyPairs();
+        List<SessionPair> pairs = session.getPairs().copyPairs();
         for (SessionPair pair : pairs) {
             if (pair.channel.ownerContact.missingOutcomes && pair.expectsOutcomes()) {
                 // The owner has ended a login with cancel-on-disconnect, which its client must learn.

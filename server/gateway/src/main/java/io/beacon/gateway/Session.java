@@ -5,19 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Feature;
-import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,13 +47,7 @@ public final class Session {
     private final RateLimiter rateLimiter;
     private final SessionMonitor monitor;
     private final EveryPairTasks everyPairTasks;
-    private final Int2ObjectHashMap<SessionPair> pairsById = new Int2ObjectHashMap<>(8, 0.65f, false);
-
-    /** Not in pairsById, so that no command of the client can reach the registry. */
-    private @Nullable SessionPair registryPair;
-
-    /** Null for a login below the feature level of {@link Feature#LOGIN_POSITIONS}. */
-    private @Nullable UsedPairs usedPairs;
+    private final SessionPairs pairs;
 
     private State state = State.AWAITING_LOGIN;
     private @Nullable SessionLogin login;
@@ -66,9 +56,6 @@ public final class Session {
     private int generation;
     private boolean cancelOnDisconnect;
     private int cancelGraceMillis;
-
-    /** The pairs that have had this login's fence, which tells them its grace period. Null without a grace period. */
-    private @Nullable IntHashSet fencedPairIds;
 
     private boolean accountDisabled;
     private boolean transferKey;
@@ -85,6 +72,7 @@ public final class Session {
                 resources.settings().maxOrdersPerSecond(), resources.clock().getNanos());
         monitor = new SessionMonitor(manager, this);
         everyPairTasks = new EveryPairTasks(manager, this);
+        pairs = new SessionPairs(manager, this);
     }
 
     SessionTransport getTransport() {
@@ -128,20 +116,27 @@ public final class Session {
     }
 
     boolean isWaitingForRegistry() {
-        return login != null || (usedPairs != null && usedPairs.isWaitingForRegistry());
+        return login != null || pairs.isWaitingForRegistry();
     }
 
-    UsedPairs startRecordingPairs() {
-        usedPairs = new UsedPairs(manager, this);
-        return usedPairs;
+    boolean isAccountDisabled() {
+        return accountDisabled;
     }
 
-    UsedPairs getUsedPairs() {
-        return Objects.requireNonNull(usedPairs);
+    boolean hasTransferKey() {
+        return transferKey;
     }
 
-    List<SessionPair> copyPairs() {
-        return List.copyOf(pairsById.values());
+    SessionPairs getPairs() {
+        return pairs;
+    }
+
+    ReorderBuffer getReorderBuffer() {
+        return reorderBuffer;
+    }
+
+    RateLimiter getRateLimiter() {
+        return rateLimiter;
     }
 
     long getBufferedBytes() {
@@ -149,11 +144,11 @@ public final class Session {
             return 0;
         }
         long slotCount = (long) reorderBuffer.getSlotCount() + (login == null ? 0 : login.getSlotCount());
-        long pairCount = (long) pairsById.size() + (login == null ? 0 : login.getCursorCount());
+        long cursorCount = login == null ? 0 : login.getCursorCount();
         return slotCount * Slot.SIZE_BYTES
-                + pairCount * SessionPair.SIZE_BYTES
+                + cursorCount * SessionPair.SIZE_BYTES
                 + everyPairTasks.getHeapBytes()
-                + (usedPairs == null ? 0 : usedPairs.getHeapBytes())
+                + pairs.getHeapBytes()
                 + transport.getQueuedBytes();
     }
 
@@ -195,7 +190,7 @@ public final class Session {
         transferKey = identity.transfer();
         cancelOnDisconnect = request.cancelOnDisconnect();
         cancelGraceMillis = request.cancelGraceMillis();
-        fencedPairIds = cancelGraceMillis > 0 ? new IntHashSet() : null;
+        pairs.setCancelGraceMillis(cancelGraceMillis);
         checkAccess();
         for (PairCursor cursor : request.cursors()) {
             // This catalog may be older than the client's last gateway's, so the pair may hold unresolved commands.
@@ -234,28 +229,11 @@ public final class Session {
             return;
         }
         nextRequestSequence++;
-        SessionPair sessionPair = findTradingPair(fields.pairId);
-        Slot command = createSlot(sessionPair, fields);
+        SessionPair sessionPair = pairs.findOrAddPair(fields.pairId);
+        Slot command = pairs.createSlot(sessionPair, fields);
         reorderBuffer.addCommand(command);
-        boolean refusable = fields.isRefusable();
         command.resultHeld = everyPairTask != null && sessionPair != null;
-        if (sessionPair == null) {
-            refuseUnknownPair(command);
-        } else if (!fields.isPermitted(accountId, transferKey, manager.getRouter())) {
-            refuseCommand(command, RefusalReason.NOT_PERMITTED);
-        } else if (accountDisabled && fields.isOrder()) {
-            refuseDisabledAccount(command);
-        } else if (refusable && command.arrivalNanos > fields.deadlineNanos) {
-            refuseCommand(command, RefusalReason.PAIR_UNAVAILABLE);
-        } else if (refusable && !rateLimiter.tryAcquirePermit(resources.clock().getNanos())) {
-            refuseCommand(command, RefusalReason.RATE_LIMIT);
-        } else if (!fields.isOrder() && sessionPair.channel.canListFullBook()) {
-            sessionPair.channel.submitEntry(sessionPair, command, false); // A list then uses a cancel's credit.
-        } else if (refusable && !sessionPair.channel.tryAdmitOrder(sessionPair)) {
-            refuseCommand(command, RefusalReason.OVERLOADED);
-        } else {
-            sessionPair.channel.submitEntry(sessionPair, command, refusable);
-        }
+        manager.getAdmission().admitCommand(this, command, fields);
         if (everyPairTask != null) {
             runWithEveryPair(() -> {
                 everyPairTask.run();
@@ -340,22 +318,7 @@ public final class Session {
             login = null;
         }
         reorderBuffer.discardResults();
-        if (registryPair != null) {
-            registryPair.channel.removeQueuedCommands(registryPair);
-        }
-        long endRequestSequence = RequestSequences.createRequestSequence(generation, RequestSequences.MAX_COUNTER);
-        for (SessionPair sessionPair : pairsById.values()) {
-            sessionPair.channel.removeQueuedCommands(sessionPair);
-            sessionPair.channel.sessions.removeSession(sessionPair);
-            int pairId = sessionPair.channel.getPairId();
-            if (cancelOnDisconnect && sessionPair.forwarded) {
-                CommandFields fields =
-                        manager.getControlFields().reset(EntryType.SESSION_END, endRequestSequence, pairId);
-                fields.relatedId = continuesDeadline ? 1 : 0;
-                sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
-            }
-        }
-        pairsById.clear();
+        pairs.close(continuesDeadline);
     }
 
     void supersede(int newGeneration) {
@@ -367,7 +330,7 @@ public final class Session {
         if (state != State.ACTIVE || !cancelOnDisconnect) {
             return;
         }
-        SessionPair sessionPair = pairsById.get(pairId);
+        SessionPair sessionPair = Objects.requireNonNull(pairs.findPair(pairId));
         // After a pause of this gateway, an order waits for commit evidence on a stream that is still open.
         if (sessionPair.forwarded || (sessionPair.hasQueuedCommands() && sessionPair.channel.hasOwner())) {
             endLostLogin(pairId);
@@ -413,43 +376,12 @@ public final class Session {
     void activate() {
         state = State.ACTIVE;
         login = null;
-        if (pairsById.capacity() > 4 * Math.max(8, pairsById.size())) {
-            pairsById.compact(); // The login has fenced every pair.
-        }
-    }
-
-    void submitRegistryEntry(CommandFields fields) {
-        if (registryPair == null) {
-            registryPair = new SessionPair(this, manager.getRouter().getRegistryChannel(), true);
-        }
-        registryPair.channel.submitEntry(registryPair, createSlot(registryPair, fields), false);
-    }
-
-    /** A fence needs no record. Its SessionPair outlives it only with a chain, which every complete set of pairs includes. */
-    void submitFence(PairChannel channel) {
-        submitFence(addPair(channel, true));
-    }
-
-    private void submitFence(SessionPair sessionPair) {
-        int pairId = sessionPair.channel.getPairId();
-        if (fencedPairIds != null) {
-            fencedPairIds.add(pairId);
-        }
-        CommandFields fields = manager.getControlFields()
-                .reset(EntryType.SESSION_FENCE, RequestSequences.createRequestSequence(generation, 0), pairId);
-        fields.relatedId = cancelGraceMillis;
-        sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
-    }
-
-    /** Frees the state of a pair on which the session has no command and no order. */
-    void removeUnusedPair(int pairId) {
-        SessionPair sessionPair = pairsById.remove(pairId);
-        sessionPair.channel.sessions.removeSession(sessionPair);
+        pairs.compact();
     }
 
     void onControlOutcome(SessionPair sessionPair, OutcomeDecoder outcome) {
         if (outcome.entryType() == EntryType.SESSION_USE && !isClosed()) {
-            getUsedPairs().onUseOutcome(outcome);
+            pairs.getUsedPairs().onUseOutcome(outcome);
             return;
         }
         if (login == null) {
@@ -481,7 +413,7 @@ public final class Session {
     }
 
     void onOrderReport(int pairId, int partitionId, long epoch, OutcomeDecoder report) {
-        SessionPair sessionPair = pairsById.get(pairId);
+        SessionPair sessionPair = pairs.findPair(pairId);
         if (sessionPair == null || !sessionPair.attached) {
             return;
         }
@@ -506,38 +438,6 @@ public final class Session {
         }
     }
 
-    /** The refusal is final only if no pair was missing when the command arrived. No pair is ever added with a pairId below 1. */
-    private void refuseUnknownPair(Slot command) {
-        boolean mayExist = command.pairId > 0;
-        command.resultHeld = mayExist;
-        refuseCommand(command, RefusalReason.UNKNOWN_PAIR);
-        if (mayExist) {
-            confirmPairs(confirmed -> {
-                if (!confirmed) {
-                    command.refusalReason = RefusalReason.PAIR_UNAVAILABLE;
-                }
-                reorderBuffer.releaseResult(command);
-            });
-        }
-    }
-
-    /** The refusal is final only if the account is still disabled after a confirmation, which follows the owner's access lists. */
-    private void refuseDisabledAccount(Slot command) {
-        command.resultHeld = true;
-        OwnerConfirmations owner = manager.getRouter().getPartitionLinks().getConfirmations(command.pairId);
-        refuseCommand(command, RefusalReason.ACCOUNT_DISABLED);
-        long requestId = owner.requestConfirmation();
-        owner.awaitResponse(() -> {
-            if (isClosed()) {
-                return;
-            }
-            if (!accountDisabled || !owner.isConfirmed(requestId)) {
-                command.refusalReason = RefusalReason.PAIR_UNAVAILABLE;
-            }
-            reorderBuffer.releaseResult(command);
-        });
-    }
-
     private boolean checkCommand(long requestSequence) {
         if (state != State.ACTIVE) {
             disconnect(DisconnectReason.PROTOCOL_ERROR, "command before LoginAccepted");
@@ -552,39 +452,5 @@ public final class Session {
             disconnect(DisconnectReason.UNAVAILABLE, "request sequences of generation=" + generation + " are used up");
         }
         return state == State.ACTIVE;
-    }
-
-    private @Nullable SessionPair findTradingPair(int pairId) {
-        SessionPair sessionPair = pairsById.get(pairId);
-        if (sessionPair != null) {
-            return sessionPair;
-        }
-        PairChannel channel = manager.getRouter().findTradingChannel(pairId);
-        if (channel == null) {
-            return null;
-        }
-        sessionPair = addPair(channel, usedPairs == null || usedPairs.containsPair(pairId));
-        if (fencedPairIds != null && !fencedPairIds.contains(pairId)) {
-            submitFence(sessionPair);
-        }
-        return sessionPair;
-    }
-
-    private SessionPair addPair(PairChannel channel, boolean recorded) {
-        SessionPair sessionPair = new SessionPair(this, channel, recorded);
-        pairsById.put(channel.getPairId(), sessionPair);
-        channel.sessions.addSession(sessionPair);
-        manager.getBudget().recordGrowth(SessionPair.SIZE_BYTES);
-        return sessionPair;
-    }
-
-    private Slot createSlot(@Nullable SessionPair sessionPair, CommandFields fields) {
-        Slot slot = resources.slotPool().acquireSlot();
-        slot.sessionPair = sessionPair;
-        slot.pairId = fields.pairId;
-        slot.arrivalNanos = resources.clock().getNanos();
-        slot.requestSequence = fields.requestSequence;
-        fields.encodeEntry(slot.record, resources.gatewayId(), this);
-        return slot;
     }
 }

@@ -106,9 +106,9 @@ final class SessionLogin {
         if (manager.getRouter().isEnabled(Feature.LOGIN_POSITIONS)) {
             RegistryEntries.setConnectionPosition(fields, connectionPosition, request);
             RegistryEntries.setHistory(fields, history, session.getSessionId());
-            usedPairs = session.startRecordingPairs();
+            usedPairs = session.getPairs().startRecordingPairs();
         }
-        session.submitRegistryEntry(fields);
+        session.getPairs().submitRegistryEntry(fields);
     }
 
     void onRegistryOutcome(OutcomeDecoder outcome) {
@@ -134,7 +134,7 @@ final class SessionLogin {
     }
 
     void onUsedPairs(OutcomeDecoder block) {
-        session.getUsedPairs().addBlock(block);
+        session.getPairs().getUsedPairs().addBlock(block);
         awaitBlocks(missingBlockCount - 1);
     }
 
@@ -175,7 +175,8 @@ final class SessionLogin {
         if (everyUsedPair) {
             IntStream usedPairIds = everyPair
                     ? router.getTradingPairs().stream().mapToInt(PairDefinition::pairId)
-                    : session.getUsedPairs()
+                    : session.getPairs()
+                            .getUsedPairs()
                             .streamPairIds()
                             .filter(router::hasTradingPair)
                             .sorted();
@@ -187,7 +188,7 @@ final class SessionLogin {
         }
         for (PairChannel channel : channels) {
             pendingFencePairIds.add(channel.getPairId());
-            session.submitFence(channel);
+            session.getPairs().submitFence(channel);
         }
         if (channels.isEmpty()) {
             startReplay();
@@ -203,7 +204,7 @@ final class SessionLogin {
         }
         sessionPair.recordFence(fence);
         if (chainEnd.sequence() == 0) {
-            session.removeUnusedPair(pairId);
+            session.getPairs().removeUnusedPair(pairId);
         } else if (cursor == null) {
             unnamedCursors.add(chainEnd);
             if (request.replaySinceNanos() > 0) {
@@ -308,7 +309,8 @@ final class SessionLogin {
     private void startReplay() {
         if (usedPairs != null && completedHistoryId != NO_HISTORY_ID) {
             usedPairs.completeSet(
-                    session.copyPairs().stream().mapToInt(pair -> pair.channel.getPairId()), completedHistoryId);
+                    session.getPairs().copyPairs().stream().mapToInt(pair -> pair.channel.getPairId()),
+                    completedHistoryId);
             completedHistoryId = NO_HISTORY_ID;
         }
         session.getTransport().onPairsFenced();

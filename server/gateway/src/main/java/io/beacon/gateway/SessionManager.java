@@ -15,6 +15,7 @@ final class SessionManager {
     private final ShardResources resources;
     private final Router router;
     private final AccessControl accessControl;
+    private final CommandAdmission admission;
     private final LoginScheduler loginScheduler;
     private final PairRecorder pairRecorder;
     private final IsolationDetector isolation;
@@ -37,6 +38,7 @@ final class SessionManager {
         budget = new BufferBudget(resources, router);
         timers = new SessionTimers(resources.environment());
         accessControl = new AccessControl(apiKeys);
+        admission = new CommandAdmission(router, resources.clock());
         pairRecorder = new PairRecorder(resources, router.getRegistryChannel());
         loginScheduler = new LoginScheduler(resources.environment(), resources.settings(), router);
         router.getPartitionLinks().setAccessListener(this::applyAccessLists);
@@ -76,6 +78,10 @@ final class SessionManager {
 
     AccessControl getAccessControl() {
         return accessControl;
+    }
+
+    CommandAdmission getAdmission() {
+        return admission;
     }
 
     PairRecorder getPairRecorder() {

@@ -113,6 +113,6 @@ final class UsedPairs {
 
     private void submitEntry(CommandFields fields) {
         pendingEntryCount++;
-        session.submitRegistryEntry(fields);
+        session.getPairs().submitRegistryEntry(fields);
     }
 }

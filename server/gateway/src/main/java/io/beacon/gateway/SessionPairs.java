@@ -1,0 +1,161 @@
+package io.beacon.gateway;
+
+import io.beacon.cluster.Feature;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.EntryType;
+import java.util.List;
+import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** The pairs that one login uses, and the entries with which it starts and ends on each. */
+final class SessionPairs {
+    private final SessionManager manager;
+    private final ShardResources resources;
+    private final Session session;
+    private final Int2ObjectHashMap<SessionPair> pairsById = new Int2ObjectHashMap<>(8, 0.65f, false);
+
+    /** Not in pairsById, so that no command of the client can reach the registry. */
+    private @Nullable SessionPair registryPair;
+
+    /** Null for a login below the feature level of {@link Feature#LOGIN_POSITIONS}. */
+    private @Nullable UsedPairs usedPairs;
+
+    /** The pairs that have had this login's fence, which tells them its grace period. Null without a grace period. */
+    private @Nullable IntHashSet fencedPairIds;
+
+    private int cancelGraceMillis;
+
+    SessionPairs(SessionManager manager, Session session) {
+        this.manager = manager;
+        this.session = session;
+        resources = manager.getResources();
+    }
+
+    UsedPairs startRecordingPairs() {
+        usedPairs = new UsedPairs(manager, session);
+        return usedPairs;
+    }
+
+    UsedPairs getUsedPairs() {
+        return Objects.requireNonNull(usedPairs);
+    }
+
+    List<SessionPair> copyPairs() {
+        return List.copyOf(pairsById.values());
+    }
+
+    void setCancelGraceMillis(int millis) {
+        cancelGraceMillis = millis;
+        fencedPairIds = millis > 0 ? new IntHashSet() : null;
+    }
+
+    boolean isWaitingForRegistry() {
+        return usedPairs != null && usedPairs.isWaitingForRegistry();
+    }
+
+    long getHeapBytes() {
+        return (long) pairsById.size() * SessionPair.SIZE_BYTES + (usedPairs == null ? 0 : usedPairs.getHeapBytes());
+    }
+
+    @Nullable
+    SessionPair findPair(int pairId) {
+        return pairsById.get(pairId);
+    }
+
+    void compact() {
+        if (pairsById.capacity() > 4 * Math.max(8, pairsById.size())) {
+            pairsById.compact(); // The login has fenced every pair.
+        }
+    }
+
+    /** Drops the queued commands, and applies cancel-on-disconnect. continuesDeadline keeps a running grace period. */
+    void close(boolean continuesDeadline) {
+        if (registryPair != null) {
+            registryPair.channel.removeQueuedCommands(registryPair);
+        }
+        long endRequestSequence =
+                RequestSequences.createRequestSequence(session.getGeneration(), RequestSequences.MAX_COUNTER);
+        for (SessionPair sessionPair : pairsById.values()) {
+            sessionPair.channel.removeQueuedCommands(sessionPair);
+            sessionPair.channel.sessions.removeSession(sessionPair);
+            int pairId = sessionPair.channel.getPairId();
+            if (session.hasCancelOnDisconnect() && sessionPair.forwarded) {
+                CommandFields fields =
+                        manager.getControlFields().reset(EntryType.SESSION_END, endRequestSequence, pairId);
+                fields.relatedId = continuesDeadline ? 1 : 0;
+                sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
+            }
+        }
+        pairsById.clear();
+    }
+
+    void submitRegistryEntry(CommandFields fields) {
+        if (registryPair == null) {
+            registryPair = new SessionPair(session, manager.getRouter().getRegistryChannel(), true);
+        }
+        registryPair.channel.submitEntry(registryPair, createSlot(registryPair, fields), false);
+    }
+
+    /** A fence needs no record. Its SessionPair outlives it only with a chain, which every complete set of pairs includes. */
+    void submitFence(PairChannel channel) {
+        submitFence(addPair(channel, true));
+    }
+
+    private void submitFence(SessionPair sessionPair) {
+        int pairId = sessionPair.channel.getPairId();
+        if (fencedPairIds != null) {
+            fencedPairIds.add(pairId);
+        }
+        CommandFields fields = manager.getControlFields()
+                .reset(
+                        EntryType.SESSION_FENCE,
+                        RequestSequences.createRequestSequence(session.getGeneration(), 0),
+                        pairId);
+        fields.relatedId = cancelGraceMillis;
+        sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
+    }
+
+    /** Frees the state of a pair on which the session has no command and no order. */
+    void removeUnusedPair(int pairId) {
+        SessionPair sessionPair = pairsById.remove(pairId);
+        sessionPair.channel.sessions.removeSession(sessionPair);
+    }
+
+    /** Returns null if the catalog has no trading pair with pairId. */
+    @Nullable
+    SessionPair findOrAddPair(int pairId) {
+        SessionPair sessionPair = pairsById.get(pairId);
+        if (sessionPair != null) {
+            return sessionPair;
+        }
+        PairChannel channel = manager.getRouter().findTradingChannel(pairId);
+        if (channel == null) {
+            return null;
+        }
+        sessionPair = addPair(channel, usedPairs == null || usedPairs.containsPair(pairId));
+        if (fencedPairIds != null && !fencedPairIds.contains(pairId)) {
+            submitFence(sessionPair);
+        }
+        return sessionPair;
+    }
+
+    private SessionPair addPair(PairChannel channel, boolean recorded) {
+        SessionPair sessionPair = new SessionPair(session, channel, recorded);
+        pairsById.put(channel.getPairId(), sessionPair);
+        channel.sessions.addSession(sessionPair);
+        manager.getBudget().recordGrowth(SessionPair.SIZE_BYTES);
+        return sessionPair;
+    }
+
+    Slot createSlot(@Nullable SessionPair sessionPair, CommandFields fields) {
+        Slot slot = resources.slotPool().acquireSlot();
+        slot.sessionPair = sessionPair;
+        slot.pairId = fields.pairId;
+        slot.arrivalNanos = resources.clock().getNanos();
+        slot.requestSequence = fields.requestSequence;
+        fields.encodeEntry(slot.record, resources.gatewayId(), session);
+        return slot;
+    }
+}
