@@ -67,6 +67,7 @@
   <!-- Replica to client, at most once per sync. The payload is JournalAck records. -->
   <sbe:message name="JournalAcks" id="203">
     <field name="incarnationVector" id="1" type="int64"/>
+    <field name="maxDiskGeneration" id="2" type="int64"/>
   </sbe:message>
 
   <!-- A record without a header: the replica durably holds the log of the writer ownerId up to matchSequence. -->

@@ -132,7 +132,9 @@ class WriterQuorumTest {
         void sendAck(long matchSequence, long vector) {
             UnsafeBuffer ack = new UnsafeBuffer(new byte[JournalAckEncoder.BLOCK_LENGTH]);
             new JournalAckEncoder().wrap(ack, 0).ownerId(ownerId).matchSequence(matchSequence);
-            message.beginMessage(new JournalAcksEncoder()).incarnationVector(vector);
+            message.beginMessage(new JournalAcksEncoder())
+                    .incarnationVector(vector)
+                    .maxDiskGeneration(0);
             sendMessage(ack);
         }
 

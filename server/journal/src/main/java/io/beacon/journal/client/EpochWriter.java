@@ -55,6 +55,8 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     private final JournalCommitNoticeEncoder noticeEncoder = new JournalCommitNoticeEncoder();
     /** The last entry that this writer never held. */
     private final long baseSequence;
+    /** That of the disks on which the epoch started. */
+    private final long diskGeneration;
 
     /** Null until the first use, because most writers are those of FIX sessions. */
     private @Nullable EpochConfirmation confirmation;
@@ -67,6 +69,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     private int conflictCount;
     private int conflictTicks;
     private boolean timerRequested;
+    private boolean disksReplaced;
     private boolean blocked;
     private boolean stallReported;
     private boolean followedClosely = true;
@@ -81,7 +84,10 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
             Promise promise,
             LogPosition base,
             long committedSequence,
+            long diskGeneration,
             Listener listener) {
+        this.diskGeneration = diskGeneration;
+        channel.usedDiskGeneration = Math.max(channel.usedDiskGeneration, diskGeneration);
         this.channel = channel;
         this.pairId = pairId;
         this.promise = promise;
@@ -207,7 +213,8 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     }
 
     @Override
-    public void onAck(int replicaIndex, int streamId, long matchSequence, long incarnationVector) {
+    public void onAck(
+            int replicaIndex, int streamId, long matchSequence, long incarnationVector, long maxDiskGeneration) {
         Follower follower = followers[replicaIndex];
         follower.matchSequence = follower.incarnationVector == incarnationVector
                 ? Math.max(follower.matchSequence, matchSequence)
@@ -217,6 +224,14 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
             startStream(replicaIndex, matchSequence);
         }
         long sequence = findQuorumMatch(replicaIndex);
+        disksReplaced |= maxDiskGeneration > diskGeneration && listener.endsOnNewerDisks();
+        if (disksReplaced) {
+            // The writer may hold the only copy of committed entries, so it replicates those first.
+            if (sequence >= committedSequence) {
+                stopFenced();
+            }
+            return;
+        }
         // An entry of an earlier epoch can be replaced even on a quorum, until an entry of this epoch follows it.
         if (sequence > committedSequence && sequence >= epochStartSequence) {
             commitEntries(sequence);

@@ -137,7 +137,8 @@ public final class JournalClient implements EntrySource {
         }
         Promise promise = writers.createPromise(epoch, partitionId, incarnation);
         LogPosition base = new LogPosition(previousSequence, previousEpoch);
-        EpochWriter writer = new EpochWriter(writers, pairId, promise, base, previousSequence, listener);
+        EpochWriter writer =
+                new EpochWriter(writers, pairId, promise, base, previousSequence, getDiskGeneration(), listener);
         writer.adoptTail(tail);
         writer.startEpoch(incarnation);
         return writer;
@@ -210,6 +211,11 @@ public final class JournalClient implements EntrySource {
     /** A takeover waits while the group's disks have a generation above maxDiskGeneration. */
     public void setMaxDiskGeneration(long maxDiskGeneration) {
         writers.maxDiskGeneration = maxDiskGeneration;
+    }
+
+    /** Until the next {@link #setMaxDiskGeneration}, takeovers ignore disks that were restored after this client's last epoch started. */
+    public void excludeNewerDisks() {
+        writers.maxDiskGeneration = writers.usedDiskGeneration;
     }
 
     /** The listener runs whenever a connection to a replica opens. */

@@ -36,6 +36,11 @@ public interface LogWriter {
         /** A replica has answered a takeover. Its highest disk generation increases with each restore or accepted loss. */
         default void onDiskGeneration(long generation) {}
 
+        /** Returns whether a restore or an accepted loss ends the epoch with onFenced. Such disks may have forgotten a later promise. */
+        default boolean endsOnNewerDisks() {
+            return false;
+        }
+
         /** The best log ends before the required sequence, so more than one disk has lost data. The takeover retries. */
         default void onEntriesLost(long lastSequence) {}
     }

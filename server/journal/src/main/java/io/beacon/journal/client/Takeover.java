@@ -34,6 +34,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     private RequiredEntry requiredEntry = RequiredEntry.NONE;
     private long highestEpoch;
     private @Nullable EpochWriter writer;
+    private long diskGeneration;
     private int conflictCount;
     private int fenceTickCount;
 
@@ -167,6 +168,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
         if (maxDiskGeneration > channel.maxDiskGeneration) {
             return;
         }
+        diskGeneration = Math.max(diskGeneration, maxDiskGeneration);
         listener.onDiskGeneration(maxDiskGeneration);
         grants[replicaIndex] = new Grant(end, incarnationVector, requiredLogSequence);
         for (int index = 0; index < grants.length; index++) {
@@ -210,7 +212,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
         }
         scheduleNextTerm(commitTimeoutTicks);
         commitTimeoutTicks = Math.min(2 * commitTimeoutTicks, MAX_COMMIT_TIMEOUT_TICKS);
-        writer = new EpochWriter(channel, pairId, promise, end, 0, new WriterListener());
+        writer = new EpochWriter(channel, pairId, promise, end, 0, diskGeneration, new WriterListener());
         writer.startEpoch(incarnation);
     }
 
@@ -251,6 +253,11 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     }
 
     private final class WriterListener implements Listener {
+        @Override
+        public boolean endsOnNewerDisks() {
+            return listener.endsOnNewerDisks();
+        }
+
         private @Nullable Runnable announceStart;
 
         @Override

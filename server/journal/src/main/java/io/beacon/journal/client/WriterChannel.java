@@ -60,7 +60,8 @@ public final class WriterChannel implements ReplicaLinks.Listener {
                 long maxDiskGeneration,
                 long requiredLogSequence) {}
 
-        default void onAck(int replicaIndex, int streamId, long matchSequence, long incarnationVector) {}
+        default void onAck(
+                int replicaIndex, int streamId, long matchSequence, long incarnationVector, long maxDiskGeneration) {}
 
         default void onRefusal(int replicaIndex, int streamId) {}
     }
@@ -117,6 +118,8 @@ public final class WriterChannel implements ReplicaLinks.Listener {
 
     RequiredEntry requiredEntry = RequiredEntry.NONE;
     long maxDiskGeneration = Long.MAX_VALUE;
+    /** The highest disk generation on which a writer of this channel has started. */
+    long usedDiskGeneration;
 
     /** What the writers of pairs record in EPOCH_START. */
     HistoryBreak historyBreak = HistoryBreak.NONE;
@@ -435,7 +438,12 @@ public final class WriterChannel implements ReplicaLinks.Listener {
                     .wrap(buffer, ackOffset, JournalAckDecoder.BLOCK_LENGTH, 0)
                     .ownerId());
             if (endpoint != null) {
-                endpoint.onAck(replicaIndex, ackDecoder.streamId(), ackDecoder.matchSequence(), vector);
+                endpoint.onAck(
+                        replicaIndex,
+                        ackDecoder.streamId(),
+                        ackDecoder.matchSequence(),
+                        vector,
+                        acksDecoder.maxDiskGeneration());
             }
         }
     }

@@ -44,6 +44,7 @@ public final class DurableReplies {
     private List<Runnable> sealedActions = new ArrayList<>();
     private int openReplyCount;
     private long sealedVector;
+    private long sealedDiskGeneration;
 
     DurableReplies(LongUnaryOperator vectorRestriction) {
         this.vectorRestriction = vectorRestriction;
@@ -87,7 +88,7 @@ public final class DurableReplies {
     }
 
     /** The previous sealed group must have been released. */
-    void sealReplies(long incarnationVector) {
+    void sealReplies(long incarnationVector, long maxDiskGeneration) {
         List<Outbox> outboxes = openOutboxes;
         openOutboxes = sealedOutboxes;
         sealedOutboxes = outboxes;
@@ -104,10 +105,13 @@ public final class DurableReplies {
         }
         openReplyCount = 0;
         sealedVector = incarnationVector;
+        sealedDiskGeneration = maxDiskGeneration;
     }
 
     void releaseSealedReplies() {
-        message.beginMessage(acksEncoder).incarnationVector(restrictVector(sealedVector));
+        message.beginMessage(acksEncoder)
+                .incarnationVector(restrictVector(sealedVector))
+                .maxDiskGeneration(sealedDiskGeneration);
         for (int index = 0; index < sealedOutboxes.size(); index++) {
             Outbox outbox = sealedOutboxes.get(index);
             outbox.connection.send(message.getBuffer(), message.getLength(), outbox.sealedAcks, 0, outbox.sealedLength);

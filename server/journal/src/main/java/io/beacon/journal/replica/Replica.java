@@ -175,7 +175,9 @@ public final class Replica {
     private boolean pollWork() {
         catchUp.sendReads();
         if (storage.canWriteBatch() && (storage.needsBatch() || replies.hasOpenReplies())) {
-            replies.sealReplies(storage.getState().getIncarnationVector());
+            replies.sealReplies(
+                    storage.getState().getIncarnationVector(),
+                    storage.getState().getDiskGenerations().getMaxGeneration());
             if (storage.needsBatch()) {
                 mark.onBatchSealed();
                 storage.writeBatch();

@@ -130,6 +130,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
      */
     void requestTakeBack(long grantedEpoch, Int2IntHashMap disconnectedMillis) {
         takingBack = true;
+        context.getJournal(definition).excludeNewerDisks(); // Only a leader may start an owner after a restore.
         requestTakeover(grantedEpoch, disconnectedMillis);
     }
 

@@ -68,6 +68,12 @@ public final class WriterEvents implements LogWriter.Listener {
         receiver.onCommit(committedSequence);
     }
 
+    /** An owner that continued would confirm access lists that may lack a lost revocation. */
+    @Override
+    public boolean endsOnNewerDisks() {
+        return true;
+    }
+
     @Override
     public void onFenced(long higherEpoch, int ownerPartitionId) {
         receiver.onFenced(higherEpoch, ownerPartitionId);
