@@ -275,3 +275,17 @@ after the initial placement.
 
 The first attempt did not start: that machine's ephemeral ports begin at 16,384, and an outgoing connection took a node's
 port. Temporary clusters now choose ports below the machine's range.
+
+## The target venue: questions
+
+`venue-long-tail` has 200,000 connections and 3.9M commands/s. At 45 µs per command that is about 175 cores, so one 32-core machine
+runs at most a sixth of it, and without the links between machines. These questions need separate machines.
+
+1. Does a cluster of 4,000 pairs and about 100 machines start, log in 200,000 sessions and carry the peak without a collapse or a false verdict?
+2. Which layout of 100 machines is best? In `venue-market-wide`, 20 gateway machines were saturated while 40 partitions were nearly idle.
+   The first attempt has 42 gateways and 21 partitions, so that a link carries as much as before and a gateway has half as many.
+3. Which stage and which resource set the worst window and the cutovers of `venue` and `venue-long-tail`, and what is the network's own p99 meanwhile?
+4. What do the clients of two zones see when the third is cut off at the peak, or loses power, and when it returns?
+
+The scripts are tried on one machine first, with a network namespace per host, and then on 4 small machines. The development
+machine's kernel has no netem, so its runs have no added delay.

@@ -28,7 +28,7 @@ final class BarrierConnection implements AutoCloseable {
     private static final int NONCE_LENGTH = 32;
     private static final int MAX_MESSAGE_LENGTH = 16 << 20;
     private static final int BUFFER_LENGTH = 256 << 10;
-    private static final Pattern FILE_NAME = Pattern.compile("[a-z]+-[0-9]+\\.[a-z]+");
+    private static final Pattern FILE_NAME = Pattern.compile("[a-z]+(-[0-9]+){1,2}\\.[a-z]+");
 
     private final Socket socket;
     private final DataInputStream input;

@@ -75,7 +75,7 @@ public final class LoadGenerator implements LoadSource {
             List<SessionPlan> sessions = sessionsByThread.get(index);
             int shardIndex = index * processCount + placement.processIndex();
             HistoryWriter writer = history.createWriter();
-            SampleFile samples = new SampleFile(sampleDirectory, shardIndex);
+            SampleFile samples = new SampleFile(sampleDirectory, placement.processIndex(), shardIndex);
             sampleFiles.add(samples);
             shards.add(startThread(
                     "load-" + shardIndex,

@@ -27,6 +27,7 @@ public record Report(
         boolean reduced,
         double durationSeconds,
         double surgeStartSeconds,
+        double originEpochSeconds,
         long violationCount,
         long unresolvedCommandCount,
         int skippedFaultCount,
@@ -183,7 +184,8 @@ public record Report(
             @Nullable Double sendLagP99Ms,
             Percentiles cancels,
             Percentiles refusals,
-            Map<String, Percentiles> populations) {}
+            Map<String, Percentiles> populations,
+            List<Percentiles> generators) {}
 
     public record Percentiles(
             long commandCount,

@@ -72,6 +72,7 @@ public final class ReportBuilder {
                 plan.getScenario().getLoadScale() < 1,
                 durationSeconds,
                 periods.getSurgeStartSeconds(),
+                run.originEpochNanos() / 1e9,
                 verification.violationCount()
                         + (attached ? 0 : verification.counts().foreignCommandCount()),
                 verification.counts().unresolvedCommandCount(),
@@ -244,7 +245,10 @@ public final class ReportBuilder {
                     lags.getPercentileMillis(99),
                     listPercentiles(statistics.cancelLatencies.mergeSecond(second)),
                     listPercentiles(statistics.refusalDelays.mergeSecond(second)),
-                    mapPopulations(group -> listPercentiles(group.latencies.mergeSecond(second)))));
+                    mapPopulations(group -> listPercentiles(group.latencies.mergeSecond(second))),
+                    statistics.latenciesByProcess.stream()
+                            .map(latencies -> listPercentiles(latencies.mergeSecond(second)))
+                            .toList()));
         }
         return series;
     }

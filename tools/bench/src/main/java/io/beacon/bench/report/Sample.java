@@ -35,6 +35,9 @@ public final class Sample {
     /** Whether the matcher's result was REJECTED. */
     public boolean rejected;
 
+    /** The generator process that sent the command. It is stored in the file name, not in the record. */
+    int processIndex;
+
     /** Rounds up, and stays below {@link #INFINITE_MICROS}. */
     public static int convertToMicros(long durationNanos) {
         return (int) Math.min(INFINITE_MICROS - 1, (durationNanos + 999) / 1000);

@@ -33,9 +33,9 @@ public final class SampleFile implements AutoCloseable {
     private volatile @Nullable IOException failure;
 
     @SuppressWarnings("ThreadPriorityCheck") // The priority affects only latency.
-    public SampleFile(Path directory, int shardIndex) throws IOException {
+    public SampleFile(Path directory, int processIndex, int shardIndex) throws IOException {
         channel = FileChannel.open(
-                Files.createDirectories(directory).resolve("shard-" + shardIndex + SUFFIX),
+                Files.createDirectories(directory).resolve("shard-" + processIndex + "-" + shardIndex + SUFFIX),
                 StandardOpenOption.CREATE_NEW,
                 StandardOpenOption.WRITE);
         while (freeBuffers.size() < BUFFER_COUNT - 1) {
@@ -55,6 +55,8 @@ public final class SampleFile implements AutoCloseable {
         ByteBuffer buffer = allocateBuffer();
         try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
             for (Path file : files) {
+                String name = file.getFileName().toString();
+                sample.processIndex = Integer.parseInt(name.substring(name.indexOf('-') + 1, name.lastIndexOf('-')));
                 try (FileChannel input = FileChannel.open(file)) {
                     while (input.read(buffer) >= 0) {
                         buffer.flip();

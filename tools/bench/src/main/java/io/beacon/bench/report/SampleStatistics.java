@@ -37,6 +37,7 @@ final class SampleStatistics {
 
     final Group all;
     final Map<Population, Group> groups = new EnumMap<>(Population.class);
+    final List<LatencySeries> latenciesByProcess = new ArrayList<>();
     final LatencySeries sendLags;
     final LatencySeries cancelLatencies;
 
@@ -102,6 +103,10 @@ final class SampleStatistics {
         }
         all.recordSample(sample);
         getGroup(sample.population).recordSample(sample);
+        while (latenciesByProcess.size() <= sample.processIndex) {
+            latenciesByProcess.add(new LatencySeries(durationMicros / 1e6));
+        }
+        latenciesByProcess.get(sample.processIndex).recordMicros(sample.intendedMicros, sample.latencyMicros);
         sendLags.recordMicros(sample.intendedMicros, sample.sendLagMicros);
         if (sample.refused && !sample.isAccepted()) {
             resultDelays.recordMicros(sample.intendedMicros, sample.refusalMicros);

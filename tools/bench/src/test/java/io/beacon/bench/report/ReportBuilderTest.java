@@ -42,6 +42,15 @@ class ReportBuilderTest {
     Path directory;
 
     @Test
+    void shouldReportEachGeneratorProcessSeparately() throws IOException {
+        Report report = buildReport(millis -> millis % 2 == 0 ? 100 : 200);
+
+        assertThat(report.timeSeries().get(3).generators())
+                .containsExactly(
+                        new Report.Percentiles(500, 0.1, 0.1, 0.1), new Report.Percentiles(500, 0.2, 0.2, 0.2));
+    }
+
+    @Test
     void shouldFailARunThatSkippedAFault() throws IOException {
         verification = new VerificationResult(0, List.of(), verification.counts());
         Report complete = buildReport(millis -> 100);
@@ -293,8 +302,8 @@ class ReportBuilderTest {
     /** The samples pass through two sample files. */
     private Report buildReport(IntUnaryOperator latencyMicrosByMillis) throws IOException {
         Path sampleDirectory = Files.createTempDirectory(directory, "samples");
-        try (SampleFile first = new SampleFile(sampleDirectory, 0);
-                SampleFile second = new SampleFile(sampleDirectory, 1)) {
+        try (SampleFile first = new SampleFile(sampleDirectory, 0, 0);
+                SampleFile second = new SampleFile(sampleDirectory, 1, 1)) {
             Sample sample = new Sample();
             sample.population = Population.HOT;
             for (int millis = -10_000; millis < 10_000; millis++) {
