@@ -98,6 +98,8 @@ class LateCatalogCopyTest {
         AccessLists lists = AccessLists.copyFromCatalog(getCatalog());
         assertThat(lists.isRevoked(sessionId)).isTrue();
         assertThat(lists.isRevoked(sessionId - 1)).isTrue();
+        assertThat(isRevokedByCommand(sessionId)).isEqualTo(!command.equals("none"));
+        assertThat(isRevokedByCommand(sessionId - 1)).isEqualTo(command.equals("revoke-unregistered"));
     }
 
     @Test
@@ -359,6 +361,12 @@ class LateCatalogCopyTest {
         cluster.completeRequest(admin -> admin.createKey(ACCOUNT_ID, false));
         addPair("NEW");
         assertThat(getCatalog().pairs()).extracting(PairDefinition::symbol).endsWith("FILE", "NEW");
+    }
+
+    /** Unlike the lost range, this still applies after the newer journal disks have been put back. */
+    private boolean isRevokedByCommand(int sessionId) {
+        return getCatalog().revokedSessionIds().contains(sessionId)
+                || getCatalog().keys().revokedRanges().stream().anyMatch(range -> range.containsSession(sessionId));
     }
 
     /** Marks the disks as `journal restore` does, and waits until the leader has recorded that. */

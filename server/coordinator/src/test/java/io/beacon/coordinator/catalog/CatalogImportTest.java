@@ -83,6 +83,20 @@ class CatalogImportTest {
     }
 
     @Test
+    void shouldKeepOnlyTheIssuedKeysOfACopyThatPrecedesTheRecordOfTheRestore() {
+        Catalog result = importOtherSide(
+                ORIGINAL.withKeys(KeyState.EMPTY.withSessionIdLimit(FIRST_ID + 3))
+                        .withRevokedSessions(List.of(1, FIRST_ID + 1)),
+                RESTORED,
+                false);
+
+        assertThat(result.keys().unregisteredRanges()).containsExactly(new SessionIdRange(FIRST_ID, FIRST_ID + 3));
+        assertThat(result.keys().sessionIdLimit()).isEqualTo(FIRST_ID + 3);
+        assertThat(IntStream.range(FIRST_ID, FIRST_ID + 3).filter(AccessLists.copyFromCatalog(result)::isRevoked))
+                .containsExactly(FIRST_ID + 1);
+    }
+
+    @Test
     void shouldDenyBothKeysOfASessionThatTwoRestoresHaveIssued() {
         Catalog result = importSecondRestore();
 
