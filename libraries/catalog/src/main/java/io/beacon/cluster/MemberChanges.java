@@ -1,6 +1,8 @@
 package io.beacon.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +12,33 @@ import org.jspecify.annotations.Nullable;
  *
  * @param added stay in the catalog although a cluster file omits them
  * @param removed are ignored if a cluster file lists them, by their role and address
+ * @param drainingGatewayIndexes the gateways that hand their sessions over, besides those of draining zones
  */
-public record MemberChanges(List<Member> added, List<Member> removed) {
-    public static final MemberChanges EMPTY = new MemberChanges(List.of(), List.of());
+public record MemberChanges(
+        List<Member> added,
+        List<Member> removed,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> drainingGatewayIndexes) {
+    public static final MemberChanges EMPTY = new MemberChanges(List.of(), List.of(), List.of());
+
+    public MemberChanges {
+        drainingGatewayIndexes = Objects.requireNonNullElse(drainingGatewayIndexes, List.of());
+    }
+
+    /** Returns whether a command has drained gateway, or its zone. */
+    public static boolean isGatewayDraining(Catalog catalog, Member gateway) {
+        return catalog.memberChanges().drainingGatewayIndexes.contains(gateway.index())
+                || catalog.zones().drainingNames().contains(catalog.zones().getZone(gateway));
+    }
+
+    public static Catalog setGatewayDraining(Catalog catalog, Member gateway, boolean draining) {
+        MemberChanges changes = catalog.memberChanges();
+        Stream<Integer> otherIndexes =
+                changes.drainingGatewayIndexes.stream().filter(index -> index != gateway.index());
+        return catalog.withMemberChanges(new MemberChanges(
+                changes.added,
+                changes.removed,
+                (draining ? Stream.concat(otherIndexes, Stream.of(gateway.index())) : otherIndexes).toList()));
+    }
 
     /** Returns the removed member that had the role and the address of member, or null. */
     public @Nullable Member findRemovedMember(Member member) {
@@ -37,6 +63,7 @@ public record MemberChanges(List<Member> added, List<Member> removed) {
                 Stream.concat(stillAdded, addedMembers.stream()).toList(),
                 Stream.concat(removedMembers.stream(), stillRemoved)
                         .limit(Catalog.MAX_MEMBER_COUNT)
-                        .toList());
+                        .toList(),
+                drainingGatewayIndexes);
     }
 }

@@ -29,4 +29,9 @@ public enum Role {
     public String getLabel() {
         return name().toLowerCase(Locale.ROOT);
     }
+
+    /** Returns whether a member has work that it can hand over before a restart: pairs, sessions or the leadership. */
+    public boolean isDrainable() {
+        return this == PARTITION || this == GATEWAY || this == COORDINATOR;
+    }
 }

@@ -17,5 +17,8 @@ public final class CustomTags {
     /** The request sequence of a command that the gateway refused. */
     public static final int REFUSAL = 9003;
 
+    /** Logon: how long {@link #CANCEL_ON_DISCONNECT} waits for the next logon, in milliseconds. */
+    public static final int CANCEL_GRACE_MILLIS = 9010;
+
     private CustomTags() {}
 }

@@ -23,7 +23,11 @@ public final class InboundMessage extends Message {
     private static final Set<Integer> REPORT_TAGS = Set.of(CustomTags.OUTCOME, CustomTags.REFUSAL);
     private static final Map<String, Set<Integer>> EXTRACTED_TAGS_BY_TYPE = Map.of(
             MsgType.LOGON,
-            Set.of(Password.FIELD, CustomTags.CANCEL_ON_DISCONNECT, CustomTags.INCLUDE_OUTCOMES),
+            Set.of(
+                    Password.FIELD,
+                    CustomTags.CANCEL_ON_DISCONNECT,
+                    CustomTags.CANCEL_GRACE_MILLIS,
+                    CustomTags.INCLUDE_OUTCOMES),
             MsgType.ORDER_SINGLE,
             Set.of(CustomTags.SELF_TRADE_PREVENTION),
             MsgType.EXECUTION_REPORT,

@@ -48,11 +48,13 @@ class UpgradePlannerTest {
     void shouldAllowALevelOnlyIfEveryMemberRunsAndSupportsIt() {
         cluster.getStatus().nodes().forEach(node -> releasesByName.put(node.name(), NEXT));
         planner.requireSupport(NEXT.newestFeatureLevel());
-        assertThat(planner.buildStatus(cluster.getStatus()).nextStep()).contains("beacon upgrade finalize");
+        assertThat(planner.buildStatus(cluster.getStatus(), Map.of()).nextStep())
+                .contains("beacon upgrade finalize");
 
         releasesByName.put("gateway-0", Release.CURRENT);
         releasesByName.put("journal-1", Release.CURRENT);
-        assertThat(planner.buildStatus(cluster.getStatus()).nextStep()).isEqualTo("restart journal-1 with 0.10.0");
+        assertThat(planner.buildStatus(cluster.getStatus(), Map.of()).nextStep())
+                .isEqualTo("restart journal-1 with 0.10.0");
 
         releasesByName.remove("journal-1");
         assertThatThrownBy(() -> planner.requireSupport(NEXT.newestFeatureLevel()))

@@ -155,6 +155,7 @@ public final class FixGateway {
                     throw new LogonException("PROTOCOL_ERROR retryable=false: tag " + tag + " must be Y or N", true);
                 }
             }
+            LogonChecks.checkCancelGrace(logon);
             if (logon.getValue(TestMessageIndicator.FIELD).equals("Y")) {
                 throw new LogonException(
                         "PROTOCOL_ERROR retryable=false: TestMessageIndicator (464) must be N; every order is executed",

@@ -4,6 +4,7 @@ import io.beacon.fix.LogonHandler.LogonException;
 import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.protocol.Records;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import quickfix.FieldException;
@@ -40,6 +41,26 @@ final class LogonChecks {
             if (!logon.getValue(tag).isEmpty() && !logon.getValue(tag).equals(firstValue)) {
                 throw createError("tag " + tag + " differs from the connection's first Logon");
             }
+        }
+        if (!logon.getValue(CustomTags.CANCEL_GRACE_MILLIS).isEmpty()
+                && getCancelGraceMillis(logon) != getCancelGraceMillis(firstLogon)) {
+            throw createError("tag " + CustomTags.CANCEL_GRACE_MILLIS + " differs from the connection's first Logon");
+        }
+    }
+
+    /** Returns 0 without the field, and -1 if it is not a number. */
+    static int getCancelGraceMillis(InboundMessage logon) {
+        String value = logon.getValue(CustomTags.CANCEL_GRACE_MILLIS);
+        return value.matches("[0-9]{0,9}") ? Integer.parseInt("0" + value) : -1;
+    }
+
+    static void checkCancelGrace(InboundMessage logon) throws LogonException {
+        int maxMillis =
+                logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y") ? Records.MAX_CANCEL_GRACE_MILLIS : 0;
+        int graceMillis = getCancelGraceMillis(logon);
+        if (graceMillis < 0 || graceMillis > maxMillis) {
+            throw createError("tag " + CustomTags.CANCEL_GRACE_MILLIS + " needs " + CustomTags.CANCEL_ON_DISCONNECT
+                    + "=Y, and must be from 0 to " + Records.MAX_CANCEL_GRACE_MILLIS);
         }
     }
 

@@ -45,6 +45,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final GatewayShard node;
     private final String apiKey;
     private final boolean cancelOnDisconnect;
+    private final int cancelGraceMillis;
     private final TradingState state;
     private final RequestParser parser;
     private final PairListCheck pairListCheck;
@@ -88,6 +89,7 @@ final class TradingSession implements FixApplication, SessionTransport {
         this.node = node;
         apiKey = logon.getValue(Password.FIELD);
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
+        cancelGraceMillis = LogonChecks.getCancelGraceMillis(logon);
         state = session.getTradingState();
         cursorCheck = new CursorCheck(session.getSessionId(), state, this::applyRebuild);
         pairListCheck = new PairListCheck(pairs, () -> session.getConnection().schedulePoll());
@@ -125,7 +127,7 @@ final class TradingSession implements FixApplication, SessionTransport {
         pairListCheck.cancelCheck();
         resuming = false;
         core = node.openSession(this);
-        core.startLogin(state.createLoginRequest(apiKey, cancelOnDisconnect));
+        core.startLogin(state.createLoginRequest(apiKey, cancelOnDisconnect, cancelGraceMillis));
     }
 
     @Override

@@ -152,7 +152,7 @@ final class TradingState {
         }
     }
 
-    LoginRequest createLoginRequest(String apiKey, boolean cancelOnDisconnect) {
+    LoginRequest createLoginRequest(String apiKey, boolean cancelOnDisconnect, int cancelGraceMillis) {
         List<PairCursor> cursors = new ArrayList<>();
         cursorsByPairId.forEach(
                 (pairId, sequence) -> cursors.add(new PairCursor(pairId, sequence, getCursorTimestampNanos(pairId))));
@@ -163,7 +163,11 @@ final class TradingState {
                 nextRequestSequence - unresolvedCount,
                 unresolvedCount,
                 cursors,
-                0);
+                0,
+                0,
+                0,
+                false,
+                cancelGraceMillis);
     }
 
     void applyLogin(long firstRequestSequence, List<PairCursor> cursors) {

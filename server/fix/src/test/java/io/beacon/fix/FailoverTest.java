@@ -115,6 +115,42 @@ class FailoverTest extends VenueTest {
         second.expectMessage("11=bid|150=4|58=DISCONNECTED");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 2_500})
+    void shouldKeepOrdersOnlyForTheGracePeriod(int absenceMillis) {
+        RawClient first = sendLogon(0, apiKey, 1, "|8013=Y|9010=2000");
+        first.expectMessage("35=A");
+        placeOrder(first, "bid", BUY + "|44=99|38=1");
+        first.disconnect();
+        venue.runForMillis(absenceMillis);
+
+        RawClient second = sendLogon(1, apiKey, 3, "|8013=Y|9010=2000");
+        second.expectMessage("35=A");
+        venue.runForMillis(3_000);
+        placeOrder(seller, "hit", SELL + "|44=99|38=1");
+        second.expectMessage(absenceMillis < 2_000 ? "11=bid|150=F" : "11=bid|150=4|58=DISCONNECTED");
+    }
+
+    @Test
+    void shouldLogOutOfADrainingGatewayUnlessThatCancelsOrders() {
+        RawClient moving = sendLogon(0, apiKey, 1, "|8013=Y|9010=10000");
+        moving.expectMessage("35=A");
+        placeOrder(moving, "bid", BUY + "|44=99|38=1");
+        RawClient staying = sendLogon(0, venue.createKey(3, 3), 1, "|8013=Y");
+        staying.expectMessage("35=A");
+
+        var unused = venue.callAdmin(admin -> admin.setMemberDraining("gateway-0", true));
+        venue.runForMillis(6_000);
+        moving.expectMessage("35=5|58=UNAVAILABLE retryable=true: the gateway is draining; resume on another");
+
+        // A client that knows no other gateway returns, and stays.
+        RawClient returned = sendLogon(0, apiKey, 3, "|8013=Y|9010=10000");
+        returned.expectMessage("35=A");
+        venue.runForMillis(11_000);
+        placeOrder(staying, "hit", SELL + "|44=99|38=1");
+        returned.expectMessage("11=bid|150=F");
+    }
+
     @Test
     void shouldResendOldMessagesAndRefuseAResendThatIsNoLongerRemembered() {
         RawClient first = logOn(1);

@@ -35,7 +35,16 @@ class MalformedInputTest extends VenueTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"108=0", "108=301", "108=x", "108=30|8013=1"})
+    @ValueSource(
+            strings = {
+                "108=0",
+                "108=301",
+                "108=x",
+                "108=30|8013=1",
+                "108=30|9010=1",
+                "108=30|8013=Y|9010=60001",
+                "108=30|8013=Y|9010=-1"
+            })
     void shouldRefuseInvalidLogonValues(String fields) {
         RawClient client = connectClient(0);
         client.sendMessage("A", "98=0|554=" + venue.createKey(1, 1) + "|" + fields);

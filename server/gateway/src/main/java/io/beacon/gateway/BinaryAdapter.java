@@ -4,6 +4,7 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.GatewayIds;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.MemberChanges;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.Zones;
 import io.beacon.protocol.codec.DisconnectReason;
@@ -36,14 +37,12 @@ final class BinaryAdapter {
                 Role.GATEWAY,
                 GatewayIds.getMemberIndex(sessionManager.getResources().gatewayId()));
         zone = self == null ? Zones.NO_ZONE : catalog.zones().getZone(self);
-        draining = catalog.zones().drainingNames().contains(zone);
+        draining = self != null && MemberChanges.isGatewayDraining(catalog, self);
     }
 
     /** A draining gateway still accepts logins, because a client may reach no other. */
     private @Nullable String getNotReadyReason() {
-        return draining
-                ? "zone " + zone + " is draining"
-                : sessionManager.getRouter().getNotReadyReason();
+        return draining ? "the gateway is draining" : sessionManager.getRouter().getNotReadyReason();
     }
 
     ConnectionHandler createHandler() {
@@ -156,6 +155,11 @@ final class BinaryAdapter {
                 acceptsDrainMessage = true;
                 sendGatewayInfo();
             }
+        }
+
+        @Override
+        public boolean leavesDrainingGateway() {
+            return acceptsDrainMessage;
         }
 
         /** Every client sends a frame within seconds, so a drain needs no pass over the sessions. */

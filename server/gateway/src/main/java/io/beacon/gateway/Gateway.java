@@ -3,9 +3,11 @@ package io.beacon.gateway;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.MemberChanges;
 import io.beacon.cluster.link.LinkRelay;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
+import io.beacon.protocol.codec.GatewayTrafficEncoder;
 import io.beacon.protocol.codec.PingDecoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connector;
@@ -31,6 +33,7 @@ public final class Gateway {
     private final List<ShardPipe> shards = new CopyOnWriteArrayList<>();
     private final TrafficAggregator traffic = new TrafficAggregator();
     private volatile Catalog catalog;
+    private int reportedConnectionCount;
     private Consumer<Catalog> catalogListener = received -> {};
 
     public Gateway(Environment environment, Catalog catalog, Member self, GatewaySettings settings) {
@@ -88,15 +91,22 @@ public final class Gateway {
         shards.forEach(ShardPipe::requestTraffic);
     }
 
-    /** Only the assessment of zones needs the load of an idle gateway. */
+    /** Only the assessment of zones needs the load of an idle gateway, and a drain its current number of connections. */
     private void broadcastTraffic() {
-        traffic.broadcastReport(coordinators, catalog.zones().isConfigured(), report -> report.gatewayIndex(
-                        self.index())
-                .connectionCount(environment.getAdmittedConnectionCount())
+        boolean loadNeeded = catalog.zones().isConfigured()
+                || MemberChanges.isGatewayDraining(catalog, self)
+                || reportedConnectionCount != environment.getAdmittedConnectionCount();
+        traffic.broadcastReport(coordinators, loadNeeded, this::writeLoad);
+    }
+
+    private GatewayTrafficEncoder writeLoad(GatewayTrafficEncoder report) {
+        reportedConnectionCount = environment.getAdmittedConnectionCount();
+        return report.gatewayIndex(self.index())
+                .connectionCount(reportedConnectionCount)
                 .maxConnectionCount(environment.getMaxConnectionCount())
                 .busyThreadPercent(
                         shards.stream().mapToInt(ShardPipe::getBusyPercent).sum())
-                .threadCount(shards.size()));
+                .threadCount(shards.size());
     }
 
     private void onShardFrame(DirectBuffer buffer, int offset, int length) {

@@ -7,6 +7,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogAnnouncements;
 import io.beacon.cluster.GatewayIds;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.MemberChanges;
 import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.DisconnectReason;
@@ -41,6 +42,7 @@ public final class GatewayShard {
     private final SessionManager sessionManager;
     private final BinaryAdapter binaryAdapter;
     private final PeerGateways peerGateways;
+    private final SessionHandover handover;
     private final AccessConfirmation accessConfirmation;
     private volatile Catalog newestCatalog;
 
@@ -71,6 +73,7 @@ public final class GatewayShard {
         router = new Router(resources, gateway.createPartitionConnector(environment), catalog);
         resources.feedLinks().attachPartitionLinks(router.getPartitionLinks());
         sessionManager = new SessionManager(resources, router, apiKeys, catalog);
+        handover = new SessionHandover(resources.sessionTable());
         binaryAdapter = new BinaryAdapter(sessionManager);
         accessConfirmation = new AccessConfirmation(environment, router.getPartitionLinks(), this::getCatalog);
         peerGateways = new PeerGateways(environment, router, resources.sessionTable(), self, catalog);
@@ -90,6 +93,7 @@ public final class GatewayShard {
         environment.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(SessionManager.TICK_MILLIS), () -> {
             sessionManager.onTick();
             peerGateways.onTick();
+            handover.onTick();
             pipe.publishReadiness();
         });
         environment.addMetricSource(new MetricSource() {
@@ -179,6 +183,7 @@ public final class GatewayShard {
             router.updateCatalog(catalog);
             sessionManager.updateCatalog(catalog);
             binaryAdapter.updateCatalog(catalog);
+            handover.setDraining(MemberChanges.isGatewayDraining(catalog, self));
             peerGateways.updateCatalog(catalog);
             List.copyOf(sessionManager.getCatalogWaiters()).forEach(EveryPairTasks::runReadyTasks);
         }

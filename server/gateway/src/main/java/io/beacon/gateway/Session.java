@@ -111,6 +111,15 @@ public final class Session {
         return state == State.ACTIVE;
     }
 
+    /** Returns whether the session is logged in, and has received the result of each command. */
+    boolean isIdle() {
+        return isActive() && reorderBuffer.getCommandCount() == 0;
+    }
+
+    boolean keepsOrdersInResume() {
+        return !cancelOnDisconnect || cancelGraceMillis > 0;
+    }
+
     public boolean isClosed() {
         return state == State.CLOSED;
     }

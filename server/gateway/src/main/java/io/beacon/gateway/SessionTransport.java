@@ -51,6 +51,11 @@ public interface SessionTransport {
         return false;
     }
 
+    /** Returns whether the protocol asks the client to leave a draining gateway, so that {@link SessionHandover} need not. */
+    default boolean leavesDrainingGateway() {
+        return false;
+    }
+
     /** The login's fences are committed, so its cancel-on-disconnect flag is in effect. The replay follows. */
     default void onPairsFenced() {}
 

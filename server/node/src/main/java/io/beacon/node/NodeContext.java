@@ -5,6 +5,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.ProcessSettings;
+import io.beacon.cluster.Release;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.store.ZooKeeperTls;
 import io.beacon.monitoring.MonitoringServer;
@@ -38,6 +39,12 @@ public final class NodeContext {
 
     private static final Metric NODE_INFO =
             Metric.createGauge("node_info", "Always 1; the labels identify the node.", "member", "role");
+    private static final Metric RELEASE_INFO = Metric.createGauge(
+            "release_info",
+            "Always 1; the labels identify the build.",
+            "version",
+            "oldest_feature_level",
+            "newest_feature_level");
     private static final Metric DISK_SPACE =
             Metric.createGauge("disk_bytes", "The file system of the node's data directory.", "state");
     private static final Metric CERTIFICATE_EXPIRY = Metric.createGauge(
@@ -111,6 +118,12 @@ public final class NodeContext {
             @Override
             public void collectMetrics(MetricSink sink) {
                 sink.addValue(NODE_INFO, 1, member.getName(), member.role().getLabel());
+                sink.addValue(
+                        RELEASE_INFO,
+                        1,
+                        Release.CURRENT.version(),
+                        Integer.toString(Release.CURRENT.oldestFeatureLevel()),
+                        Integer.toString(Release.CURRENT.newestFeatureLevel()));
                 sink.addValue(DISK_SPACE, (double) directory.getUsableSpace(), "free");
                 sink.addValue(DISK_SPACE, (double) directory.getTotalSpace(), "total");
                 ServerTls tls = security.serverTls();

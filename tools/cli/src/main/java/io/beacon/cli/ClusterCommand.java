@@ -2,11 +2,13 @@ package io.beacon.cli;
 
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.Release;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.launcher.LocalCluster;
+import io.beacon.launcher.RollingUpgrade;
 import io.beacon.node.LiveCatalog;
 import io.beacon.node.MemberLookup;
 import io.beacon.node.NodeRole;
@@ -29,7 +31,7 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Runs all members of a cluster file on this machine. */
-@Command(name = "cluster", description = "Start, inspect or stop a cluster on this machine.")
+@Command(name = "cluster", description = "Start, inspect, upgrade or stop a cluster on this machine.")
 final class ClusterCommand {
     private static final String MEMBERS_HELP = "Members such as journal-0. Default: all.";
 
@@ -181,6 +183,45 @@ final class ClusterCommand {
         String reason = runningCount == 0 ? "the cluster is stopped" : new AdminClient(file).getNotReadyReason();
         json.printResult(new ProcessStatus(members, runningCount, reason), ClusterCommand::formatStatus);
         return reason == null && runningCount == members.size() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    @Command(
+            name = "upgrade",
+            description = "Restart the members with this release, one at a time, while every pair trades."
+                    + " Repeat it after an interruption, or run the previous release's to go back.")
+    void upgradeCluster(
+            @Mixin ClusterFileOption option,
+            @Option(
+                            names = "--all",
+                            description =
+                                    "Also restart the members that already run this release, as new settings need.")
+                    boolean restartsAll,
+            @Option(
+                            names = "--finalize",
+                            description = "Then enable this release's rules and formats, which cannot be undone.")
+                    boolean finalizes,
+            @Option(
+                            names = "--timeout-seconds",
+                            paramLabel = "N",
+                            defaultValue = "600",
+                            description = "Fail if one step takes longer. Default: ${DEFAULT-VALUE}.")
+                    int timeoutSeconds)
+            throws IOException {
+        ClusterFile file = readFile(option, null);
+        NodeRole.validateSettings(file);
+        try {
+            new RollingUpgrade(new LocalCluster(file), Duration.ofSeconds(timeoutSeconds), getOutput()::println)
+                    .upgradeMembers(restartsAll);
+        } catch (AdminException | IllegalStateException e) {
+            throw new IllegalStateException("the upgrade has stopped: " + e.getMessage(), e);
+        }
+        getOutput().println("Every member runs " + Release.CURRENT.version() + ".");
+        AdminClient admin = new AdminClient(file);
+        getOutput()
+                .println(
+                        finalizes
+                                ? admin.finalizeUpgrade().message()
+                                : "Next: " + admin.getUpgradeStatus().nextStep());
     }
 
     @Command(name = "stop", description = "Stop the cluster's processes. Its data stays for the next start.")

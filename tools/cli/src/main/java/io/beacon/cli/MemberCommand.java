@@ -2,8 +2,11 @@ package io.beacon.cli;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.MemberList;
+import io.beacon.coordinator.admin.UpgradeClient;
+import io.beacon.coordinator.catalog.Membership;
 import io.beacon.runtime.Address;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -13,8 +16,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "member", description = "List, add, remove and replace the members of a running cluster.")
+@Command(name = "member", description = "List, add, drain, remove and replace the members of a running cluster.")
 final class MemberCommand {
+    private static final String MEMBER_HELP = "The member's name, such as gateway-1.";
+
     @Command(name = "list", description = "List the members in the catalog.")
     int listMembers(@Mixin AdminOptions options) {
         return options.runRequest(
@@ -84,9 +89,40 @@ final class MemberCommand {
             description =
                     "Remove a gateway or feed, which ends its process; a stopped partition; or the last journal group, if it is stopped and has no pair.")
     int removeMember(
-            @Mixin AdminOptions options,
-            @Parameters(paramLabel = "MEMBER", description = "The member's name, such as gateway-1.") String name) {
+            @Mixin AdminOptions options, @Parameters(paramLabel = "MEMBER", description = MEMBER_HELP) String name) {
         return options.runRequest(client -> client.removeMember(name));
+    }
+
+    @Command(
+            name = "drain",
+            description =
+                    "Prepare a restart: move a partition's pairs, a gateway's sessions or a coordinator's leadership away.")
+    int drainMember(
+            @Mixin AdminOptions options,
+            @Parameters(paramLabel = "MEMBER", description = MEMBER_HELP) String name,
+            @Mixin WaitOptions wait) {
+        return options.runRequest(client -> {
+            Acknowledgement started = client.setMemberDraining(name, true);
+            if (wait.noWait) {
+                return started;
+            }
+            int connectionCount = new UpgradeClient(options.cluster.readFile(), client)
+                    .waitUntilDrained(Membership.requireMember(client.getCatalog(), name), wait.getTimeout());
+            return new Acknowledgement(name + " is drained" + describeRemainingConnections(connectionCount));
+        });
+    }
+
+    @Command(name = "undrain", description = "Let a member receive pairs or sessions again.")
+    int undrainMember(
+            @Mixin AdminOptions options, @Parameters(paramLabel = "MEMBER", description = MEMBER_HELP) String name) {
+        return options.runRequest(client -> client.setMemberDraining(name, false));
+    }
+
+    static String describeRemainingConnections(int connectionCount) {
+        return connectionCount == 0
+                ? ""
+                : "; these connections did not move, and end when their gateway stops: connectionCount="
+                        + connectionCount;
     }
 
     static String formatAddedMember(Member member) {

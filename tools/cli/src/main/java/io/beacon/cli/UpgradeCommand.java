@@ -2,6 +2,7 @@ package io.beacon.cli;
 
 import io.beacon.cluster.Release;
 import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.coordinator.admin.UpgradeClient;
 import io.beacon.coordinator.admin.UpgradeStatus;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +20,9 @@ final class UpgradeCommand {
             name = "status",
             description = "Show each member's release, whether it is safe to restart, and the next step.")
     int printStatus(@Mixin AdminOptions options) {
-        return options.runRequest(AdminClient::getUpgradeStatus, UpgradeCommand::formatStatus);
+        return options.runRequest(
+                client -> new UpgradeClient(options.cluster.readFile(), client).getStatus(),
+                UpgradeCommand::formatStatus);
     }
 
     @Command(

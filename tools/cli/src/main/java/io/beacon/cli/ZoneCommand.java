@@ -1,7 +1,9 @@
 package io.beacon.cli;
 
 import io.beacon.coordinator.admin.AdminMessages.ZoneRequest;
+import io.beacon.coordinator.admin.UpgradeClient;
 import io.beacon.coordinator.admin.ZoneStatus;
+import io.beacon.coordinator.catalog.Membership;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -11,7 +13,9 @@ import picocli.CommandLine.Parameters;
 final class ZoneCommand {
     private static final String ZONE_HELP = "The zone's name, as `beacon status` lists it.";
 
-    @Command(name = "drain", description = "Move all pairs, standbys and Java sessions out of a zone, until undrain.")
+    @Command(
+            name = "drain",
+            description = "Move all pairs, standbys and sessions out of a zone until undrain, and then the leadership.")
     int drainZone(
             @Mixin AdminOptions options,
             @Parameters(paramLabel = "ZONE", description = ZONE_HELP) String zone,
@@ -21,10 +25,24 @@ final class ZoneCommand {
         return options.runRequest(
                 client -> {
                     ZoneStatus started = client.setZoneDraining(new ZoneRequest(zone, force), true);
-                    return wait.noWait ? started : client.waitUntilZoneDrained(started.name(), wait.getTimeout());
+                    if (wait.noWait) {
+                        return started;
+                    }
+                    ZoneStatus drained = client.waitUntilZoneDrained(started.name(), wait.getTimeout());
+                    String leaderName = client.getStatus().coordinator();
+                    if (drained.survivable() && drained.members().contains(leaderName)) {
+                        client.setMemberDraining(leaderName, true);
+                        new UpgradeClient(options.cluster.readFile(), client)
+                                .waitUntilDrained(
+                                        Membership.requireMember(client.getCatalog(), leaderName), wait.getTimeout());
+                    }
+                    return drained;
                 },
                 status -> "zone " + status.name()
-                        + (wait.noWait ? " is draining" : " is drained" + describeConnections(status)));
+                        + (wait.noWait
+                                ? " is draining"
+                                : " is drained"
+                                        + MemberCommand.describeRemainingConnections(status.connectionCount())));
     }
 
     @Command(name = "undrain", description = "Let a zone receive pairs and sessions again.")
@@ -33,12 +51,5 @@ final class ZoneCommand {
         return options.runRequest(
                 client -> client.setZoneDraining(new ZoneRequest(zone, false), false),
                 status -> "zone " + status.name() + " accepts pairs and sessions");
-    }
-
-    private static String describeConnections(ZoneStatus status) {
-        return status.connectionCount() == 0
-                ? ""
-                : "; these connections did not move, and end when its gateways stop: connectionCount="
-                        + status.connectionCount();
     }
 }

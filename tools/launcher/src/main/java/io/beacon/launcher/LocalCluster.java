@@ -88,6 +88,15 @@ public final class LocalCluster implements AutoCloseable {
         return stopped;
     }
 
+    /** As {@link #startMembers}, but the processes outlive this JVM. {@link #requireAllRunning} reports their exit until {@link #detach}. */
+    public synchronized List<Member> startDetached(List<Member> members) throws IOException {
+        List<Member> started = startMembers(members);
+        for (NodeProcess child : children.values()) {
+            child.detach();
+        }
+        return started;
+    }
+
     /**
      * Polls until getNotReadyReason returns null.
      *

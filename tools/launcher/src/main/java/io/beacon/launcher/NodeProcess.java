@@ -27,6 +27,7 @@ final class NodeProcess {
     private final Process process;
     private final Path logFile;
     private final long logStartPosition;
+    private boolean detached;
 
     NodeProcess(List<String> command, Map<String, String> variables, Path logFile, boolean ownSession)
             throws IOException {
@@ -52,6 +53,10 @@ final class NodeProcess {
 
     /** Lets the process outlive this JVM. */
     void detach() throws IOException {
+        if (detached) {
+            return;
+        }
+        detached = true;
         try (OutputStream watchdog = process.getOutputStream()) {
             watchdog.write('\n');
         }

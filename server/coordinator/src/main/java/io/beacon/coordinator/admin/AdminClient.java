@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient {
     private static final Duration DEFAULT_LEADER_TIMEOUT = Duration.ofSeconds(10);
     /** A session learns of a drain within 3 s, and starts to move within 5 s. */
-    private static final Duration SESSION_MOVE_DURATION = Duration.ofSeconds(10);
+    static final Duration SESSION_MOVE_DURATION = Duration.ofSeconds(10);
 
     private static final long POLL_INTERVAL_MILLIS = 50;
 
@@ -261,6 +261,15 @@ public final class AdminClient {
         return transport.callLeader("POST", path, null, Acknowledgement.class);
     }
 
+    /** Returns once the setting is stored, or the coordinator has resigned. See {@link UpgradeClient#waitUntilDrained}. */
+    public Acknowledgement setMemberDraining(String name, boolean draining) {
+        return transport.callLeader(
+                "POST",
+                draining ? "/v1/members/drain" : "/v1/members/undrain",
+                new RemoveMemberRequest(name),
+                Acknowledgement.class);
+    }
+
     /** Polls until the partition owns no pair and takes part in no migration. */
     public ClusterStatus waitUntilDrained(int partitionId, Duration timeout) {
         return pollUntil(timeout, this::getStatus, status -> {
@@ -370,10 +379,15 @@ public final class AdminClient {
     List<String> listRefusingMembers(List<Member> members, byte[] secret, ClusterTls tls) {
         String token = ReadAccess.createToken(secret);
         return members.parallelStream()
-                .filter(member ->
-                        !transport.acceptsMonitoringToken(member.formatHttpOrigin(tls.isUsedBy(member.role())), token))
+                .filter(member -> readMetrics(member, token, tls) == null)
                 .map(Member::getName)
                 .toList();
+    }
+
+    /** Returns null if the member is unreachable, or refuses monitoringToken. */
+    @Nullable
+    String readMetrics(Member member, String monitoringToken, ClusterTls tls) {
+        return transport.readMetrics(member.formatHttpOrigin(tls.isUsedBy(member.role())), monitoringToken);
     }
 
     private List<String> listMembersWithout(byte[] secret, ClusterTls tls) {
@@ -388,7 +402,7 @@ public final class AdminClient {
                 : List.of("the leader");
     }
 
-    private static <T> T pollUntil(Duration timeout, Supplier<T> read, Function<T, @Nullable String> getPendingReason) {
+    static <T> T pollUntil(Duration timeout, Supplier<T> read, Function<T, @Nullable String> getPendingReason) {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (true) {
             String pendingReason;

@@ -89,15 +89,17 @@ final class AdminTransport {
         return sendRequest(findCoordinator(true), "GET", path, null, responseType);
     }
 
-    boolean acceptsMonitoringToken(String origin, String monitoringToken) {
+    @Nullable
+    String readMetrics(String origin, String monitoringToken) {
         try {
             HttpRequest request = HttpRequest.newBuilder(HttpUris.createUri(origin + "/metrics"))
                     .timeout(READ_TIMEOUT)
                     .header("Authorization", "Bearer " + monitoringToken)
                     .build();
-            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+            HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+            return response.statusCode() == 200 ? response.body() : null;
         } catch (IOException e) {
-            return false;
+            return null;
         } catch (InterruptedException e) {
             throw restoreInterrupt();
         }

@@ -127,6 +127,15 @@ public record ClusterStatus(
                                 || migration.targetPartitionId() == partitionId);
     }
 
+    /** Names a problem of another member or of a pair, which a restart of member could turn into an outage, or returns null. */
+    public @Nullable String findRestartObstacle(Member member) {
+        return listStartProblems().stream()
+                .filter(problem -> !problem.startsWith(member.getName() + ":"))
+                .findFirst()
+                .map(problem -> "first resolve: " + problem)
+                .orElse(null);
+    }
+
     /** Returns why member is not ready. ZooKeeper's members have no entry in nodes. */
     public List<String> listProblems(Member member) {
         String name = member.getName();

@@ -74,6 +74,13 @@ final class AdminRoutes {
                     case "POST /v1/members/remove" ->
                         admin.removeMember(requireKey(
                                 parseBody(body, RemoveMemberRequest.class).name(), "name"));
+                    case "POST /v1/members/drain", "POST /v1/members/undrain" ->
+                        admin.setMemberDraining(
+                                requireKey(
+                                        parseBody(body, RemoveMemberRequest.class)
+                                                .name(),
+                                        "name"),
+                                path.endsWith("/drain"));
                     case "POST /v1/members/replace" -> {
                         ReplaceMemberRequest request = parseBody(body, ReplaceMemberRequest.class);
                         yield admin.replaceMember(

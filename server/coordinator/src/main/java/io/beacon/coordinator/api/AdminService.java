@@ -162,7 +162,7 @@ public final class AdminService {
     public UpgradeStatus getUpgradeStatus() {
         requireLeader();
         return new UpgradePlanner(context.view.getCatalog(), UpgradePlanner.collectReleases(context))
-                .buildStatus(getStatus());
+                .buildStatus(getStatus(), UpgradePlanner.collectConnectionCounts(context));
     }
 
     /** Commits the newest feature level that any member supports, if all of them do. */
@@ -222,6 +222,10 @@ public final class AdminService {
 
     public CompletableFuture<Acknowledgement> setDraining(int partitionId, boolean draining) {
         return new MemberRequests(context, requireLeader()).setDraining(partitionId, draining);
+    }
+
+    public CompletableFuture<Acknowledgement> setMemberDraining(String name, boolean draining) {
+        return new MemberRequests(context, requireLeader()).setMemberDraining(name, draining, resignLeadership);
     }
 
     public CompletableFuture<ZoneStatus> setZoneDraining(ZoneRequest request, boolean draining) {

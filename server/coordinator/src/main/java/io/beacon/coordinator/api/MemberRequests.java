@@ -5,6 +5,7 @@ import static io.beacon.coordinator.api.RequestChecks.requirePartition;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.MemberChanges;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.Leader;
@@ -75,6 +76,47 @@ final class MemberRequests {
         leader.control.record.writeDocument(AdminService.createAcknowledger(
                 result, partition.member.getName() + (draining ? " is draining" : " accepts pairs")));
         return result;
+    }
+
+    CompletableFuture<Acknowledgement> setMemberDraining(String name, boolean draining, Runnable resignLeadership) {
+        Member member = Membership.requireMember(leader.catalogs.getLatest(), name);
+        if (member.role() == Role.PARTITION) {
+            return setDraining(member.index(), draining);
+        }
+        if (member.role() == Role.GATEWAY) {
+            return setGatewayDraining(member, draining);
+        }
+        if (draining && name.equals(context.member.getName())) {
+            requireSuccessor(member, other -> true);
+            LOG.info("resigning because of a drain: coordinator={}", name);
+            resignLeadership.run();
+            return CompletableFuture.completedFuture(new Acknowledgement(name + " has resigned"));
+        }
+        return CompletableFuture.completedFuture(
+                new Acknowledgement(name + (draining ? " has nothing to hand over" : " is in service")));
+    }
+
+    private CompletableFuture<Acknowledgement> setGatewayDraining(Member gateway, boolean draining) {
+        Catalog changed = MemberChanges.setGatewayDraining(leader.catalogs.getLatest(), gateway, draining);
+        if (draining) {
+            requireSuccessor(gateway, other -> !MemberChanges.isGatewayDraining(changed, other));
+        } else if (MemberChanges.isGatewayDraining(changed, gateway)) {
+            throw createConflict("the zone of " + gateway.getName() + " is draining; run: beacon zone undrain "
+                    + changed.zones().getZone(gateway));
+        }
+        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(AdminService.STORE);
+        leader.catalogs.storeCatalog(
+                changed,
+                AdminService.createAcknowledger(
+                        result, gateway.getName() + (draining ? " is draining" : " accepts sessions")));
+        return result;
+    }
+
+    private void requireSuccessor(Member member, Predicate<Member> isEligible) {
+        if (context.view.getCatalog().getMembers(member.role()).stream()
+                .noneMatch(other -> !other.equals(member) && isRunning(other) && isEligible.test(other))) {
+            throw createConflict("no other " + member.role().getLabel() + " can do the work of " + member.getName());
+        }
     }
 
     /** Drains the zone's partitions, and makes its gateways ask their sessions to leave. */

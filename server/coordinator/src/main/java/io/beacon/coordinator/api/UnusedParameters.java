@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 final class UnusedParameters {
     private static final Pattern ROUTE_WITH_BODY =
             Pattern.compile("(POST|PUT) /v1/(policy|partitions|keys|zones/(un)?drain"
-                    + "|pairs(/\\d+/(migrate|settings|trading-status))?|members(/remove|/replace)?)");
+                    + "|pairs(/\\d+/(migrate|settings|trading-status))?|members(/remove|/replace|/(un)?drain)?)");
     private static final Pattern EMPTY_BODY = Pattern.compile("(\\{\\s*})?");
 
     private UnusedParameters() {}

@@ -243,7 +243,7 @@ public final class Membership {
         }
     }
 
-    private static Member requireMember(Catalog catalog, String name) {
+    public static Member requireMember(Catalog catalog, String name) {
         return catalog.members().stream()
                 .filter(member -> member.getName().equals(name))
                 .findAny()

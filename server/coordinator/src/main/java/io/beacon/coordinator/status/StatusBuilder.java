@@ -103,6 +103,11 @@ public final class StatusBuilder {
             }
         }
         Catalog catalog = context.view.getCatalog();
+        catalog.getMembers(Role.GATEWAY).stream()
+                .filter(gateway ->
+                        catalog.memberChanges().drainingGatewayIndexes().contains(gateway.index()))
+                .forEach(gateway -> warnings.add(
+                        gateway.getName() + " is draining until `beacon member undrain " + gateway.getName() + "`"));
         if (catalog.isCommitted() && catalog.featureLevel() < Feature.NEWEST_LEVEL) {
             warnings.add(
                     "the cluster is at feature level " + catalog.featureLevel()

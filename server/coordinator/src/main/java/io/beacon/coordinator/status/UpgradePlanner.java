@@ -2,6 +2,7 @@ package io.beacon.coordinator.status;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.MemberChanges;
 import io.beacon.cluster.Release;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which members can be restarted, and whether a feature level can be committed. */
@@ -64,49 +66,68 @@ public final class UpgradePlanner {
         }
     }
 
-    public UpgradeStatus buildStatus(ClusterStatus cluster) {
+    /** Returns the logged-in connections of each running, draining gateway, by its name. */
+    public static Map<String, Integer> collectConnectionCounts(CoordinatorContext context) {
+        Map<String, Integer> countsByName = new TreeMap<>();
+        for (NodeView node : context.view.nodes) {
+            if (node.member.role() == Role.GATEWAY
+                    && context.failures.isRunning(node)
+                    && MemberChanges.isGatewayDraining(context.view.getCatalog(), node.member)) {
+                countsByName.put(
+                        node.member.getName(),
+                        context.traffic.getGatewayLoad(node.member.index()).connectionCount());
+            }
+        }
+        return countsByName;
+    }
+
+    public UpgradeStatus buildStatus(ClusterStatus cluster, Map<String, Integer> connectionCounts) {
         List<MemberRelease> rows = members.stream()
                 .map(member -> new MemberRelease(
                         member.getName(), releasesByName.get(member.getName()), findRestartObstacle(member, cluster)))
                 .toList();
-        return new UpgradeStatus(catalog.featureLevel(), rows, describeNextStep(rows));
+        List<String> drainingNames = members.stream()
+                .filter(member -> isDraining(member, cluster))
+                .map(Member::getName)
+                .toList();
+        return UpgradeStatus.createStatus(catalog.featureLevel(), rows, drainingNames, connectionCounts);
+    }
+
+    private boolean isDraining(Member member, ClusterStatus cluster) {
+        return switch (member.role()) {
+            case PARTITION ->
+                cluster.partitions().stream()
+                        .anyMatch(partition -> partition.partitionId() == member.index() && partition.draining());
+            case GATEWAY -> MemberChanges.isGatewayDraining(catalog, member);
+            default -> false;
+        };
     }
 
     private @Nullable String findRestartObstacle(Member member, ClusterStatus cluster) {
         if (!releasesByName.containsKey(member.getName())) {
             return null;
         }
-        for (String problem : cluster.listStartProblems()) {
-            if (!problem.startsWith(member.getName() + ":")) {
-                return "first resolve: " + problem;
-            }
+        String problem = cluster.findRestartObstacle(member);
+        if (problem != null) {
+            return problem;
         }
-        if (member.role() == Role.PARTITION
-                && catalog.getMembers(Role.PARTITION).size() > 1) {
-            return cluster.isDrained(member.index()) ? null : "first run: beacon partition drain " + member.index();
+        if (catalog.getMembers(member.role()).size() == 1) {
+            return member.role() == Role.COORDINATOR
+                    ? null
+                    : "it is the only " + member.role().getLabel() + ", so clients wait until it is back";
         }
-        return member.role() != Role.COORDINATOR
-                        && catalog.getMembers(member.role()).size() == 1
-                ? "it is the only " + member.role().getLabel() + ", so clients wait until it is back"
-                : null;
-    }
-
-    private String describeNextStep(List<MemberRelease> rows) {
-        Release newest = releasesByName.values().stream().max(Release.AGE_ORDER).orElse(Release.CURRENT);
-        for (MemberRelease row : rows) {
-            if (row.release() == null) {
-                return "start " + row.name();
-            }
-        }
-        for (MemberRelease row : rows) {
-            if (!newest.equals(row.release())) {
-                return "restart " + row.name() + " with " + newest.version()
-                        + (row.restartObstacle() == null ? "" : "; " + row.restartObstacle());
-            }
-        }
-        return catalog.featureLevel() < newest.newestFeatureLevel()
-                ? "run 'beacon upgrade finalize', which enables the rules and formats of " + newest.version()
-                        + " and cannot be undone"
-                : "nothing; the upgrade is complete";
+        boolean drained =
+                switch (member.role()) {
+                    case PARTITION -> isDraining(member, cluster) && cluster.isDrained(member.index());
+                    case GATEWAY -> isDraining(member, cluster);
+                    case COORDINATOR -> !cluster.coordinator().equals(member.getName());
+                    default -> true;
+                };
+        return drained
+                ? null
+                : "first run: beacon "
+                        + (member.role() == Role.PARTITION
+                                ? "partition drain " + member.index()
+                                : "member drain " + member.getName());
     }
 }

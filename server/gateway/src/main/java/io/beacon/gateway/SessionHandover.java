@@ -1,0 +1,62 @@
+package io.beacon.gateway;
+
+import io.beacon.protocol.codec.DisconnectReason;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Ends the sessions of a draining gateway whose clients do not leave by themselves, so that they resume on another. Their logins are
+ * spread over five seconds. A later login stays, because its client may know no other gateway.
+ */
+final class SessionHandover {
+    private static final int SPREAD_TICKS = 5000 / SessionManager.TICK_MILLIS;
+    /** After this, a session ends although it has unresolved commands. Its resume resolves them. */
+    private static final int DEADLINE_TICKS = SPREAD_TICKS + 1000 / SessionManager.TICK_MILLIS;
+
+    private final SessionTable sessions;
+    private final ArrayDeque<Session> waitingSessions = new ArrayDeque<>();
+    private final List<Session> dueSessions = new ArrayList<>();
+    private boolean draining;
+    private int elapsedTicks;
+
+    SessionHandover(SessionTable sessions) {
+        this.sessions = sessions;
+    }
+
+    void setDraining(boolean nowDraining) {
+        if (nowDraining != draining) {
+            draining = nowDraining;
+            elapsedTicks = 0;
+            dueSessions.clear();
+            waitingSessions.clear();
+            if (draining) {
+                waitingSessions.addAll(sessions.copySessions());
+            }
+        }
+    }
+
+    /** Runs every {@link SessionManager#TICK_MILLIS}. */
+    void onTick() {
+        if (waitingSessions.isEmpty() && dueSessions.isEmpty()) {
+            return;
+        }
+        int remainingTicks = Math.max(1, SPREAD_TICKS - elapsedTicks++);
+        for (int count = (waitingSessions.size() + remainingTicks - 1) / remainingTicks; count > 0; count--) {
+            dueSessions.add(waitingSessions.removeFirst());
+        }
+        dueSessions.removeIf(this::tryEndSession);
+    }
+
+    /** Returns false if session needs another attempt. */
+    private boolean tryEndSession(Session session) {
+        if (session.isClosed() || session.getTransport().leavesDrainingGateway() || !session.keepsOrdersInResume()) {
+            return true;
+        }
+        if (!session.isIdle() && elapsedTicks < DEADLINE_TICKS) {
+            return false;
+        }
+        session.disconnect(DisconnectReason.UNAVAILABLE, "the gateway is draining; resume on another");
+        return true;
+    }
+}
