@@ -79,6 +79,14 @@ final class BenchCommand implements Callable<Integer> {
     @Nullable
     Address barrierAddress;
 
+    @Option(
+            names = "--run",
+            paramLabel = "COMMAND",
+            description = "Start this shell command at time 0, for example an upgrade of the attached cluster."
+                    + " Unless it exits with 0 before the load ends, it counts as a fault that was not injected.")
+    @Nullable
+    String operatorCommand;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if ((generatorCount != 0 || barrierAddress != null)
@@ -93,7 +101,8 @@ final class BenchCommand implements Callable<Integer> {
                 !migrationDisabled,
                 attachedClusterFile,
                 keepClusterData,
-                barrierAddress == null ? null : new BenchOptions.RemoteGenerators(generatorCount, barrierAddress));
+                barrierAddress == null ? null : new BenchOptions.RemoteGenerators(generatorCount, barrierAddress),
+                operatorCommand);
         Scenario scenario = Scenario.readFile(scenarioFile);
         scenario.scaleLoad(loadScale);
         Report report = runScenario(scenario, options, spec.commandLine().getOut());

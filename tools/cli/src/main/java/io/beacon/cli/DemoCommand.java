@@ -48,7 +48,7 @@ final class DemoCommand implements Callable<Integer> {
                     DemoScenario.FULL_MEMORY_GIBIBYTES);
         }
         BenchOptions options =
-                new BenchOptions("demo", outputDirectory, BenchCommand.createSeed(), true, null, false, null);
+                new BenchOptions("demo", outputDirectory, BenchCommand.createSeed(), true, null, false, null, null);
         Report report = BenchCommand.runScenario(demo.scenario(), options, output);
         if (!report.isPassed()) {
             return ExitCode.SOFTWARE;

@@ -4,12 +4,16 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
+import io.beacon.simulation.PreviousRelease;
 import io.beacon.simulation.Simulation;
 import io.beacon.simulation.SimulationRunner;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -52,14 +56,25 @@ final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--frames", description = "Like --verbose, and also log the frames between nodes.")
     boolean framesLogged;
 
+    @Option(
+            names = "--previous-release",
+            paramLabel = "DIR",
+            description =
+                    "The jars of the previous release. Nodes run either release, and each seed ends with the upgrade.")
+    @Nullable
+    Path previousLibraryDirectory;
+
+    private @Nullable PreviousRelease previousRelease;
+
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         if (seedCount < 1 || threadCount < 1 || maxViolationCount < 1 || firstSeed > Long.MAX_VALUE / 2 - seedCount) {
             throw new IllegalArgumentException(
                     "--count, --threads and --max-violations must be positive, and the seeds below 2^62: seed="
                             + firstSeed + ", count=" + seedCount + ", threads=" + threadCount + ", maxViolations="
                             + maxViolationCount);
         }
+        previousRelease = previousLibraryDirectory == null ? null : new PreviousRelease(previousLibraryDirectory);
         PrintWriter output = spec.commandLine().getOut();
         Logger logger = getBeaconLogger();
         Level previousLevel = logger.getLevel();
@@ -79,6 +94,7 @@ final class SimulateCommand implements Callable<Integer> {
         long startNanos = System.nanoTime();
         SimulationRunner.Summary summary = new SimulationRunner(
                         firstSeed, seedCount, maxViolationCount, result -> printViolation(output, result))
+                .mixRelease(previousRelease)
                 .runSeeds(threadCount);
         output.println(summary.coverage().formatText());
         output.printf(
@@ -93,7 +109,8 @@ final class SimulateCommand implements Callable<Integer> {
         if (!summary.failedSeeds().isEmpty()) {
             output.println("Failed seeds: " + summary.failedSeeds());
             output.println("Reproduce with: beacon simulate --verbose --seed "
-                    + summary.failedSeeds().get(0));
+                    + summary.failedSeeds().get(0)
+                    + (previousRelease == null ? "" : " --previous-release " + previousLibraryDirectory));
         }
         return summary.failedSeeds().isEmpty();
     }
@@ -102,7 +119,7 @@ final class SimulateCommand implements Callable<Integer> {
         if (seedCount != 1) {
             throw new IllegalArgumentException("--verbose and --frames log one seed: count=" + seedCount);
         }
-        Simulation simulation = new Simulation(firstSeed);
+        Simulation simulation = Simulation.createRandom(firstSeed, previousRelease);
         if (framesLogged) {
             simulation.enableFrameLog();
         }

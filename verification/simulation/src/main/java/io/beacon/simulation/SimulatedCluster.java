@@ -54,7 +54,8 @@ final class SimulatedCluster {
     private final Map<Member, List<GatewayShard>> gatewayShards = new LinkedHashMap<>();
     private final Map<Member, CoordinatorNode> coordinators = new LinkedHashMap<>();
     private final List<MigrationObserver> migrationObservers = new ArrayList<>();
-    private final DurabilityOracle durability;
+    private final @Nullable DurabilityOracle durability;
+    private @Nullable MixedReleases releases;
     private final Map<Integer, Member> movedReplicasByIndex = new LinkedHashMap<>();
 
     SimulatedCluster(SimulatedWorld world, ClusterPlan plan, long sessionTimeoutNanos, DurabilityOracle durability) {
@@ -69,6 +70,19 @@ final class SimulatedCluster {
         }
     }
 
+    /** For {@link ExportedNodes}, whose caller observes the disks and runs the coordinators. */
+    SimulatedCluster(SimulatedWorld world, ClusterPlan plan) {
+        this.world = world;
+        this.plan = plan;
+        durability = null;
+        catalog = plan.catalog();
+        ensemble = new InMemoryEnsemble();
+    }
+
+    void mixReleases(MixedReleases mixedReleases) {
+        releases = mixedReleases;
+    }
+
     void addMigrationObserver(MigrationObserver observer) {
         migrationObservers.add(observer);
     }
@@ -81,8 +95,18 @@ final class SimulatedCluster {
         }
         LOG.info("starting {}", member.getName());
         if (member.role() == Role.JOURNAL) {
-            durability.recordStart(member, getDisk(member));
+            Objects.requireNonNull(durability).recordStart(member, getDisk(member));
         }
+        SimulatedProcess process = releases == null ? null : releases.tryStartPrevious(member);
+        if (process == null) {
+            startProcess(member);
+        } else {
+            processes.put(member, process);
+        }
+    }
+
+    /** Starts member with this release. */
+    SimulatedProcess startProcess(Member member) {
         SimulatedProcess process = world.startProcess(member.host(), environment -> startNode(environment, member));
         processes.put(member, process);
         if (member.role() == Role.JOURNAL) {
@@ -94,6 +118,7 @@ final class SimulatedCluster {
             PartitionNode node = Objects.requireNonNull(partitions.get(member));
             process.startEnvironment(environment -> node.startProbeResponder(environment, catalog));
         }
+        return process;
     }
 
     /** Ends a replica's process, and gives it the address of successor with an empty disk. The cluster file stays unchanged. */
@@ -102,7 +127,8 @@ final class SimulatedCluster {
         processes.remove(replaced);
         movedReplicasByIndex.put(successor.index(), successor);
         getDisk(successor).wipe();
-        getDisk(successor).setSyncObserver(bytes -> durability.recordSync(successor, bytes));
+        getDisk(successor)
+                .setSyncObserver(bytes -> Objects.requireNonNull(durability).recordSync(successor, bytes));
         startMember(successor);
     }
 
@@ -142,7 +168,15 @@ final class SimulatedCluster {
         return Objects.requireNonNull(partitions.get(partition)).getHostedPairCount();
     }
 
+    /** Returns false for a replica that has moved, and for an added member that has ended. */
+    boolean isActiveMember(Member member) {
+        return processes.containsKey(member) && getProcess(member).isAlive();
+    }
+
     boolean isJournalReady(Member member) {
+        if (releases != null && releases.runsPrevious(member)) {
+            return releases.isJournalReady(member);
+        }
         return getProcess(member).isAlive()
                 && Objects.requireNonNull(journals.get(member)).getNotReadyReason() == null;
     }
@@ -263,7 +297,7 @@ final class SimulatedCluster {
         }
     }
 
-    private void notifyPhase(int pairId, MigrationPhase phase, int sourcePartitionId, int targetPartitionId) {
+    void notifyPhase(int pairId, MigrationPhase phase, int sourcePartitionId, int targetPartitionId) {
         LOG.info("migration phase: pairId={}, phase={}, targetPartitionId={}", pairId, phase, targetPartitionId);
         for (MigrationObserver observer : List.copyOf(migrationObservers)) {
             observer.onPhase(pairId, phase, sourcePartitionId, targetPartitionId);

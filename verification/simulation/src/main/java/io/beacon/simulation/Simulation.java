@@ -52,9 +52,24 @@ public final class Simulation {
 
     private final long seed;
     private final long startNanos;
+    private @Nullable MixedReleases releases;
 
     public Simulation(long seed) {
         this(seed, ClusterPlan::createRandom);
+    }
+
+    /** With previousRelease, the cluster runs both releases until the faults end. */
+    public static Simulation createRandom(long seed, @Nullable PreviousRelease previousRelease) {
+        if (previousRelease == null) {
+            return new Simulation(seed);
+        }
+        Simulation simulation = new Simulation(
+                seed,
+                choices -> MixedReleases.startAtLevel(
+                        ClusterPlan.createRandom(choices), previousRelease.getFeatureLevel()));
+        simulation.releases = new MixedReleases(simulation, previousRelease);
+        simulation.cluster.mixReleases(simulation.releases);
+        return simulation;
     }
 
     Simulation(long seed, Function<Choices, ClusterPlan> planner) {
@@ -101,6 +116,9 @@ public final class Simulation {
         try {
             LOG.info("seed={}, {}", seed, cluster.plan);
             new RandomScenario(this).runScenario();
+            if (releases != null) {
+                releases.completeUpgrade();
+            }
             VerificationResult.Counts counts = verifyRecovery().counts();
             coverage.countEvents("total commands", counts.sentCommandCount());
             coverage.countEvents("total trades", counts.tradeCount());

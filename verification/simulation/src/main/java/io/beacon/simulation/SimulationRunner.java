@@ -8,6 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a range of seeds on several threads, and sums their results. */
 public final class SimulationRunner {
@@ -20,6 +21,7 @@ public final class SimulationRunner {
     private final Consumer<Simulation.Result> onViolation;
     private final Coverage coverage = new Coverage();
     private final List<Long> failedSeeds = new ArrayList<>();
+    private @Nullable PreviousRelease previousRelease;
     private long finishedCount;
     private long simulatedNanos;
 
@@ -30,6 +32,12 @@ public final class SimulationRunner {
         endSeed = Math.addExact(firstSeed, seedCount);
         this.maxViolationCount = maxViolationCount;
         this.onViolation = onViolation;
+    }
+
+    /** Call it before {@link #runSeeds}. */
+    public SimulationRunner mixRelease(@Nullable PreviousRelease release) {
+        previousRelease = release;
+        return this;
     }
 
     public Summary runSeeds(int threadCount) {
@@ -47,7 +55,7 @@ public final class SimulationRunner {
 
     private void runRemainingSeeds() {
         for (long seed = nextSeed.getAndIncrement(); seed < endSeed; seed = nextSeed.getAndIncrement()) {
-            recordResult(new Simulation(seed).runSeed());
+            recordResult(Simulation.createRandom(seed, previousRelease).runSeed());
         }
     }
 

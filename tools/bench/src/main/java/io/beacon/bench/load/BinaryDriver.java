@@ -30,6 +30,7 @@ final class BinaryDriver implements SessionDriver, SessionListener {
                 target.listGateways(plan),
                 target.createSessionKey(plan),
                 plan.group().cancelOnDisconnect,
+                plan.group().cancelGraceMillis,
                 this);
     }
 

@@ -84,7 +84,9 @@ final class FixDriver implements SessionDriver, FixInitiator.Listener {
                 CustomTags.INCLUDE_OUTCOMES,
                 "Y",
                 CustomTags.CANCEL_ON_DISCONNECT,
-                plan.group().cancelOnDisconnect ? "Y" : "N");
+                plan.group().cancelOnDisconnect ? "Y" : "N",
+                CustomTags.CANCEL_GRACE_MILLIS,
+                Integer.toString(plan.group().cancelGraceMillis));
         initiator = new FixInitiator(
                 context.environment,
                 target.listGateways(plan),

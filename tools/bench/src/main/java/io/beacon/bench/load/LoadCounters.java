@@ -16,6 +16,8 @@ public final class LoadCounters {
     public long ackCount;
     public long rejectedCount;
     public long refusalCount;
+    /** Orders that cancel-on-disconnect has cancelled. */
+    public long disconnectCancelCount;
 
     /** Acks and order reports. */
     public long reportCount;
@@ -37,6 +39,7 @@ public final class LoadCounters {
         ackCount += other.ackCount;
         rejectedCount += other.rejectedCount;
         refusalCount += other.refusalCount;
+        disconnectCancelCount += other.disconnectCancelCount;
         reportCount += other.reportCount;
         lastConnectionLoss = lastConnectionLoss == null ? other.lastConnectionLoss : lastConnectionLoss;
         lastRejection = lastRejection == null ? other.lastRejection : lastRejection;

@@ -4,6 +4,7 @@ import io.beacon.bench.scenario.SessionPlan;
 import io.beacon.history.HistoryWriter;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.protocol.codec.Side;
@@ -93,6 +94,8 @@ final class LoadSession {
     void recordReport(int pairId, int partitionId, long epoch, OutcomeDecoder outcome, long nowNanos) {
         if (outcome.outcomeType() == OutcomeType.REJECTED) {
             context.counters.lastRejection = outcome.reason().name();
+        } else if (outcome.outcomeType() == OutcomeType.CANCELLED && outcome.reason() == OutcomeReason.DISCONNECTED) {
+            context.counters.disconnectCancelCount++;
         }
         context.reports.recordReport(
                 plan.index(), nowNanos + context.epochOffsetNanos, pairId, partitionId, epoch, outcome);

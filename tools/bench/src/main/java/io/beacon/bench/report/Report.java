@@ -37,6 +37,7 @@ public record Report(
         double acceptedPerSecond,
         long connectionCount,
         long connectionLossCount,
+        long disconnectCancelCount,
         Topology topology,
         Map<String, Latencies> populations,
         Latencies overall,

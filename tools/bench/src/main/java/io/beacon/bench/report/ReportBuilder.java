@@ -83,6 +83,7 @@ public final class ReportBuilder {
                 statistics.resultCountInRun / durationSeconds,
                 run.connectionCount(),
                 run.connectionLossCount(),
+                run.disconnectCancelCount(),
                 describeTopology(catalog),
                 mapPopulations(this::summarizeGroup),
                 summarizeGroup(statistics.all),

@@ -17,6 +17,7 @@ public record RunRecord(
         long originEpochNanos,
         long connectionCount,
         long connectionLossCount,
+        long disconnectCancelCount,
         GeneratorUsage generatorUsage,
         List<ObservedMigration> migrations,
         List<EpochChange> epochChanges,

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param attachedClusterFile the file of a running cluster to use instead of the scenario's, or null
  * @param keepClusterData whether the data of a cluster that the run started stays afterwards
  * @param remoteGenerators the generator processes on other machines, or null to generate the load on this one
+ * @param operatorCommand a shell command that runs during the load and counts as a fault, or null
  */
 public record BenchOptions(
         String scenarioName,
@@ -20,7 +21,8 @@ public record BenchOptions(
         boolean migrationEnabled,
         @Nullable Path attachedClusterFile,
         boolean keepClusterData,
-        @Nullable RemoteGenerators remoteGenerators) {
+        @Nullable RemoteGenerators remoteGenerators,
+        @Nullable String operatorCommand) {
     /** processCount processes of beacon generate connect to barrierAddress. */
     public record RemoteGenerators(int processCount, Address barrierAddress) {}
 }

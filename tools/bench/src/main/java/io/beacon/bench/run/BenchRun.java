@@ -116,7 +116,7 @@ public final class BenchRun {
             try (LoadGenerator generator = new LoadGenerator(
                     Placement.SINGLE_PROCESS, output.getHistoryDirectory(), output.getSampleDirectory())) {
                 generator.startClients(plan, target);
-                return new LoadDriver(plan, cluster, admin, generator, progress).driveLoad(options.migrationEnabled());
+                return new LoadDriver(plan, cluster, admin, generator, progress).driveLoad(options);
             }
         }
         RunParameters parameters = new RunParameters(
@@ -141,8 +141,7 @@ public final class BenchRun {
                     GENERATOR_TIMEOUT,
                     launcher::requireAllRunning,
                     progress);
-            RunRecord run =
-                    new LoadDriver(plan, cluster, admin, barrier, progress).driveLoad(options.migrationEnabled());
+            RunRecord run = new LoadDriver(plan, cluster, admin, barrier, progress).driveLoad(options);
             if (remote != null) {
                 progress.accept("Collecting the generators' records");
                 barrier.receiveRecords(output.getHistoryDirectory(), output.getSampleDirectory());

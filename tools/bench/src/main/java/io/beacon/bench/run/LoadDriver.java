@@ -9,6 +9,7 @@ import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -42,7 +43,9 @@ final class LoadDriver {
         this.progress = progress;
     }
 
-    RunRecord driveLoad(boolean migrationEnabled) throws InterruptedException {
+    RunRecord driveLoad(BenchOptions options) throws InterruptedException {
+        boolean migrationEnabled = options.migrationEnabled();
+        OperatorCommand command = new OperatorCommand(options.operatorCommand());
         MigrationMonitor monitor = new MigrationMonitor(admin, progress);
         monitor.excludeEarlierMigrations(); // There may be no leader after the preload.
         int sessionCount = plan.getSessions().size();
@@ -65,6 +68,7 @@ final class LoadDriver {
                 timeline) {
             new OperatorEvents(plan, cluster, admin, timeline, migrationEnabled).scheduleEvents();
             faults.scheduleFaults(migrationEnabled);
+            command.scheduleCommand(timeline, clock, progress);
             clock.sleepUntil(-POLICY_LEAD_SECONDS);
             try {
                 admin.setPolicyEnabled(migrationEnabled);
@@ -76,7 +80,7 @@ final class LoadDriver {
             clock.sleepUntil(0);
             first = generator.sumCounters();
             CpuTimes startTimes = CpuTimes.readTimes();
-            usage = runLoad(clock, first, resources, faults);
+            usage = runLoad(clock, first, resources, () -> command.isFinished() && faults.isRecoveryComplete());
             stealFraction = CpuTimes.readTimes().computeStealFraction(startTimes);
         }
         new LoadDrain(generator, monitor, cluster.isAttached(), scenario.drainTimeoutSeconds)
@@ -94,11 +98,12 @@ final class LoadDriver {
                 clock.getOriginEpochNanos(),
                 first.loggedInCount,
                 last.connectionLossCount - first.connectionLossCount,
+                last.disconnectCancelCount,
                 usage,
                 monitor.listMigrations(),
                 generator.listEpochChanges(),
                 faults.listFaults(),
-                faults.countSkippedFaults(),
+                faults.countSkippedFaults() + (command.hasSucceeded() ? 0 : 1),
                 timeline.listResults(),
                 resources.listSamples(),
                 StageLatencyReader.readLatencies(
@@ -162,7 +167,7 @@ final class LoadDriver {
     }
 
     private RunRecord.GeneratorUsage runLoad(
-            RunClock clock, LoadCounters first, ResourceMonitor resources, FaultInjector faults)
+            RunClock clock, LoadCounters first, ResourceMonitor resources, BooleanSupplier haveFaultsEnded)
             throws InterruptedException {
         LoadSource.Usage firstUsage = generator.getUsage();
         resources.recordSample(0);
@@ -187,7 +192,7 @@ final class LoadDriver {
         }
         clock.sleepUntil(scenario.durationSeconds);
         if (scenario.maxExtensionSeconds > 0) {
-            extendLoad(clock, faults);
+            extendLoad(clock, haveFaultsEnded);
         }
         LoadSource.Usage lastUsage = generator.getUsage();
         int threadCount = lastUsage.busyNanos().size();
@@ -204,9 +209,9 @@ final class LoadDriver {
     }
 
     /** Continues the load until the faults have ended, and sets scenario.durationSeconds to its length for the report. */
-    private void extendLoad(RunClock clock, FaultInjector faults) throws InterruptedException {
+    private void extendLoad(RunClock clock, BooleanSupplier haveFaultsEnded) throws InterruptedException {
         double maxSeconds = scenario.durationSeconds + scenario.maxExtensionSeconds;
-        while (clock.getSeconds() < maxSeconds && !faults.isRecoveryComplete()) {
+        while (clock.getSeconds() < maxSeconds && !haveFaultsEnded.getAsBoolean()) {
             TimeUnit.MILLISECONDS.sleep(POLL_MILLIS);
         }
         generator.endLoad();

@@ -2,6 +2,7 @@ package io.beacon.bench.scenario;
 
 import static io.beacon.bench.scenario.Checks.requireRange;
 
+import io.beacon.protocol.Records;
 import java.util.List;
 
 /** Sessions with the same behavior. Each is one connection. */
@@ -20,6 +21,7 @@ public final class SessionGroup {
 
     public int sessionsPerAccount = 1;
     public boolean cancelOnDisconnect;
+    public int cancelGraceMillis;
 
     /** Whether its commands count in the report's latencies and rates. They are verified either way. */
     public boolean measured = true;
@@ -31,6 +33,11 @@ public final class SessionGroup {
         requireRange(key + "count", count, 1, Scenario.MAX_SESSION_COUNT);
         requireRange(key + "pairs_per_session", pairsPerSession, 1, 10_000);
         requireRange(key + "weight", weight, 1e-6, 1e6);
+        requireRange(
+                key + "cancel_grace_millis",
+                cancelGraceMillis,
+                0,
+                cancelOnDisconnect ? Records.MAX_CANCEL_GRACE_MILLIS : 0);
         requireRange(key + "skew", skew, 0, 10);
         requireRange(key + "sessions_per_account", sessionsPerAccount, 1, 1_000_000);
     }

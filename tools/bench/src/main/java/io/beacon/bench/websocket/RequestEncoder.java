@@ -39,6 +39,7 @@ final class RequestEncoder {
         LoginDecoder login = Messages.wrapMessage(new LoginDecoder(), frame, 0);
         output.beginMessage("login")
                 .writeBoolean(Field.CANCEL_ON_DISCONNECT, login.cancelOnDisconnectRaw() != 0)
+                .writeInteger(Field.CANCEL_GRACE_MILLIS, login.cancelGraceMillis())
                 .writeInteger(Field.PREVIOUS_GENERATION, login.previousGeneration())
                 .writeInteger(
                         Field.FIRST_UNRESOLVED_REQUEST_ID,

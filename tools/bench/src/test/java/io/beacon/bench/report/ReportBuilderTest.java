@@ -319,6 +319,7 @@ class ReportBuilderTest {
                 ORIGIN_EPOCH_NANOS,
                 1,
                 0,
+                0,
                 new RunRecord.GeneratorUsage(1, 0, 0, 0),
                 migrations,
                 epochChanges,
