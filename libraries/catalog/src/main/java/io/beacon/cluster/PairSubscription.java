@@ -47,7 +47,15 @@ public final class PairSubscription {
          */
         default void onCursorLost() {}
 
-        /** {@link #isActive} is becoming false. The listener must not call the subscription. */
+        /** Runs before each attempt without a cursor. A cursor is always sent, because it can prove that the journal has lost entries. */
+        default boolean needsOutcomes() {
+            return true;
+        }
+
+        /** {@link #isIdle} has become true. */
+        default void onIdle() {}
+
+        /** {@link #isActive} or {@link #isIdle} is becoming false. The listener must not call the subscription. */
         default void onInactive() {}
 
         /** The owner lacks the memory for {@link #requestRegeneration}. */
@@ -58,6 +66,8 @@ public final class PairSubscription {
     }
 
     private enum State {
+        /** The route's partition is connected, but nothing was sent, because the listener needed no outcomes. */
+        IDLE,
         /** No route or no connection, or rejected and waiting for a route or the retry timer. */
         DETACHED,
         /** Subscribe was sent and has no answer yet. */
@@ -152,9 +162,21 @@ public final class PairSubscription {
         return state == State.ACTIVE;
     }
 
-    /** Also true while a first attempt has no answer, because an owner answers only once its epoch has committed. */
+    /** Returns whether only {@link #resume} is missing for an attempt. */
+    public boolean isIdle() {
+        return state == State.IDLE;
+    }
+
+    /** Call this when {@link Listener#needsOutcomes} has become true. */
+    public void resume() {
+        if (isIdle()) {
+            requestOutcomes(false);
+        }
+    }
+
+    /** Also true while idle, and while a first attempt has no answer, because an owner answers only once its epoch has committed. */
     public boolean isSubscribed() {
-        return state == State.ACTIVE || (state == State.REQUESTED && retryNanos == MIN_RETRY_NANOS);
+        return isActive() || isIdle() || (state == State.REQUESTED && retryNanos == MIN_RETRY_NANOS);
     }
 
     /** Returns whether there is a connection to the partition of the newest route. */
@@ -268,7 +290,7 @@ public final class PairSubscription {
     }
 
     void onDisconnect() {
-        if (state == State.REQUESTED || state == State.ACTIVE) {
+        if (state == State.REQUESTED || isActive() || isIdle()) {
             endAttempt(State.DETACHED);
         }
     }
@@ -376,13 +398,26 @@ public final class PairSubscription {
             return;
         }
         epoch = route.epoch();
+        commitEvidence = links.getCommitEvidence(route.partitionId());
+        if (cursor == NEWEST_CURSOR && !listener.needsOutcomes()) {
+            enterIdleState();
+            return;
+        }
         state = State.REQUESTED;
         connection = ownerConnection;
-        commitEvidence = links.getCommitEvidence(route.partitionId());
         subscriptionId = links.sendSubscribe(ownerConnection, pairId, epoch, cursor, cursorEntry);
         if (pipelineCommands && cursor != NEWEST_CURSOR) {
             openCommandStream();
         }
+    }
+
+    private void enterIdleState() {
+        state = State.IDLE;
+        retryNanos = MIN_RETRY_NANOS;
+        orderCreditLimit = Records.MAX_CREDIT_LIMIT;
+        expectedDelayMicros = 0;
+        links.toggleActiveEpoch(pairId, epoch);
+        listener.onIdle();
     }
 
     private void openCommandStream() {
@@ -392,7 +427,7 @@ public final class PairSubscription {
     }
 
     private void endAttempt(State nextState) {
-        if (state == State.ACTIVE) {
+        if (isActive() || isIdle()) {
             links.toggleActiveEpoch(pairId, epoch);
             listener.onInactive();
         }

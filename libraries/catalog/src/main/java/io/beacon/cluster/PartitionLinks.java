@@ -247,12 +247,12 @@ public final class PartitionLinks {
                 .anyMatch(partition -> partition.commitEvidence.hasCommittingGroup(nowNanos));
     }
 
-    /** Returns a hash of the pairs and epochs of all active subscriptions. */
+    /** Returns a hash of the pairs and epochs of all active and idle subscriptions. */
     public long getActiveEpochsHash() {
         return activeEpochsHash;
     }
 
-    /** Call when a subscription becomes active, and with the same values when that ends. */
+    /** Call when a subscription becomes active or idle, and with the same values when that ends. */
     void toggleActiveEpoch(int pairId, long epoch) {
         activeEpochsHash ^= new SplittableRandom(new SplittableRandom(epoch).nextLong() + pairId).nextLong();
     }

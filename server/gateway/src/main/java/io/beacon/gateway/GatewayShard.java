@@ -70,7 +70,7 @@ public final class GatewayShard {
                 new SessionTable(),
                 new FeedLinks(environment, catalog, settings),
                 new TrafficReporter(clock));
-        router = new Router(resources, gateway.createPartitionConnector(environment), catalog);
+        router = new Router(resources, gateway.createPartitionConnector(environment), catalog, shardIndex == 0);
         resources.feedLinks().attachPartitionLinks(router.getPartitionLinks());
         sessionManager = new SessionManager(resources, router, apiKeys, catalog);
         handover = new SessionHandover(resources.sessionTable());

@@ -68,7 +68,11 @@ final class OwnerContact {
     }
 
     boolean isHealthy() {
-        return isActive() && !lost && !connection.isWaiting() && detachedTickCount == 0 && localFaultTickCount == 0;
+        return (isActive() || subscription.isIdle())
+                && !lost
+                && !connection.isWaiting()
+                && detachedTickCount == 0
+                && localFaultTickCount == 0;
     }
 
     /** A healthy channel gets no {@link #onTick}. Call this when it needs them again, with the time of the last tick. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard's traffic on one pair. The window holds the forwarded entries that have no outcome yet, in the order in which
  * they were first sent; the owner's credit limit bounds it, and every new subscription resends it. Other entries wait
- * in the {@link AdmissionQueue}.
+ * in the {@link AdmissionQueue}. A channel subscribes when a session first needs it; see journal/idle-pairs.md.
  */
 final class PairChannel implements PairSubscription.Listener {
     /** Keeps the buffers of the codec, of which a partition has one per link, small enough for the processor's cache. */
@@ -50,6 +50,10 @@ final class PairChannel implements PairSubscription.Listener {
     private int offeredCount;
 
     private boolean cutOff;
+
+    /** An owner takes a subscription without a cursor for a restarted shard's, and first applies cancel-on-disconnect. */
+    private boolean cancelOnDisconnectForwarded;
+
     private @Nullable Slot firstUnsent;
     private final GapRecovery gapRecovery;
 
@@ -97,7 +101,20 @@ final class PairChannel implements PairSubscription.Listener {
     }
 
     boolean hasOwner() {
-        return subscription.canSendCommands();
+        return subscription.canSendCommands() || subscription.isIdle();
+    }
+
+    void addSession(SessionPair sessionPair) {
+        sessions.addSession(sessionPair);
+        subscription.resume();
+    }
+
+    /** Call this after submitting the session's last entry. */
+    void removeSession(SessionPair sessionPair) {
+        sessions.removeSession(sessionPair);
+        if (subscription.isRecovering() && isUnused()) {
+            skipGap();
+        }
     }
 
     boolean canCommit() {
@@ -235,10 +252,23 @@ final class PairChannel implements PairSubscription.Listener {
     }
 
     void expireOrders() {
+        if (getCursor() == Records.NEWEST_CURSOR && subscription.isSubscribed() && !isBlocked() && canCommit()) {
+            return; // With an earlier subscription, these orders would have been forwarded.
+        }
         queue.expireOrders();
         if (hasWaitingSessions()) {
             router.scheduleFlush(this); // A command behind a refused order may be able to leave now.
         }
+    }
+
+    @Override
+    public boolean needsOutcomes() {
+        return router.monitorsEveryPair() || !isUnused() || !window.isEmpty();
+    }
+
+    @Override
+    public void onIdle() {
+        router.getAddedPairGate().requestConfirmation();
     }
 
     @Override
@@ -277,7 +307,7 @@ final class PairChannel implements PairSubscription.Listener {
 
     @Override
     public void onCursorNotRetained(long firstRetainedSequence) {
-        if (!gapRecovery.tryReadGap(firstRetainedSequence)) {
+        if (isUnused() || !gapRecovery.tryReadGap(firstRetainedSequence)) {
             skipGap();
         }
     }
@@ -317,6 +347,11 @@ final class PairChannel implements PairSubscription.Listener {
         }
     }
 
+    /** Returns whether no login depends on this pair's outcomes. The window may have commands of closed sessions. */
+    private boolean isUnused() {
+        return pairId != Records.SESSION_REGISTRY_PAIR_ID && sessions.isEmpty() && !cancelOnDisconnectForwarded;
+    }
+
     private void sendBatch(DirectBuffer entries, int entryCount) {
         subscription.sendCommands(entries, entryCount, queue.getOrderCount(), queue.getCancelCount(), offeredCount);
         offeredCount = 0;
@@ -327,6 +362,7 @@ final class PairChannel implements PairSubscription.Listener {
         slot.forwardNanos = resources.clock().getNanos();
         resources.environment().recordLatency(LatencyStage.GATEWAY_QUEUE, slot.forwardNanos - slot.arrivalNanos, 1);
         slot.getSessionPair().forwarded = true;
+        cancelOnDisconnectForwarded |= slot.getSessionPair().session.hasCancelOnDisconnect();
         window.addLast(slot);
         router.addOutstandingChannel(this);
         if (firstUnsent == null) {

@@ -20,6 +20,10 @@ final class PairSessions {
         }
     }
 
+    boolean isEmpty() {
+        return sessionPairs.isEmpty();
+    }
+
     /** Returns a copy, so the caller may close sessions. */
     List<Session> copySessions() {
         return sessionPairs.stream().map(sessionPair -> sessionPair.session).toList();

@@ -26,6 +26,7 @@ final class Router {
     private final ShardResources resources;
     private final PartitionLinks partitionLinks;
     private final RunClock tickClock;
+    private final boolean monitorsEveryPair;
     private final PairChannel registryChannel;
     private final AddedPairGate addedPairGate;
     private final List<PairChannel> tradingChannels = new ArrayList<>();
@@ -45,7 +46,8 @@ final class Router {
     private int channelCount;
     private long lastTickNanos;
 
-    Router(ShardResources resources, Connector connector, Catalog catalog) {
+    Router(ShardResources resources, Connector connector, Catalog catalog, boolean monitorsEveryPair) {
+        this.monitorsEveryPair = monitorsEveryPair;
         this.resources = resources;
         lastTickNanos = resources.environment().getMonotonicNanos();
         tickClock =
@@ -79,6 +81,11 @@ final class Router {
     /** Returns whether the catalog may be from before a restore. {@link #hasEveryPair} is then false. */
     boolean isCatalogOutdated() {
         return partitionLinks.getAnnouncements().predatesConnection(appliedCatalog);
+    }
+
+    /** One shard of a gateway subscribes to unused pairs too. Its readiness and its responses to other gateways need that. */
+    boolean monitorsEveryPair() {
+        return monitorsEveryPair;
     }
 
     boolean isEnabled(Feature feature) {

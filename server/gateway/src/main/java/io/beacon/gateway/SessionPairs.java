@@ -79,7 +79,6 @@ final class SessionPairs {
                 RequestSequences.createRequestSequence(session.getGeneration(), RequestSequences.MAX_COUNTER);
         for (SessionPair sessionPair : pairsById.values()) {
             sessionPair.channel.removeQueuedCommands(sessionPair);
-            sessionPair.channel.sessions.removeSession(sessionPair);
             int pairId = sessionPair.channel.getPairId();
             if (session.hasCancelOnDisconnect() && sessionPair.forwarded) {
                 CommandFields fields =
@@ -87,6 +86,7 @@ final class SessionPairs {
                 fields.relatedId = continuesDeadline ? 1 : 0;
                 sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
             }
+            sessionPair.channel.removeSession(sessionPair);
         }
         pairsById.clear();
     }
@@ -120,7 +120,7 @@ final class SessionPairs {
     /** Frees the state of a pair on which the session has no command and no order. */
     void removeUnusedPair(int pairId) {
         SessionPair sessionPair = pairsById.remove(pairId);
-        sessionPair.channel.sessions.removeSession(sessionPair);
+        sessionPair.channel.removeSession(sessionPair);
     }
 
     /** Returns null if the catalog has no trading pair with pairId. */
@@ -144,7 +144,7 @@ final class SessionPairs {
     private SessionPair addPair(PairChannel channel, boolean recorded) {
         SessionPair sessionPair = new SessionPair(session, channel, recorded);
         pairsById.put(channel.getPairId(), sessionPair);
-        channel.sessions.addSession(sessionPair);
+        channel.addSession(sessionPair);
         manager.getBudget().recordGrowth(SessionPair.SIZE_BYTES);
         return sessionPair;
     }

@@ -1,8 +1,10 @@
 package io.beacon.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DelayedLoginTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
@@ -25,5 +27,20 @@ class DelayedLoginTest {
         cluster.runForMillis(200);
         delayed.logIn(0);
         assertThat(delayed.takeEvents()).containsExactly("LOGIN 2");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the delay hides which of the two came first", withExceptions = AssertionError.class)
+    void shouldAcceptASequentialLoginWhileTheRegistrysLinkIsDelayed() {
+        cluster.runForMillis(500);
+        cluster.world.getNetwork().setLinkDelayNanos("partition-0", "gateway-0", MILLISECONDS.toNanos(100));
+        TestClient.createLoggedIn(cluster, 1, 1).close();
+
+        TestClient client = new TestClient(cluster, 1);
+        client.connect(0);
+        client.sendLogin();
+        cluster.runForMillis(1000);
+
+        assertThat(client.takeEvents()).containsExactly("LOGIN 2");
     }
 }

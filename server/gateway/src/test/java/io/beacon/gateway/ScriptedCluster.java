@@ -142,10 +142,16 @@ final class ScriptedCluster {
     }
 
     void startGateway(int index) {
+        startGateway(index, 0);
+    }
+
+    /** Runs only the shard with shardIndex. */
+    void startGateway(int index, int shardIndex) {
         Catalog catalog = createCatalog();
         Member member = catalog.getMembers(Role.GATEWAY).get(index);
         gatewayProcesses[index] = world.startProcess(member.host(), environment -> {
-            gateways[index] = new GatewayShard(environment, catalog, member, apiKeys, settings);
+            gateways[index] = new GatewayShard(
+                    environment, catalog, new Gateway(environment, catalog, member, settings), apiKeys, shardIndex);
             gateways[index].start();
         });
     }
