@@ -176,11 +176,7 @@ public final class NettyNetwork {
                 .whenCompleteAsync(
                         (resolved, failure) -> scheduleSetup(
                                 kind,
-                                () -> connectResolved(
-                                        address,
-                                        failure == null && !handler.isConnectAbandoned() ? resolved : List.of(),
-                                        kind,
-                                        handler)),
+                                () -> connectResolved(address, failure == null ? resolved : List.of(), kind, handler)),
                         loop::execute);
     }
 
@@ -277,7 +273,7 @@ public final class NettyNetwork {
     /** Tries candidates in order, until one accepts the TCP connection. */
     private void connectResolved(
             Address server, List<InetAddress> candidates, ConnectionKind kind, ConnectionHandler handler) {
-        Channel channel = candidates.isEmpty() ? null : createChannel();
+        Channel channel = candidates.isEmpty() || handler.isConnectAbandoned() ? null : createChannel();
         if (channel == null) {
             loop.execute(handler::onConnectFailed);
             return;

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each handler call takes 1 ms of simulated time, so one round with a whole burst would take 100 ms. */
 @Timeout(60)
@@ -108,6 +110,35 @@ class ConnectionBurstTest {
         });
 
         assertThat(Collections.max(rounds)).isLessThanOrEqualTo(lastAcceptRound.get());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {FreePorts.LOOPBACK_HOST, "localhost"})
+    void shouldNotConnectAfterTheCallerHasAbandonedTheAttempt(String host) {
+        CompletableFuture<Boolean> opened = new CompletableFuture<>();
+
+        environment.execute(() ->
+                environment.connect(new Address(host, address.port()), ConnectionKind.SERVER, new ConnectionHandler() {
+                    @Override
+                    public boolean isConnectAbandoned() {
+                        return true;
+                    }
+
+                    @Override
+                    public void onOpen(Connection connection) {
+                        opened.complete(true);
+                    }
+
+                    @Override
+                    public void onConnectFailed() {
+                        opened.complete(false);
+                    }
+
+                    @Override
+                    public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {}
+                }));
+
+        assertThat(opened.join()).isFalse();
     }
 
     private int countRounds(Executable burst) throws Throwable {
