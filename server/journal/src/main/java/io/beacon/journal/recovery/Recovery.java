@@ -2,28 +2,19 @@ package io.beacon.journal.recovery;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
-import io.beacon.journal.LogPosition;
 import io.beacon.journal.ReplicaLinks;
 import io.beacon.journal.client.PeerRelay;
 import io.beacon.journal.recovery.LostReplicaDeclaration.Result;
+import io.beacon.journal.recovery.RecoveryPeers.Peer;
 import io.beacon.journal.replica.DurableReplies;
 import io.beacon.journal.replica.GroupMembers;
 import io.beacon.journal.replica.PeerRoutes;
 import io.beacon.journal.storage.JournalStorage;
-import io.beacon.journal.storage.PairLog;
-import io.beacon.journal.storage.Promise;
 import io.beacon.protocol.MessageBuffer;
-import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalRecoverDecoder;
-import io.beacon.protocol.codec.JournalRecoverEncoder;
 import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
 import io.beacon.runtime.Connection;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,29 +43,6 @@ public final class Recovery {
         SUPERSEDED
     }
 
-    private static final class Peer {
-        private final Member member;
-        private boolean lost;
-        /** Whether the replica recovers without this peer, because of its restart mark. */
-        private boolean omitted;
-
-        private boolean requestOutstanding;
-
-        /** Repetitions keep it, and only the first answer counts, so a relay can neither replay nor reorder answers. */
-        private long requestId;
-
-        /** The newest answer in the current phase. */
-        private @Nullable RecoveryPage answer;
-
-        Peer(Member member) {
-            this.member = member;
-        }
-
-        boolean isAwaited() {
-            return answer == null && !lost && !omitted;
-        }
-    }
-
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
     private static final int SKIP_RETRY_TICKS = 20;
@@ -82,25 +50,20 @@ public final class Recovery {
     /** A running peer answers within this many ticks of the sponsor, and is then not omitted. */
     private static final int OMISSION_DELAY_TICKS = 2;
 
-    private final GroupMembers group;
     private final Member self;
     private final int replicaIndex;
     private final JournalStorage storage;
     private final DurableReplies replies;
-    private final ReplicaLinks links;
     private final PeerRoutes routes;
     private final CatchUp catchUp;
     private final DiskHistory history;
     private final KnownCommits commits;
     private final DeclarationCheck declarationCheck;
-    private final List<Peer> peers;
+    private final RecoveryPeers peers;
     private final MessageBuffer message = new MessageBuffer();
     private final RestartMark mark;
-    /** Null once it is used or void. */
-    private RestartMark.@Nullable Proof proof;
-    /** The loaded vector, with the incarnation that this process has registered. Any other incarnation voids the proof. */
-    private long provenVector;
-
+    private final ProofCheck proof;
+    private final LogAdoption adoption;
     private int sponsoredTickCount;
     private Phase phase = Phase.QUERYING;
     private long incarnation;
@@ -117,11 +80,9 @@ public final class Recovery {
     private long tickCount;
 
     private final int pageLogCount;
-    private final Set<Integer> copyingPairIds = new LinkedHashSet<>();
     private SkippedHistory skippedHistory = new SkippedHistory();
 
-    // The logs of the current page.
-    private int firstPairId = Integer.MIN_VALUE;
+    /** The last log of the current page. */
     private int lastPairId;
 
     public Recovery(
@@ -136,21 +97,19 @@ public final class Recovery {
             RestartMark mark,
             int pageLogCount) {
         this.mark = mark;
-        proof = mark.getProof();
-        provenVector = storage.getState().getIncarnationVector();
+        proof = new ProofCheck(mark.getProof(), storage.getState());
+        adoption = new LogAdoption(storage, catchUp);
         this.commits = commits;
         declarationCheck = new DeclarationCheck(commits, storage.getState());
         this.history = history;
         this.pageLogCount = pageLogCount;
-        this.group = group;
         self = group.self();
         this.storage = storage;
         this.replies = replies;
-        this.links = links;
         this.routes = routes;
         this.catchUp = catchUp;
         replicaIndex = self.index() % Catalog.JOURNAL_GROUP_SIZE;
-        peers = group.listPeers().stream().map(Peer::new).toList();
+        peers = new RecoveryPeers(group, storage.getState(), replies, links, routes, history);
     }
 
     public boolean isRecovered() {
@@ -170,48 +129,46 @@ public final class Recovery {
         if (needsSkippedHistory()) {
             return "learner: copying old entries, because a peer's archive is not intact either";
         }
-        List<String> awaitedNames = peers.stream()
-                .filter(Peer::isAwaited)
-                .map(peer -> peer.member.getName())
-                .toList();
+        List<String> awaitedNames = peers.listAwaitedNames();
         return awaitedNames.isEmpty()
-                ? "learner: copying " + copyingPairIds.size() + " logs from the peers"
+                ? "learner: copying " + adoption.getCopyCount() + " logs from the peers"
                 : "learner: waiting for " + String.join(" and ", awaitedNames)
                         + "; if a replica cannot return, see `beacon journal declare-lost`";
     }
 
     /** Stops waiting for a peer in this recovery, unless that would lose entries. Calls onResult once, possibly later. */
     public void declareLost(int memberIndex, boolean acceptDataLoss, Consumer<Result> onResult) {
-        int peerIndex = peers.stream().map(peer -> peer.member.index()).toList().indexOf(memberIndex);
+        int peerIndex = peers.findPeerIndex(memberIndex);
         if (peerIndex < 0) {
             onResult.accept(new Result(false, "memberIndex=" + memberIndex + " is not a peer of " + self.getName()));
         } else if (isRecovered()) {
             onResult.accept(new Result(
                     true,
                     mark.releaseSponsor(peerIndex) ? "commits with its other peer" : "already votes; nothing changed"));
-        } else if (peers.get(1 - peerIndex).lost) {
-            onResult.accept(new Result(false, peers.get(1 - peerIndex).member.getName() + " is already declared lost"));
+        } else if (peers.getPeer(1 - peerIndex).lost) {
+            onResult.accept(
+                    new Result(false, peers.getPeer(1 - peerIndex).member.getName() + " is already declared lost"));
         } else if ((storage.isIncomplete() || storage.isRestored()) && !acceptDataLoss) {
             onResult.accept(new Result(
                     false,
                     "the disk of " + self.getName()
                             + (storage.isIncomplete() ? " was empty or damaged" : " was restored from a backup")
                             + ", so committed entries may exist only on "
-                            + peers.get(peerIndex).member.getName()));
+                            + peers.getPeer(peerIndex).member.getName()));
         } else {
             declarationCheck.startCheck(acceptDataLoss, onResult);
-            recoverWithout(peers.get(peerIndex), acceptDataLoss);
+            recoverWithout(peers.getPeer(peerIndex), acceptDataLoss);
         }
     }
 
     private void recoverWithout(Peer peer, boolean acceptDataLoss) {
         LOG.warn("{} recovers without {}, which was declared lost", self.getName(), peer.member.getName());
-        proof = null;
+        proof.discardProof();
         peer.lost = true;
         peer.answer = null;
         lossAccepted |= acceptDataLoss;
         if (lossAccepted && phase == Phase.REGISTERING) {
-            cancelCopies();
+            adoption.cancelCopies();
             registerIncarnation();
         } else {
             advancePhase();
@@ -221,12 +178,12 @@ public final class Recovery {
     /** Applies `accept-loss` to a voter. A peer that was declared lost and has not returned may hold the lost entries. */
     public void onLossAccepted(long generation) {
         if (isRecovered() && history.isOlderThan(generation)) {
-            history.raiseGenerations(generation, listLostPeers());
+            history.raiseGenerations(generation, peers.listLostPeers());
         }
     }
 
     public void onPeerResponse(int peerIndex) {
-        peers.get(peerIndex).lost &= !isRecovered();
+        peers.getPeer(peerIndex).lost &= !isRecovered();
     }
 
     /**
@@ -244,7 +201,7 @@ public final class Recovery {
     }
 
     public void onLinkChange(int peerIndex) {
-        peers.get(peerIndex).requestOutstanding = false;
+        peers.endRequest(peerIndex);
         sendRequests();
     }
 
@@ -258,10 +215,8 @@ public final class Recovery {
             skipHistory();
         }
         omitSilentPeer();
-        for (int peerIndex = 0; peerIndex < peers.size() && isCollecting(); peerIndex++) {
-            if (peers.get(peerIndex).requestOutstanding && !links.isConnected(peerIndex)) {
-                sendRequest(peerIndex, true);
-            }
+        if (isCollecting()) {
+            peers.repeatRelayedRequests();
         }
         sendRequests();
     }
@@ -276,22 +231,17 @@ public final class Recovery {
 
     /** Returns the index of the peer whose outstanding request has requestId, or -1. */
     public int findRequestedPeer(long requestId) {
-        for (int peerIndex = 0; peerIndex < peers.size(); peerIndex++) {
-            if (peers.get(peerIndex).requestOutstanding && peers.get(peerIndex).requestId == requestId) {
-                return peerIndex;
-            }
-        }
-        return -1;
+        return peers.findRequestedPeer(requestId);
     }
 
     /** Receives a peer's answer, whose vector and generations the caller has merged. */
     public void onAnswer(int peerIndex, JournalRecoveryStateDecoder answer) {
-        Peer peer = peers.get(peerIndex);
-        peer.requestOutstanding = false;
+        Peer peer = peers.getPeer(peerIndex);
+        peers.endRequest(peerIndex);
         // The answer counts only if the peer had registered the new incarnation when it took its state.
         if (isCollecting()
                 && !peer.omitted
-                && answer.firstPairId() == firstPairId
+                && answer.firstPairId() == peers.getFirstPairId()
                 && IncarnationVectors.getIncarnation(answer.requestVector(), replicaIndex) >= incarnation) {
             peer.answer = RecoveryPage.decodePage(answer);
             if (!peer.answer.incomplete()) {
@@ -302,10 +252,10 @@ public final class Recovery {
     }
 
     private void omitSilentPeer() {
-        if (proof == null || !isCollecting() || !isProofConfirmed()) {
+        if (!isCollecting() || !proof.isConfirmed(peers)) {
             return;
         }
-        Peer peer = peers.get(1 - proof.sponsorIndex());
+        Peer peer = peers.getPeer(proof.getOmissibleIndex());
         if (peer.isAwaited() && ++sponsoredTickCount >= OMISSION_DELAY_TICKS) {
             LOG.info(
                     "{} recovers without {}, because its restart mark matches its disk",
@@ -316,27 +266,11 @@ public final class Recovery {
         }
     }
 
-    /** Only a voter is sure to know this replica's last incarnation. */
-    private boolean isProofConfirmed() {
-        if (proof == null) {
-            return false;
-        }
-        RecoveryPage answer = peers.get(proof.sponsorIndex()).answer;
-        return answer != null
-                && answer.voting()
-                && answer.learnerWriteNumber() <= proof.writeNumber()
-                && storage.getState().getIncarnationVector() == provenVector;
-    }
-
-    private boolean hasOmittedPeer() {
-        return peers.stream().anyMatch(peer -> peer.omitted);
-    }
-
     private void recoverFromBothPeers() {
         LOG.warn("the restart mark of {} is void, so it waits for both peers", self.getName());
-        proof = null;
-        peers.forEach(peer -> peer.omitted = false);
-        cancelCopies();
+        proof.discardProof();
+        peers.clearOmissions();
+        adoption.cancelCopies();
         phase = Phase.QUERYING;
         requestPage(Integer.MIN_VALUE);
     }
@@ -349,20 +283,11 @@ public final class Recovery {
         LOG.warn("another process of {} has a higher number than incarnation={}", self.getName(), incarnation);
         phase = Phase.QUERYING;
         history.setConfirmed(false);
-        proof = null;
-        peers.forEach(peer -> peer.omitted = false);
+        proof.discardProof();
+        peers.clearOmissions();
         lossAccepted = false;
-        peers.forEach(peer -> peer.lost = false);
+        peers.clearLosses();
         requestPage(Integer.MIN_VALUE);
-    }
-
-    private List<Member> listLostPeers() {
-        return peers.stream().filter(peer -> peer.lost).map(peer -> peer.member).toList();
-    }
-
-    private void cancelCopies() {
-        copyingPairIds.forEach(catchUp::cancelCopy);
-        copyingPairIds.clear();
     }
 
     private boolean isCollecting() {
@@ -374,79 +299,30 @@ public final class Recovery {
      * two. Declaring a peer lost accepts that risk.
      */
     private @Nullable Peer findSecondIncompleteReplica() {
-        if (phase != Phase.REGISTERING || !storage.isIncomplete()) {
-            return null;
-        }
-        Peer incompletePeer = null;
-
-        for (Peer peer : peers) {
-            if (peer.answer == null || peer.lost) {
-                return null;
-            }
-            incompletePeer = peer.answer.incomplete() ? peer : incompletePeer;
-        }
-        return incompletePeer;
+        return phase == Phase.REGISTERING && storage.isIncomplete() ? peers.findIncompletePeer() : null;
     }
 
     /** A replica votes without old entries only if both peers hold them. */
     private boolean needsSkippedHistory() {
         return phase == Phase.REGISTERING
                 && !storage.getArchiveRange().gaps().isEmpty()
-                && listAnswers().stream().anyMatch(answer -> !answer.archiveIntact());
-    }
-
-    private List<RecoveryPage> listAnswers() {
-        return peers.stream().map(peer -> peer.answer).filter(Objects::nonNull).toList();
+                && peers.listAnswers().stream().anyMatch(answer -> !answer.archiveIntact());
     }
 
     /** Asks again if a peer has truncated the log that was chosen from its answer, or may have caught up since. */
     private void sendRequests() {
-        for (int peerIndex = 0; peerIndex < peers.size() && isCollecting(); peerIndex++) {
-            Peer peer = peers.get(peerIndex);
-            if (!peer.requestOutstanding
-                    && (peer.answer == null
-                            || catchUp.hasUnavailableTarget()
-                            || blocked
-                            || (skipPrevented && tickCount % SKIP_RETRY_TICKS == 0))) {
-                peer.requestOutstanding = true;
-                peer.requestId = routes.createRequestId(peerIndex);
-                sendRequest(peerIndex, false);
-            }
+        if (isCollecting()) {
+            peers.sendRequests(
+                    catchUp.hasUnavailableTarget() || blocked || (skipPrevented && tickCount % SKIP_RETRY_TICKS == 0));
         }
-    }
-
-    private void sendRequest(int peerIndex, boolean repeated) {
-        long requestId = peers.get(peerIndex).requestId;
-        long vector = storage.getState().getIncarnationVector();
-        DiskGenerations generations = history.getGenerations();
-        replies.runWhenDurable(() -> {
-            boolean relayed = !links.isConnected(peerIndex);
-            Connection connection =
-                    relayed ? routes.selectRecoveryRelay(peerIndex, repeated) : links.getConnection(peerIndex);
-            if (connection != null) {
-                JournalRecoverEncoder request = message.beginMessage(new JournalRecoverEncoder())
-                        .incarnationVector(vector)
-                        .configurationId(group.computeConfigurationId())
-                        .firstPairId(firstPairId)
-                        .requestId(requestId)
-                        .relayed(relayed ? BooleanType.TRUE : BooleanType.FALSE);
-                generations.encodeTo(request::putDiskGenerations);
-                connection.send(message.getBuffer(), message.getLength());
-            }
-        });
     }
 
     private void advancePhase() {
-        for (Peer peer : peers) {
-            // The peer has to store a raised generation, and to check its own disk against it.
-            if (peer.answer != null && !peer.answer.generations().equals(history.getGenerations())) {
-                peer.answer = null;
-            }
-        }
-        if (peers.stream().anyMatch(Peer::isAwaited) || !isCollecting()) {
+        peers.discardOutdatedAnswers();
+        if (!peers.listAwaitedNames().isEmpty() || !isCollecting()) {
             return;
         }
-        if (hasOmittedPeer() && !isProofConfirmed()) {
+        if (peers.hasOmittedPeer() && !proof.isConfirmed(peers)) {
             recoverFromBothPeers();
             return;
         }
@@ -455,18 +331,18 @@ public final class Recovery {
         if (blocked) {
             return;
         }
-        List<RecoveryPage> answers = listAnswers();
+        List<RecoveryPage> answers = peers.listAnswers();
         lastPairId = answers.stream().mapToInt(RecoveryPage::lastPairId).min().orElseThrow();
         boolean archivesIntact = answers.stream().allMatch(RecoveryPage::archiveIntact);
-        if (phase == Phase.REGISTERING && skipPrevented && archivesIntact && !copyingPairIds.isEmpty()) {
-            cancelCopies();
+        if (phase == Phase.REGISTERING && skipPrevented && archivesIntact && adoption.getCopyCount() > 0) {
+            adoption.cancelCopies();
             skipPrevented = false;
             phase = Phase.QUERYING;
             requestPage(Integer.MIN_VALUE);
             return;
         }
         if (phase == Phase.REGISTERING) {
-            adoptAnswers(answers);
+            adoption.adoptAnswers(answers, lastPairId, this::finishIfCopied);
             return;
         }
         skipPrevented |= !archivesIntact;
@@ -479,8 +355,7 @@ public final class Recovery {
     }
 
     private void requestPage(int pairId) {
-        firstPairId = pairId;
-        peers.forEach(peer -> peer.answer = null);
+        peers.startPage(pairId);
         sendRequests();
     }
 
@@ -504,53 +379,28 @@ public final class Recovery {
     private void registerIncarnation() {
         if (lossAccepted || storage.isRestored()) {
             history.raiseGenerations(
-                    lossAccepted ? history.createGeneration() : history.selectRestoreGeneration(), listLostPeers());
+                    lossAccepted ? history.createGeneration() : history.selectRestoreGeneration(),
+                    peers.listLostPeers());
             lossAccepted = false;
         }
         long vector = IncarnationVectors.incrementIncarnation(storage.getState().getIncarnationVector(), replicaIndex);
-        if (storage.getState().getIncarnationVector() == provenVector) {
-            provenVector = vector;
-        }
+        proof.recordOwnIncarnation(vector);
         storage.mergeVector(vector);
         incarnation = IncarnationVectors.getIncarnation(vector, replicaIndex);
         phase = Phase.REGISTERING;
         requestPage(Integer.MIN_VALUE);
     }
 
-    private void adoptAnswers(List<RecoveryPage> answers) {
-        Map<Integer, LogPosition> bestEnds = new LinkedHashMap<>();
-        for (RecoveryPage answer : answers) {
-            answer.logs().headMap(lastPairId, true).forEach((pairId, summary) -> {
-                PairLog log = storage.getState().getLog(pairId);
-                Promise merged = log.getPromise().mergePromise(summary.promise());
-                if (!merged.equals(log.getPromise())) {
-                    storage.storePromise(log, merged);
-                }
-                if (summary.end().isAfter(bestEnds.getOrDefault(pairId, log.getEnd()))) {
-                    bestEnds.put(pairId, summary.end());
-                }
-            });
-        }
-        copyingPairIds.removeAll(bestEnds.keySet());
-        cancelCopies();
-        copyingPairIds.addAll(bestEnds.keySet());
-        bestEnds.forEach((pairId, end) -> catchUp.copyLog(storage.getState().getLog(pairId), end, () -> {
-            copyingPairIds.remove(pairId);
-            finishIfCopied();
-        }));
-        finishIfCopied();
-    }
-
     private void finishIfCopied() {
-        if (!copyingPairIds.isEmpty() || blocked) {
+        if (adoption.getCopyCount() > 0 || blocked) {
             return;
         }
         if (lastPairId < Integer.MAX_VALUE) {
             requestPage(lastPairId + 1);
-        } else if (hasOmittedPeer() && commits.findMissingEntry(storage.getState()) != null) {
+        } else if (peers.hasOmittedPeer() && commits.findMissingEntry(storage.getState()) != null) {
             recoverFromBothPeers();
-        } else if (!declarationCheck.finishCheck(listLostPeers())) {
-            peers.forEach(peer -> peer.lost = false);
+        } else if (!declarationCheck.finishCheck(peers.listLostPeers())) {
+            peers.clearLosses();
             requestPage(Integer.MIN_VALUE);
         } else {
             commits.onLogsAdopted(storage.getState());
@@ -561,7 +411,7 @@ public final class Recovery {
                     return;
                 }
                 phase = Phase.RECOVERED;
-                mark.onVotingStarted(incarnation, hasOmittedPeer());
+                mark.onVotingStarted(incarnation, peers.hasOmittedPeer());
                 routes.clearRecoveryRelays();
                 LOG.info("{} votes from now on: incarnation={}", self.getName(), incarnation);
             }));
