@@ -46,6 +46,9 @@ public interface Connection extends FrameOutput {
      */
     default void limitSocketQueue() {}
 
+    /** Makes the environment deliver this connection's frames also while it {@linkplain Environment#deferRound defers a round}. */
+    default void prioritizeInput() {}
+
     boolean isOpen();
 
     /**

@@ -60,6 +60,16 @@ public interface Environment extends LatencyRecorder {
     /** Flushes the links to other nodes as the end of a round does, so that what has been sent does not wait for the rest of it. */
     default void flushConnections() {}
 
+    /**
+     * Lets the next round wait until {@link #resumeRounds}, a worker's completion or the timeout. Meanwhile only {@linkplain
+     * Connection#prioritizeInput priority connections} are read, and timers and other input cause no wake-up. It is a hint for
+     * pollers, and has no effect while work is left over. See journal/commit-clock.md.
+     */
+    default void deferRound(long timeoutNanos) {}
+
+    /** Ends the wait of {@link #deferRound}. */
+    default void resumeRounds() {}
+
     /** Makes one attempt. The handler receives either onOpen and later onClose, or onConnectFailed. */
     void connect(Address address, ConnectionKind kind, ConnectionHandler handler);
 

@@ -212,6 +212,16 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public void deferRound(long timeoutNanos) {
+        loop.deferRound(timeoutNanos);
+    }
+
+    @Override
+    public void resumeRounds() {
+        loop.resumeRounds();
+    }
+
+    @Override
     public void connect(Address address, ConnectionKind kind, ConnectionHandler handler) {
         network.connect(address, kind, handler);
     }

@@ -1,5 +1,6 @@
 package io.beacon.runtime.loop;
 
+import io.beacon.runtime.network.PrioritySelector;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Stage;
 import io.beacon.runtime.Worker;
@@ -53,6 +54,11 @@ public final class EventLoop {
     private volatile boolean taskSubmitted;
 
     private volatile @Nullable Thread sleepingThread;
+    /** Null until the first priority connection. */
+    private volatile @Nullable PrioritySelector prioritySelector;
+
+    private boolean deferring;
+    private long deferralEndNanos;
     private @Nullable Throwable failure;
     private @Nullable InlineWorker inlineWorker;
     private long idleStartNanos = System.nanoTime();
@@ -114,6 +120,24 @@ public final class EventLoop {
         return pacer.getIntervalNanos();
     }
 
+    public PrioritySelector getPrioritySelector() {
+        PrioritySelector current = prioritySelector;
+        if (current == null) {
+            current = new PrioritySelector(netty, () -> !taskSubmitted, this::resumeRounds);
+            prioritySelector = current;
+        }
+        return current;
+    }
+
+    public void deferRound(long timeoutNanos) {
+        deferring = true;
+        deferralEndNanos = System.nanoTime() + timeoutNanos;
+    }
+
+    public void resumeRounds() {
+        deferring = false;
+    }
+
     void addRunningStageCount(int difference) {
         runningStageCount += difference;
     }
@@ -157,6 +181,10 @@ public final class EventLoop {
         executeInNextRound(task);
         taskSubmitted = true;
         LockSupport.unpark(sleepingThread);
+        PrioritySelector current = prioritySelector;
+        if (current != null) {
+            current.wakeUp();
+        }
     }
 
     /** Callable from any thread. Like input on a socket, the task does not end the sleep between two rounds. */
@@ -226,6 +254,9 @@ public final class EventLoop {
             }
             runQueue.close();
             closeChannels();
+            if (prioritySelector != null) {
+                prioritySelector.close();
+            }
             onStop.run();
         } finally {
             if (failure == null) {
@@ -254,16 +285,45 @@ public final class EventLoop {
 
     private void runIteration(BooleanSupplier round) {
         boolean spinning = spinNanos > 0 && System.nanoTime() - idleStartNanos < spinNanos;
+        if (deferring) {
+            readPriorityInput();
+        }
         taskSubmitted = false;
         long timeoutNanos = runningStageCount > 0 ? Stage.POLL_INTERVAL_NANOS : BLOCK_UNTIL_EVENT;
         int eventCount =
                 netty.run(busy || spinning || hasInlineTask() ? DO_NOT_BLOCK : timeoutNanos, MAX_TASK_BATCH_NANOS);
         if (failure == null && (busy || eventCount > 0 || runningStageCount > 0)) {
             runRound(round);
-            if (!busy && !hasInlineTask()) {
+            if (!busy && !hasInlineTask() && !(deferring && io.beacon.runtime.Tune.get(7) == 0)) {
                 sleepUntilNextBatch(idleStartNanos);
             }
         }
+    }
+
+    /** Returns when the deferral ends. The thread counts as busy only while it handles input. */
+    private void readPriorityInput() {
+        PrioritySelector current = prioritySelector;
+        if (current != null && !busy && spinNanos == 0 && runningStageCount == 0 && !hasInlineTask()) {
+            boolean hasInput = false;
+            for (long nowNanos = System.nanoTime(); deferring && running && !taskSubmitted && nowNanos - deferralEndNanos < 0; ) {
+                current.readInput(deferralEndNanos);
+                nowNanos = System.nanoTime();
+                if (busy) {
+                    hasInput = true;
+                    markIdle(nowNanos);
+                }
+            }
+            if (hasInput) {
+                markBusy();
+            }
+        }
+        deferring = false;
+    }
+
+    private void markIdle(long nowNanos) {
+        busy = false;
+        idleStartNanos = nowNanos;
+        busyNanos += nowNanos - busyStartNanos;
     }
 
     private void runRound(BooleanSupplier round) {
@@ -273,9 +333,7 @@ public final class EventLoop {
         latencies.recordLatency(LatencyStage.EVENT_LOOP, nowNanos - iterationStartNanos, 1);
         iterationStartNanos = nowNanos;
         if (!hasMoreWork) {
-            busy = false;
-            idleStartNanos = nowNanos;
-            busyNanos += idleStartNanos - busyStartNanos;
+            markIdle(nowNanos);
         }
     }
 
@@ -288,7 +346,7 @@ public final class EventLoop {
      * ends the sleep.
      */
     private void sleepUntilNextBatch(long nowNanos) {
-        long sleepNanos = busyStartNanos + pacer.getIntervalNanos() - nowNanos - TIMER_SLACK_NANOS;
+        long sleepNanos = busyStartNanos + Math.max(pacer.getIntervalNanos(), 1000L * (threadName.equals("partition") ? io.beacon.runtime.Tune.get(0) : threadName.equals("feed") ? io.beacon.runtime.Tune.get(4) : threadName.startsWith("gateway-shard") ? io.beacon.runtime.Tune.get(5) : 0)) - nowNanos - TIMER_SLACK_NANOS;
         if (sleepNanos > 0) {
             sleepingThread = Thread.currentThread();
             if (!taskSubmitted) {

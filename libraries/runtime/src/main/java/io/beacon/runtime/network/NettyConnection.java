@@ -1,5 +1,6 @@
 package io.beacon.runtime.network;
 
+import io.netty.channel.IoRegistration;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
@@ -37,6 +38,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private final @Nullable DirectSocket directSocket;
     private @Nullable ConnectionHandler handler;
     private @Nullable DirectTlsHandler tls;
+    private @Nullable IoRegistration priorityRegistration;
     /** Null for a client, and until a link between nodes is authenticated. */
     private @Nullable LinkFraming link;
 
@@ -139,6 +141,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         if (open) {
             channel.config().setAutoRead(!paused);
             updateDirectAccess();
+        }
+    }
+
+    @Override
+    public void prioritizeInput() {
+        if (open && channel.isOpen() && directSocket != null && priorityRegistration == null) {
+            priorityRegistration = network.loop.getPrioritySelector().registerSocket(directSocket);
         }
     }
 
@@ -278,6 +287,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         writer.discardBuffer();
         closeAccount();
         network.internalConnections.remove(this);
+        if (priorityRegistration != null) {
+            priorityRegistration.cancel();
+        }
         if (setup != null) {
             setup.onClosed();
         } else if (reader.endsWithPartial(TlsProtocol.createPlaintextAlert())) {

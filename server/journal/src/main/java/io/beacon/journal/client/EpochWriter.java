@@ -1,5 +1,6 @@
 package io.beacon.journal.client;
 
+import io.beacon.runtime.Tune;
 import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
@@ -157,6 +158,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
                 streamEntries(index);
             }
         }
+        setUncommitted(true);
     }
 
     @Override
@@ -199,6 +201,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         if (!closed) {
             sendCommitNotices();
             closed = true;
+            setUncommitted(false);
             reportStall(false);
             channel.removeEndpoint(promise.ownerId());
             entries.reset(entries.getNextSequence());
@@ -337,6 +340,23 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         return true;
     }
 
+    private boolean hasUncommitted;
+    private boolean lazy;
+
+    void flushLazy() {
+        lazy = false;
+        if (!closed) {
+            streamEntries(2);
+        }
+    }
+
+    private void setUncommitted(boolean value) {
+        if (value != hasUncommitted) {
+            hasUncommitted = value;
+            channel.uncommittedWriterCount += value ? 1 : -1;
+        }
+    }
+
     private void reportStall(boolean stalled) {
         if (stalled != stallReported) {
             stallReported = stalled;
@@ -373,6 +393,8 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         reportStall(false);
         boolean first = committedSequence < epochStartSequence;
         committedSequence = sequence;
+        setUncommitted(sequence < getLastSequence());
+        channel.getEnvironment().resumeRounds();
         if (first) {
             sendCommitNotices(); // A new owner waits to read the adopted entries.
         } else if (followedClosely && !notifying) {
@@ -427,6 +449,13 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     private boolean streamEntries(int replicaIndex) {
         Follower follower = followers[replicaIndex];
         while (follower.streaming && follower.sentSequence < getLastSequence()) {
+            if (replicaIndex == 2 && !followedClosely && !channel.flushingLazy && Tune.get(3) > 0) {
+                if (!lazy) {
+                    lazy = true;
+                    channel.addLazy(this);
+                }
+                return true;
+            }
             if (!canSend(replicaIndex)) {
                 if (!blocked) {
                     blocked = true;

@@ -58,6 +58,10 @@ public final class JournalClient implements EntrySource {
         readers = new ReaderChannel(environment, replicas, settings.readEntryCount());
     }
 
+    public void enableCommitClock() {
+        writers.clocked = true;
+    }
+
     /** Tests the writers' links with a round trip, because an idle link may be half-open. */
     public void probeWriterLinks() {
         writers.probeLinks();

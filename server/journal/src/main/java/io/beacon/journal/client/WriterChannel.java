@@ -1,5 +1,6 @@
 package io.beacon.journal.client;
 
+import io.beacon.runtime.Tune;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.journal.LogPosition;
@@ -109,6 +110,23 @@ public final class WriterChannel implements ReplicaLinks.Listener {
 
     private final JournalWriterHelloEncoder helloEncoder = new JournalWriterHelloEncoder();
     private boolean preVotePending;
+    boolean clocked;
+    int uncommittedWriterCount;
+    final List<EpochWriter> lazyWriters = new ArrayList<>();
+    boolean flushingLazy;
+
+    void addLazy(EpochWriter writer) {
+        if (lazyWriters.isEmpty()) {
+            long interval = Math.max(1, Tune.get(3)) * 1000L;
+            environment.schedule(interval - environment.getEpochNanos() % interval, () -> {
+                flushingLazy = true;
+                lazyWriters.forEach(EpochWriter::flushLazy);
+                lazyWriters.clear();
+                flushingLazy = false;
+            });
+        }
+        lazyWriters.add(writer);
+    }
 
     // The entries whose payload the codec holds.
     private @Nullable RecordQueue encodedQueue;
@@ -140,6 +158,9 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         environment.addPoller(() -> {
             if (!blockedWriters.isEmpty()) {
                 blockedWriters.removeIf(EpochWriter::resumeSending);
+            }
+            if (clocked && uncommittedWriterCount > 0 && Tune.get(1) > 0) {
+                environment.deferRound(Tune.get(1) * 1000L);
             }
             return false;
         });
@@ -349,6 +370,10 @@ public final class WriterChannel implements ReplicaLinks.Listener {
 
         acceptedPairIds.get(replicaIndex).clear();
         voting[replicaIndex] = false;
+        Connection connection = links.getConnection(replicaIndex);
+        if (clocked && connection != null) {
+            connection.prioritizeInput();
+        }
         broadcastHello();
         probeTimers[replicaIndex] = new ProbeTimer();
         unverified[replicaIndex] = requiredEntry.sequence() > 0;
@@ -363,6 +388,9 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     public void onFrame(int replicaIndex, DirectBuffer buffer, int offset, int length) {
         int templateId = Messages.getTemplateId(buffer, offset);
         awaitingResponse[replicaIndex] = false;
+        if (templateId != JournalAcksDecoder.TEMPLATE_ID) {
+            environment.resumeRounds();
+        }
         if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
             var result = Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset);
             if (!voting[replicaIndex] && result.lastSequence() >= 0) {

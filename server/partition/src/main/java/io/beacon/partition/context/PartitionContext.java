@@ -87,6 +87,7 @@ public final class PartitionContext {
         accessRules = AccessRules.createFromLists(AccessLists.copyFromCatalog(catalog));
         for (int group = journals.size(); group < catalog.getJournalGroupCount(); group++) {
             journals.add(new JournalClient(environment, coordinators::getCatalog, group, journalSettings));
+            journals.get(group).enableCommitClock();
             peers.addJournalGroup(journals.get(group));
         }
     }
