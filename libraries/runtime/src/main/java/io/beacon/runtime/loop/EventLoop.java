@@ -1,6 +1,5 @@
 package io.beacon.runtime.loop;
 
-import io.beacon.runtime.network.PrioritySelector;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Stage;
 import io.beacon.runtime.Worker;
@@ -8,6 +7,7 @@ import io.beacon.runtime.metrics.LatencyStage;
 import io.beacon.runtime.metrics.StageLatencies;
 import io.beacon.runtime.network.DirectSocket;
 import io.beacon.runtime.network.DirectSocketSelector;
+import io.beacon.runtime.network.PrioritySelector;
 import io.beacon.runtime.network.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -294,7 +294,7 @@ public final class EventLoop {
                 netty.run(busy || spinning || hasInlineTask() ? DO_NOT_BLOCK : timeoutNanos, MAX_TASK_BATCH_NANOS);
         if (failure == null && (busy || eventCount > 0 || runningStageCount > 0)) {
             runRound(round);
-            if (!busy && !hasInlineTask() && !(deferring && io.beacon.runtime.Tune.get(7) == 0)) {
+            if (!busy && !hasInlineTask()) {
                 sleepUntilNextBatch(idleStartNanos);
             }
         }
@@ -305,7 +305,8 @@ public final class EventLoop {
         PrioritySelector current = prioritySelector;
         if (current != null && !busy && spinNanos == 0 && runningStageCount == 0 && !hasInlineTask()) {
             boolean hasInput = false;
-            for (long nowNanos = System.nanoTime(); deferring && running && !taskSubmitted && nowNanos - deferralEndNanos < 0; ) {
+            for (long nowNanos = System.nanoTime();
+                    deferring && running && !taskSubmitted && nowNanos - deferralEndNanos < 0; ) {
                 current.readInput(deferralEndNanos);
                 nowNanos = System.nanoTime();
                 if (busy) {
@@ -346,7 +347,7 @@ public final class EventLoop {
      * ends the sleep.
      */
     private void sleepUntilNextBatch(long nowNanos) {
-        long sleepNanos = busyStartNanos + Math.max(pacer.getIntervalNanos(), 1000L * (threadName.equals("partition") ? io.beacon.runtime.Tune.get(0) : threadName.equals("feed") ? io.beacon.runtime.Tune.get(4) : threadName.startsWith("gateway-shard") ? io.beacon.runtime.Tune.get(5) : 0)) - nowNanos - TIMER_SLACK_NANOS;
+        long sleepNanos = busyStartNanos + pacer.getIntervalNanos() - nowNanos - TIMER_SLACK_NANOS;
         if (sleepNanos > 0) {
             sleepingThread = Thread.currentThread();
             if (!taskSubmitted) {

@@ -1,6 +1,5 @@
 package io.beacon.journal.client;
 
-import io.beacon.runtime.Tune;
 import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
@@ -76,6 +75,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     private boolean followedClosely = true;
     private boolean notifying;
     private boolean appendedSinceNoticeTimer;
+    private boolean awaitingCommit;
     private boolean closed;
 
     /** The writer continues the log that ends at base, which is known to be committed up to committedSequence. */
@@ -158,7 +158,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
                 streamEntries(index);
             }
         }
-        setUncommitted(true);
+        updateCommitClock();
     }
 
     @Override
@@ -201,7 +201,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         if (!closed) {
             sendCommitNotices();
             closed = true;
-            setUncommitted(false);
+            updateCommitClock();
             reportStall(false);
             channel.removeEndpoint(promise.ownerId());
             entries.reset(entries.getNextSequence());
@@ -340,20 +340,11 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         return true;
     }
 
-    private boolean hasUncommitted;
-    private boolean lazy;
-
-    void flushLazy() {
-        lazy = false;
-        if (!closed) {
-            streamEntries(2);
-        }
-    }
-
-    private void setUncommitted(boolean value) {
-        if (value != hasUncommitted) {
-            hasUncommitted = value;
-            channel.uncommittedWriterCount += value ? 1 : -1;
+    private void updateCommitClock() {
+        boolean awaiting = !closed && committedSequence < getLastSequence();
+        if (awaiting != awaitingCommit) {
+            awaitingCommit = awaiting;
+            channel.getCommitClock().addUncommittedWriterCount(awaiting ? 1 : -1);
         }
     }
 
@@ -393,8 +384,8 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         reportStall(false);
         boolean first = committedSequence < epochStartSequence;
         committedSequence = sequence;
-        setUncommitted(sequence < getLastSequence());
-        channel.getEnvironment().resumeRounds();
+        updateCommitClock();
+        channel.getCommitClock().resumeRounds();
         if (first) {
             sendCommitNotices(); // A new owner waits to read the adopted entries.
         } else if (followedClosely && !notifying) {
@@ -449,13 +440,6 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     private boolean streamEntries(int replicaIndex) {
         Follower follower = followers[replicaIndex];
         while (follower.streaming && follower.sentSequence < getLastSequence()) {
-            if (replicaIndex == 2 && !followedClosely && !channel.flushingLazy && Tune.get(3) > 0) {
-                if (!lazy) {
-                    lazy = true;
-                    channel.addLazy(this);
-                }
-                return true;
-            }
             if (!canSend(replicaIndex)) {
                 if (!blocked) {
                     blocked = true;

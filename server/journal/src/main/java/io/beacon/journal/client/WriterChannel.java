@@ -1,6 +1,5 @@
 package io.beacon.journal.client;
 
-import io.beacon.runtime.Tune;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.journal.LogPosition;
@@ -80,6 +79,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     private final ReplicaLinks links;
     private final PeerRelay relay;
     private final CommitMonitor commitMonitor;
+    private final CommitClock commitClock;
     private final RecordQueue.ChunkPool pool;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalAcksDecoder acksDecoder = new JournalAcksDecoder();
@@ -110,23 +110,6 @@ public final class WriterChannel implements ReplicaLinks.Listener {
 
     private final JournalWriterHelloEncoder helloEncoder = new JournalWriterHelloEncoder();
     private boolean preVotePending;
-    boolean clocked;
-    int uncommittedWriterCount;
-    final List<EpochWriter> lazyWriters = new ArrayList<>();
-    boolean flushingLazy;
-
-    void addLazy(EpochWriter writer) {
-        if (lazyWriters.isEmpty()) {
-            long interval = Math.max(1, Tune.get(3)) * 1000L;
-            environment.schedule(interval - environment.getEpochNanos() % interval, () -> {
-                flushingLazy = true;
-                lazyWriters.forEach(EpochWriter::flushLazy);
-                lazyWriters.clear();
-                flushingLazy = false;
-            });
-        }
-        lazyWriters.add(writer);
-    }
 
     // The entries whose payload the codec holds.
     private @Nullable RecordQueue encodedQueue;
@@ -147,6 +130,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     public WriterChannel(Environment environment, Supplier<List<Member>> replicas, JournalClientSettings settings) {
         this.environment = environment;
         this.settings = settings;
+        commitClock = new CommitClock(environment);
         pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.memoryChunkShift());
         replicas.get().forEach(replica -> acceptedPairIds.add(new IntHashSet()));
         replicas.get().forEach(replica -> probeQueues.add(new LinkedHashSet<>()));
@@ -158,9 +142,6 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         environment.addPoller(() -> {
             if (!blockedWriters.isEmpty()) {
                 blockedWriters.removeIf(EpochWriter::resumeSending);
-            }
-            if (clocked && uncommittedWriterCount > 0 && Tune.get(1) > 0) {
-                environment.deferRound(Tune.get(1) * 1000L);
             }
             return false;
         });
@@ -176,6 +157,10 @@ public final class WriterChannel implements ReplicaLinks.Listener {
 
     ReplicaLinks getLinks() {
         return links;
+    }
+
+    CommitClock getCommitClock() {
+        return commitClock;
     }
 
     CommitMonitor getCommitMonitor() {
@@ -371,8 +356,8 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         acceptedPairIds.get(replicaIndex).clear();
         voting[replicaIndex] = false;
         Connection connection = links.getConnection(replicaIndex);
-        if (clocked && connection != null) {
-            connection.prioritizeInput();
+        if (connection != null) {
+            commitClock.onLinkOpened(connection);
         }
         broadcastHello();
         probeTimers[replicaIndex] = new ProbeTimer();
@@ -389,7 +374,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         int templateId = Messages.getTemplateId(buffer, offset);
         awaitingResponse[replicaIndex] = false;
         if (templateId != JournalAcksDecoder.TEMPLATE_ID) {
-            environment.resumeRounds();
+            commitClock.resumeRounds();
         }
         if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
             var result = Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset);

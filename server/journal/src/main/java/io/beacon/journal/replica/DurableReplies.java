@@ -1,6 +1,5 @@
 package io.beacon.journal.replica;
 
-import io.beacon.runtime.Tune;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.JournalAckEncoder;
 import io.beacon.protocol.codec.JournalAcksEncoder;
@@ -23,7 +22,6 @@ public final class DurableReplies {
         private ExpandableArrayBuffer sealedAcks = new ExpandableArrayBuffer();
         private int openLength;
         private int sealedLength;
-        private long releaseNumber = -9;
 
         Outbox(Connection connection) {
             this.connection = connection;
@@ -46,8 +44,6 @@ public final class DurableReplies {
     private List<Runnable> sealedActions = new ArrayList<>();
     private int openReplyCount;
     private long sealedVector;
-    private long releaseNumber;
-    int expectedCount;
     private long sealedDiskGeneration;
 
     DurableReplies(LongUnaryOperator vectorRestriction) {
@@ -70,9 +66,6 @@ public final class DurableReplies {
     void queueAck(Outbox outbox, long ownerId, int streamId, long matchSequence) {
         if (outbox.openLength == 0) {
             openOutboxes.add(outbox);
-            if (outbox.releaseNumber == releaseNumber) {
-                expectedCount--;
-            }
         }
         ackEncoder
                 .wrap(outbox.openAcks, outbox.openLength)
@@ -123,9 +116,6 @@ public final class DurableReplies {
             Outbox outbox = sealedOutboxes.get(index);
             outbox.connection.send(message.getBuffer(), message.getLength(), outbox.sealedAcks, 0, outbox.sealedLength);
         }
-        releaseNumber++;
-        sealedOutboxes.forEach(outbox -> outbox.releaseNumber = releaseNumber);
-        expectedCount = sealedOutboxes.size();
         sealedOutboxes.clear();
         sealedActions.forEach(Runnable::run);
         sealedActions.clear();

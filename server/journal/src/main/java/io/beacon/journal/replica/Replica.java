@@ -1,6 +1,5 @@
 package io.beacon.journal.replica;
 
-import io.beacon.runtime.Tune;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.journal.JournalSettings;
@@ -68,7 +67,6 @@ public final class Replica {
 
     private final DurableReplies replies = new DurableReplies(this::restrictVector);
     private final GroupMembers group;
-    private final Environment environment;
     private final JournalStorage storage;
     private final ReplicaLinks peers;
     private final PeerRoutes routes;
@@ -98,7 +96,6 @@ public final class Replica {
             KnownCommits commits,
             BootRecord bootRecord) {
         this.group = group;
-        this.environment = environment;
         Member self = group.self();
         List<Member> peerMembers = group.listPeers();
         storage = new JournalStorage(environment, files, settings, loaded, this::onBatchDurable);
@@ -199,9 +196,6 @@ public final class Replica {
     private void onBatchDurable() {
         mark.onBatchDurable();
         replies.releaseSealedReplies();
-        if (replies.expectedCount > 0 && Tune.get(2) > 0) {
-            environment.deferRound(Tune.get(2) * 1000L);
-        }
     }
 
     private void onTimer() {
@@ -331,9 +325,6 @@ public final class Replica {
                 outbox = new DurableReplies.Outbox(connection);
             }
             int templateId = Messages.getTemplateId(buffer, offset);
-            if (templateId == JournalWriterHelloDecoder.TEMPLATE_ID) {
-                connection.prioritizeInput();
-            }
             switch (templateId) {
                 case JournalAppendDecoder.TEMPLATE_ID ->
                     acceptor.onAppend(
@@ -379,9 +370,6 @@ public final class Replica {
                     LOG.warn("closing a connection after an unknown message: templateId={}", templateId);
                     connection.close();
                 }
-            }
-            if (replies.expectedCount == 0) {
-                environment.resumeRounds();
             }
         }
     }
