@@ -437,6 +437,13 @@
     <field name="side" id="3" type="Side"/>
   </sbe:message>
 
+  <!-- Cancels the account's orders on the pair unless it is repeated within timeoutMillis. 0 stops the timeout. -->
+  <sbe:message name="CancelAllAfter" id="17">
+    <field name="requestSequence" id="1" type="int64"/>
+    <field name="pairId" id="2" type="int32"/>
+    <field name="timeoutMillis" id="3" type="int32"/>
+  </sbe:message>
+
   <!-- clientOrderId 0 lists all open orders of the account on the pair. -->
   <sbe:message name="ListOrders" id="14">
     <field name="requestSequence" id="1" type="int64"/>

@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.TradingStatus;
 
 /** A trading pair with the units that convert its ticks and lots to and from decimal text. */
@@ -23,5 +24,10 @@ public record DecimalPair(PairDefinition definition, DecimalUnit tick, DecimalUn
 
     public String getSymbol() {
         return definition.symbol();
+    }
+
+    /** Returns the unit of the asset that side receives, and pays its fee in. */
+    public DecimalUnit getFeeUnit(Side side) {
+        return side == Side.BUY ? lot : createQuoteUnit();
     }
 }

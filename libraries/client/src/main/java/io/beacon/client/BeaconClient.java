@@ -194,6 +194,16 @@ public final class BeaconClient implements AutoCloseable {
         return submitForEveryPair((session, pairId) -> session.sendListOrders(pairId, 0, 0));
     }
 
+    /** Cancels the account's orders on pair unless a session of the account repeats this within timeoutMillis. 0 stops the timeout. */
+    public CompletableFuture<Report> cancelAllAfter(Pair pair, int timeoutMillis) {
+        return submitCommand(pair, session -> session.sendCancelAllAfter(pair.pairId(), timeoutMillis, 0));
+    }
+
+    /** As {@link #cancelAllAfter(Pair, int)} for every pair, with one ack per pair. */
+    public CompletableFuture<List<Report>> cancelAllAfter(int timeoutMillis) {
+        return submitForEveryPair((session, pairId) -> session.sendCancelAllAfter(pairId, timeoutMillis, 0));
+    }
+
     /** Places marketBuy so that it spends at most quoteAmount, in quote units. */
     public CompletableFuture<Report> placeMarketBuy(Pair pair, Order marketBuy, long quoteAmount) {
         if (marketBuy.side() != Side.BUY || marketBuy.orderType() != OrderType.MARKET) {

@@ -1,6 +1,7 @@
 package io.beacon.client;
 
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.CancelAllAfterEncoder;
 import io.beacon.protocol.codec.CancelOrderEncoder;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.FundsCommandEncoder;
@@ -57,6 +58,7 @@ public final class ClientContext {
     final CancelOrderEncoder cancelOrder = new CancelOrderEncoder();
     final ReplaceOrderEncoder replaceOrder = new ReplaceOrderEncoder();
     final MassCancelEncoder massCancel = new MassCancelEncoder();
+    final CancelAllAfterEncoder cancelAllAfter = new CancelAllAfterEncoder();
     final ListOrdersEncoder listOrders = new ListOrdersEncoder();
     final QuoteMarketOrderEncoder quoteMarketOrder = new QuoteMarketOrderEncoder();
     final FundsCommandEncoder fundsCommand = new FundsCommandEncoder();

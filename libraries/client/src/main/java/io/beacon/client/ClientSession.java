@@ -197,6 +197,17 @@ public final class ClientSession {
         return requestSequence;
     }
 
+    public long sendCancelAllAfter(int pairId, int timeoutMillis, long tag) {
+        long requestSequence = addCommand(pairId, tag);
+        context.message
+                .beginMessage(context.cancelAllAfter)
+                .requestSequence(requestSequence)
+                .pairId(pairId)
+                .timeoutMillis(timeoutMillis);
+        link.sendMessage();
+        return requestSequence;
+    }
+
     /** clientOrderId 0 lists all open orders of the account on the pair. */
     public long sendListOrders(int pairId, long clientOrderId, long tag) {
         long requestSequence = addCommand(pairId, tag);

@@ -118,4 +118,9 @@ public record Report(
     public boolean isAccepted() {
         return outcomeType == OutcomeType.ACCEPTED;
     }
+
+    /** Returns the fee of a FILL, in lots for a buy and in quote units for a sell. It is 0 for any other outcome. */
+    public long getFee() {
+        return outcomeType == OutcomeType.FILL ? requestSequence : 0;
+    }
 }

@@ -4,6 +4,7 @@ import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
 import java.lang.ref.Reference;
+import java.util.function.LongConsumer;
 
 /** Reads the resting orders of a state without changing it. Used between entries, on the state's thread. */
 public final class BookReader {
@@ -33,6 +34,11 @@ public final class BookReader {
     /** Replaces the state's listener. */
     public void setCancellationListener(CancellationListener listener) {
         state.getScans().setCancellationListener(listener);
+    }
+
+    /** listener receives the order's price for each FILL of an uncross, in their order, while the entry is applied. */
+    public void setAuctionFillListener(LongConsumer listener) {
+        state.getUncross().setLimitPriceListener(listener);
     }
 
     /**

@@ -29,9 +29,10 @@ final class EntryProcessor {
     private final NewOrderHandler newOrderHandler;
     private final CancelHandler cancelHandler;
     private final FundsLedger funds;
+    private final Uncross uncross;
     private final FundsHandler fundsHandler;
     /** By entry type, and null for an entry that is not a command. */
-    private final CommandHandler[] handlers = new CommandHandler[EntryType.RECONCILE_FUNDS.value() + 1];
+    private final CommandHandler[] handlers = new CommandHandler[EntryType.CANCEL_ALL_AFTER.value() + 1];
 
     private @Nullable EntryPrefetcher prefetcher;
 
@@ -45,6 +46,7 @@ final class EntryProcessor {
             OrderBook book,
             AccountScans scans,
             FundsLedger funds,
+            Uncross uncross,
             OutcomeWriter outcomes) {
         this.pairId = pairId;
         this.controls = controls;
@@ -54,6 +56,7 @@ final class EntryProcessor {
         this.store = store;
         this.scans = scans;
         this.funds = funds;
+        this.uncross = uncross;
         fundsHandler = new FundsHandler(controls, sessions, book, outcomes, funds);
         precedingReports = new PrecedingReports(controls, sessions, book, scans, fundsHandler);
         quotes = new ReferenceQuotes(controls, book, scans);
@@ -64,7 +67,9 @@ final class EntryProcessor {
         cancelHandler = new CancelHandler(controls, sessions, book, outcomes);
         handlers[NEW_ORDER] = newOrderHandler;
         handlers[CANCEL] = cancelHandler;
-        Arrays.fill(handlers, EntryType.GRANT_FUNDS.value(), handlers.length, fundsHandler);
+        Arrays.fill(handlers, EntryType.GRANT_FUNDS.value(), EntryType.RECONCILE_FUNDS.value() + 1, fundsHandler);
+        handlers[EntryType.CANCEL_ALL_AFTER.value()] =
+                new CancelAllAfterHandler(controls, sessions, book, outcomes, deadlines);
         handlers[EntryType.REPLACE.value()] = new ReplaceHandler(controls, sessions, book, outcomes, incomingOrder);
         handlers[EntryType.MASS_CANCEL.value()] = new MassCancelHandler(controls, sessions, book, outcomes, scans);
         handlers[EntryType.LIST_ORDERS.value()] = new ListOrdersHandler(controls, sessions, book, outcomes, scans);
@@ -83,7 +88,8 @@ final class EntryProcessor {
                 || incomingOrder.isActive()
                 || scans.isActive()
                 || sessionProcessor.isActive()
-                || registry.isActive();
+                || registry.isActive()
+                || uncross.isActive();
     }
 
     /** Applies up to entryCount entries from the address firstEntry, until a short page must grow. Returns the unused budget. */
@@ -115,7 +121,7 @@ final class EntryProcessor {
         int remainingBudget =
                 incomingOrder.resume(precedingReports.isActive() ? resumeHeldCommand(workBudget) : workBudget);
         while (remainingBudget > 0 && isActive()) {
-            remainingBudget = sessionProcessor.resume(scans.resume(registry.resume(remainingBudget)));
+            remainingBudget = sessionProcessor.resume(scans.resume(registry.resume(uncross.resume(remainingBudget))));
         }
         return remainingBudget;
     }
@@ -226,14 +232,18 @@ final class EntryProcessor {
                 selectPageLayout();
                 controls.historyBounds.recordTimestamp(entry, controls.getRulesVersion());
             }
-            case TRADING_STATUS -> controls.applyTradingStatus(entry);
+            case TRADING_STATUS -> {
+                if (controls.applyTradingStatus(entry)) {
+                    uncross.openPair();
+                }
+            }
+            case UNCROSS -> uncross.startSteps();
+            case HISTORY_BREAK -> applyHistoryGeneration(entry);
             case TRADING_RULES -> controls.applyTradingRules(entry);
             case FUNDS_RULES -> funds.applyRules(entry);
             case EPOCH_START -> {
                 controls.applyEpochStart(entry);
-                if (controls.historyBounds.tryRaiseGeneration(entry) && funds.isEnabled()) {
-                    controls.requireReconciliation();
-                }
+                applyHistoryGeneration(entry);
                 controls.historyBounds.applyEpochStart(
                         entry, outcomes.getOutcomeSequence() + 1, controls.getRulesVersion());
             }
@@ -258,8 +268,14 @@ final class EntryProcessor {
             case 0, 1 -> EntryType.CANCEL_ACCOUNT;
             case 2 -> EntryType.TRADING_RULES;
             case 3 -> EntryType.ACCESS_REVISION;
-            default -> EntryType.SESSION_TIMEOUT;
+            default -> EntryType.HISTORY_BREAK;
         };
+    }
+
+    private void applyHistoryGeneration(long entry) {
+        if (controls.historyBounds.tryRaiseGeneration(entry) && funds.isEnabled()) {
+            controls.requireReconciliation();
+        }
     }
 
     private void startAccountCancel(int accountId) {

@@ -47,6 +47,7 @@ final class FundsLedger {
         if (!enabled && fundsCheck == BooleanType.TRUE.value()) {
             enableCheck();
             allowances.findOrAddAccount(Records.FEE_ACCOUNT_ID);
+            controls.endUncross();
             controls.setUnfundedOrders(book.getOrderCount() > 0);
             // The log has lost the entry that first turned the check on, and all transfers with it.
             if (NativeMemory.getLong(entry + FundsRulesEntryDecoder.enabledEpochNanosEncodingOffset())
@@ -77,13 +78,12 @@ final class FundsLedger {
                 allowances.findAccount(accountId), side, computeCost(side, OrderRecord.getPrice(order), quantity));
     }
 
-    /** Follows the release of the maker's reservation. */
-    void settleTradeOutOfLine(int makerAccountId, int takerAccountId, int makerSide, long price, long quantity) {
-        int maker = allowances.findAccount(makerAccountId);
-        int taker = allowances.findAccount(takerAccountId);
-        int takerSide = OrderBook.getOppositeSide(makerSide);
-        payAmount(maker, taker, makerSide, computeCost(makerSide, price, quantity), takerFeePpm);
-        payAmount(taker, maker, takerSide, computeCost(takerSide, price, quantity), makerFeePpm);
+    /** Takes the addresses of a trade's two FILL outcomes, and sets their fees. Follows the release of the reservations. */
+    void settleTradeOutOfLine(long makerFill, long takerFill) {
+        int maker = allowances.findAccount(EntryRecord.getAccountId(makerFill));
+        int taker = allowances.findAccount(EntryRecord.getAccountId(takerFill));
+        OutcomeWriter.setFee(takerFill, payForFill(makerFill, maker, taker, takerFeePpm));
+        OutcomeWriter.setFee(makerFill, payForFill(takerFill, taker, maker, makerFeePpm));
     }
 
     /** Returns whether free funds cover an entry whose price and quantity can have any value. */
@@ -139,11 +139,15 @@ final class FundsLedger {
         book.setFunds(this);
     }
 
-    private void payAmount(int payerIndex, int payeeIndex, int asset, long amount, int payeeFeePpm) {
+    /** Returns the payee's fee. */
+    private long payForFill(long fill, int payerIndex, int payeeIndex, int payeeFeePpm) {
+        int asset = EntryRecord.getSide(fill);
+        long amount = computeCost(asset, EntryRecord.getPrice(fill), EntryRecord.getQuantity(fill));
         long fee = Fees.computeFee(amount, payeeFeePpm);
         allowances.addToTotal(payerIndex, asset, -amount);
         allowances.addToTotal(payeeIndex, asset, amount - fee);
         allowances.addToTotal(allowances.findAccount(Records.FEE_ACCOUNT_ID), asset, fee);
+        return fee;
     }
 
     private static int readFeePpm(long address) {

@@ -179,14 +179,16 @@ final class IncomingOrder {
             book.prefetchRemovalOutOfLine(NativeMemory.getInt(maker + OrderRecord.NEXT_IN_SEGMENT));
         }
         book.fillOrder(makerIndex, quantity);
-        FundsLedger funds = book.getFunds();
-        if (funds != null) {
-            funds.settleTradeOutOfLine(book.getAccountId(maker), takerAccountId, makerSide, getPrice(maker), quantity);
-        }
         priceBand.recordTrade(getPrice(maker), quantity, outcomes.getTimestampNanos());
         OrderRecord.addFilledQuantity(taker, quantity);
-        outcomes.appendFill(maker, true, getPrice(maker), quantity, getOrderId(taker));
-        outcomes.appendFill(taker, false, getPrice(maker), quantity, getOrderId(maker));
+        long makerFill =
+                outcomes.appendFill(maker, OutcomeReason.NONE, true, getPrice(maker), quantity, getOrderId(taker));
+        long takerFill =
+                outcomes.appendFill(taker, OutcomeReason.NONE, false, getPrice(maker), quantity, getOrderId(maker));
+        FundsLedger funds = book.getFunds();
+        if (funds != null) {
+            funds.settleTradeOutOfLine(makerFill, takerFill);
+        }
         if (getRemainingQuantity(maker) == 0) {
             book.removeOrder(makerIndex);
         }

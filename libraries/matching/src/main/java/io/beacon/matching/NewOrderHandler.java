@@ -49,9 +49,12 @@ final class NewOrderHandler extends CommandHandler {
             return rejectEntry(entry, session, reason);
         }
         if (book.isCrossing(EntryRecord.getSide(entry), EntryRecord.getPrice(entry))) {
-            return orderType == POST_ONLY
-                    ? rejectEntry(entry, session, OutcomeReason.POST_ONLY_WOULD_TRADE)
-                    : startTakerOutOfLine(entry, sessionIndex, session);
+            if (orderType == POST_ONLY) {
+                return rejectEntry(entry, session, OutcomeReason.POST_ONLY_WOULD_TRADE);
+            }
+            if (!controls.isInAuction()) {
+                return startTakerOutOfLine(entry, sessionIndex, session);
+            }
         }
         int index = book.allocateOrder();
         long order = book.getAddress(index);
@@ -62,6 +65,9 @@ final class NewOrderHandler extends CommandHandler {
     }
 
     private boolean startTakerOutOfLine(long entry, int sessionIndex, long session) {
+        if (controls.isInAuction()) {
+            return rejectEntry(entry, session, OutcomeReason.PAIR_AUCTION);
+        }
         if (!incomingOrder.tryFindQuotes(entry, sessionIndex, session)) {
             return true;
         }

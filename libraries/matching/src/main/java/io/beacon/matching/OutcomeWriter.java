@@ -169,11 +169,16 @@ final class OutcomeWriter {
         return outcome;
     }
 
-    void appendFill(long order, boolean resting, long price, long quantity, long otherOrderId) {
-        long outcome = appendReport(OutcomeType.FILL, OutcomeReason.NONE, order, resting);
+    long appendFill(long order, OutcomeReason reason, boolean resting, long price, long quantity, long otherOrderId) {
+        long outcome = appendReport(OutcomeType.FILL, reason, order, resting);
         putLong(outcome + OutcomeEncoder.priceEncodingOffset(), price);
         putLong(outcome + OutcomeEncoder.quantityEncodingOffset(), quantity);
         setRelatedId(outcome, otherOrderId);
+        return outcome;
+    }
+
+    static void setFee(long fill, long fee) {
+        setRequestSequence(fill, fee);
     }
 
     static void setEntryType(long outcome, int entryType) {

@@ -36,6 +36,10 @@ final class PairControls {
     private boolean unfundedOrders;
 
     private boolean unreconciled;
+    private boolean uncrossing;
+    /** 0 unless the status is AUCTION with an end time. */
+    private long auctionEndNanos;
+
     private int rulesRevision;
     private long statusRevision;
     private long accessRevision;
@@ -99,16 +103,56 @@ final class PairControls {
         updateRejections();
     }
 
-    void applyTradingStatus(long entry) {
+    /** Returns whether the entry has set the status OPEN. */
+    boolean applyTradingStatus(long entry) {
         statusRevision = getLong(entry + StatusEntryDecoder.revisionEncodingOffset());
         TradingStatus status =
                 TradingStatus.get((short) getUnsignedByte(entry + StatusEntryDecoder.tradingStatusEncodingOffset()));
-        boolean known =
-                status.value() <= (getRulesVersion() >= 2 ? TradingStatus.DELISTED : TradingStatus.HALTED).value();
-        if (known && tradingStatus != TradingStatus.DELISTED) {
-            tradingStatus = status;
-            updateRejections();
+        TradingStatus lastKnownStatus =
+                switch (getRulesVersion()) {
+                    case 0, 1 -> TradingStatus.HALTED;
+                    case 2, 3 -> TradingStatus.DELISTED;
+                    default -> TradingStatus.AUCTION;
+                };
+        if (status.value() > lastKnownStatus.value() || tradingStatus == TradingStatus.DELISTED) {
+            return false;
         }
+        tradingStatus = status;
+        auctionEndNanos =
+                isInAuction() ? Math.max(0, getLong(entry + StatusEntryDecoder.auctionEndNanosEncodingOffset())) : 0;
+        uncrossing &= status == TradingStatus.OPEN;
+        updateRejections();
+        return status == TradingStatus.OPEN;
+    }
+
+    boolean isInAuction() {
+        return tradingStatus == TradingStatus.AUCTION;
+    }
+
+    long getAuctionEndNanos() {
+        return auctionEndNanos;
+    }
+
+    long selectAuctionPrice(AuctionPrice auction) {
+        return auction.selectPrice(priceBand.getAuctionReference(), priceIncrement);
+    }
+
+    boolean isUncrossing() {
+        return uncrossing;
+    }
+
+    boolean tryStartUncross() {
+        if (uncrossing || unreconciled || unfundedOrders) {
+            return false;
+        }
+        uncrossing = true;
+        updateRejections();
+        return true;
+    }
+
+    void endUncross() {
+        uncrossing = false;
+        updateRejections();
     }
 
     void applyTradingRules(long entry) {
@@ -150,7 +194,7 @@ final class PairControls {
 
     void requireReconciliation() {
         unreconciled = true;
-        updateRejections();
+        endUncross();
     }
 
     /** Applies RECONCILE_FUNDS, and returns the reason of its ack. */
@@ -158,7 +202,7 @@ final class PairControls {
         if (historyGeneration != historyBounds.getGeneration()) {
             return OutcomeReason.HISTORY_MISMATCH;
         }
-        if (unreconciled && tradingStatus == TradingStatus.OPEN) {
+        if (unreconciled && (tradingStatus == TradingStatus.OPEN || isInAuction())) {
             return OutcomeReason.PAIR_OPEN;
         }
         unreconciled = false;
@@ -277,12 +321,27 @@ final class PairControls {
         updateRejections();
     }
 
+    /** Covers what writeAuctionFields writes, and is 0 for the initial values. */
+    long getAuctionHash() {
+        return auctionEndNanos * 0x9E3779B185EBCA87L + (uncrossing ? 4 : 0);
+    }
+
+    void writeAuctionFields(ByteBuffer fields) {
+        fields.putLong(auctionEndNanos).put((byte) (uncrossing ? 1 : 0));
+    }
+
+    void readAuctionFields(ByteBuffer fields) {
+        auctionEndNanos = fields.getLong();
+        uncrossing = fields.get() != 0;
+        updateRejections();
+    }
+
     private void updateRejections() {
         if (isConfigured()) {
             cancelRejection = switch (tradingStatus) {
                 case HALTED -> OutcomeReason.PAIR_HALTED;
                 case DELISTED -> OutcomeReason.PAIR_DELISTED;
-                default -> OutcomeReason.NONE;
+                default -> uncrossing ? OutcomeReason.PAIR_UNCROSSING : OutcomeReason.NONE;
             };
             if (cancelRejection != OutcomeReason.NONE) {
                 tradingRejection = cancelRejection;

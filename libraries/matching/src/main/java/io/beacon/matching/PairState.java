@@ -30,6 +30,7 @@ public final class PairState implements AutoCloseable {
     private final OutcomeWriter outcomeWriter;
     private final AccountScans scans;
     private final FundsLedger funds;
+    private final Uncross uncross;
     private final SessionDeadlines deadlines;
     private final EntryProcessor processor;
 
@@ -44,8 +45,9 @@ public final class PairState implements AutoCloseable {
         scans = new AccountScans(controls, book, sessions, outcomeWriter);
         funds = new FundsLedger(store, controls, book, hashSeed);
         deadlines = new SessionDeadlines(store, hashSeed);
+        uncross = new Uncross(controls, book, scans, outcomeWriter);
         processor = new EntryProcessor(
-                pairId, store, controls, sessions, pairSets, deadlines, book, scans, funds, outcomeWriter);
+                pairId, store, controls, sessions, pairSets, deadlines, book, scans, funds, uncross, outcomeWriter);
     }
 
     /**
@@ -126,12 +128,32 @@ public final class PairState implements AutoCloseable {
         hash = Hashes.appendValue(hash, controls.getStateHash());
         hash = Hashes.appendValue(hash, sessions.getStateHash() + pairSets.getStateHash() + deadlines.getStateHash());
         hash = Hashes.appendValue(hash, scans.getStateHash());
-        return Hashes.appendValue(hash, book.getStateHash() + funds.getStateHash());
+        return Hashes.appendValue(hash, book.getStateHash() + funds.getStateHash() + uncross.getStateHash());
     }
 
     /** Returns whether the owner must append CONTINUE_SCANS. */
     public boolean hasQueuedScans() {
         return scans.hasQueuedWork();
+    }
+
+    /** Returns whether the owner must append UNCROSS. */
+    public boolean isUncrossing() {
+        return controls.isUncrossing();
+    }
+
+    /** Returns when the owner must append UNCROSS to end the auction, or 0. */
+    public long getAuctionEndNanos() {
+        return controls.getAuctionEndNanos();
+    }
+
+    /** Returns the price of an uncross of the book that auction has been given. Its volume must be positive. */
+    public long selectAuctionPrice(AuctionPrice auction) {
+        return controls.selectAuctionPrice(auction);
+    }
+
+    /** Returns the highest history generation that needs no HISTORY_BREAK, which is Long.MAX_VALUE without the funds check. */
+    public long getFundsHistoryGeneration() {
+        return funds.isEnabled() ? controls.historyBounds.getGeneration() : Long.MAX_VALUE;
     }
 
     /** Includes the cancelled orders whose reports are pending. */
@@ -246,6 +268,10 @@ public final class PairState implements AutoCloseable {
         return scans;
     }
 
+    Uncross getUncross() {
+        return uncross;
+    }
+
     PageStore getStore() {
         return store;
     }
@@ -257,6 +283,7 @@ public final class PairState implements AutoCloseable {
                         || pairSets.getEndIndex() > 0
                         || deadlines.getEndIndex() > 0
                         || funds.getStateHash() != 0
+                        || uncross.getStateHash() != 0
                 ? SnapshotVersion.VERSION_9
                 : SnapshotVersion.VERSION_8;
     }
@@ -274,6 +301,7 @@ public final class PairState implements AutoCloseable {
             funds.writeFields(fields);
             pairSets.writeFields(fields);
             deadlines.writeFields(fields);
+            uncross.writeFields(fields);
         }
     }
 
@@ -290,6 +318,7 @@ public final class PairState implements AutoCloseable {
             funds.readFields(fields);
             pairSets.readFields(fields);
             deadlines.readFields(fields);
+            uncross.readFields(fields);
         }
     }
 

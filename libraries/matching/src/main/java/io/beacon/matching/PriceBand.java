@@ -43,6 +43,16 @@ final class PriceBand {
         }
     }
 
+    void recordAuctionTrade(long price) {
+        lastTradePrice = price;
+        setReferencePrice(price);
+    }
+
+    /** Returns the price that an auction prefers, or 0. */
+    long getAuctionReference() {
+        return tradedReference.getPrice() > 0 ? tradedReference.getPrice() : lastTradePrice;
+    }
+
     /** Returns whether computeLimitKey reads its quotes. */
     boolean needsQuotes() {
         return isEnabled() && tradedReference.getPrice() == 0;

@@ -5,6 +5,8 @@ import static io.beacon.matching.NativeMemory.getLong;
 import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.NativeMemory.putLong;
 
+import java.math.BigInteger;
+
 /**
  * An exact sum of remaining quantities, which can exceed 64 bits. A stored sum takes 12 bytes: the lowest 63 bits in a long,
  * and the others in an int. An instance is an accumulator.
@@ -23,6 +25,10 @@ final class QuantitySum {
             lowWord &= Long.MAX_VALUE;
         }
         putLong(sum, lowWord);
+    }
+
+    static BigInteger readStored(long sum) {
+        return BigInteger.valueOf(getInt(sum + HIGH_BITS)).shiftLeft(63).add(BigInteger.valueOf(getLong(sum)));
     }
 
     static void clearStored(long sum) {

@@ -36,7 +36,8 @@ final class ReplaceHandler extends CommandHandler {
         long order = book.getAddress(index);
         long price = EntryRecord.getPrice(entry);
         long quantity = EntryRecord.getQuantity(entry);
-        boolean resting = !book.isCrossing(OrderRecord.getSide(order), price);
+        boolean resting = !book.isCrossing(OrderRecord.getSide(order), price)
+                || (controls.isInAuction() && OrderRecord.getOrderType(order) != POST_ONLY);
         if (resting) {
             book.changeOrder(
                     index, sessions.getAccount(sessionIndex, session), getNewClientOrderId(entry), price, quantity);

@@ -10,26 +10,26 @@ import java.util.Comparator;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** One record for each session that has asked for a grace period on the pair. */
+/** One record for each session that has asked for a grace period on the pair, and for each account that has used CANCEL_ALL_AFTER. */
 final class SessionDeadlines extends RecordPool {
-    private static final int SESSION_INDEX = 0;
+    private static final int KEY = 0;
     private static final int PADDING = 4;
     private static final int GENERATION = 8;
     private static final int PERIOD_MILLIS = 12;
     private static final int DEADLINE_NANOS = 16;
     private static final int RUNNING = 24;
 
-    private final HashIndex recordsBySessionIndex;
+    private final HashIndex recordsByKey;
 
     /** Derived from the records. */
     private final TreeSet<SessionDeadline> runningDeadlines = new TreeSet<>(
-            Comparator.comparingLong(SessionDeadline::deadlineNanos).thenComparingInt(SessionDeadline::sessionIndex));
+            Comparator.comparingLong(SessionDeadline::deadlineNanos).thenComparingInt(SessionDeadline::key));
 
     private long stateHash;
 
     SessionDeadlines(PageStore store, long hashSeed) {
         super(store, PageAllocator.LINE_LENGTH, PADDING);
-        recordsBySessionIndex = new HashIndex(store, this, SESSION_INDEX, HashIndex.NO_LONG_KEY, hashSeed);
+        recordsByKey = new HashIndex(store, this, KEY, HashIndex.NO_LONG_KEY, hashSeed);
     }
 
     @Override
@@ -43,8 +43,8 @@ final class SessionDeadlines extends RecordPool {
     }
 
     @Nullable
-    SessionDeadline findDeadline(int sessionIndex) {
-        int index = findRecord(sessionIndex);
+    SessionDeadline findDeadline(int key) {
+        int index = findRecord(key);
         return index == NO_RECORD ? null : readRecord(index);
     }
 
@@ -53,13 +53,13 @@ final class SessionDeadlines extends RecordPool {
         return runningDeadlines.isEmpty() ? null : runningDeadlines.first();
     }
 
-    /** Replaces the session's previous deadline. */
+    /** Replaces the previous deadline with the same key. */
     void storeDeadline(SessionDeadline deadline) {
-        int index = findRecord(deadline.sessionIndex());
+        int index = findRecord(deadline.key());
         if (index == NO_RECORD) {
             index = allocateRecord();
-            putInt(getWritableAddress(index) + SESSION_INDEX, deadline.sessionIndex());
-            recordsBySessionIndex.addRecord(recordsBySessionIndex.locateKey(deadline.sessionIndex(), 0), index);
+            putInt(getWritableAddress(index) + KEY, deadline.key());
+            recordsByKey.addRecord(recordsByKey.locateKey(deadline.key(), 0), index);
         } else {
             SessionDeadline previous = readRecord(index);
             runningDeadlines.remove(previous);
@@ -80,14 +80,14 @@ final class SessionDeadlines extends RecordPool {
     void writeFields(ByteBuffer fields) {
         fields.putLong(stateHash);
         super.writeFields(fields);
-        recordsBySessionIndex.writeFields(fields);
+        recordsByKey.writeFields(fields);
     }
 
     @Override
     void readFields(ByteBuffer fields) {
         stateHash = fields.getLong();
         super.readFields(fields);
-        recordsBySessionIndex.readFields(fields);
+        recordsByKey.readFields(fields);
     }
 
     @Override
@@ -100,14 +100,14 @@ final class SessionDeadlines extends RecordPool {
         }
     }
 
-    private int findRecord(int sessionIndex) {
-        return recordsBySessionIndex.findRecord(recordsBySessionIndex.locateKey(sessionIndex, 0), sessionIndex, 0);
+    private int findRecord(int key) {
+        return recordsByKey.findRecord(recordsByKey.locateKey(key, 0), key, 0);
     }
 
     private SessionDeadline readRecord(int index) {
         long record = getAddress(index);
         return new SessionDeadline(
-                getInt(record + SESSION_INDEX),
+                getInt(record + KEY),
                 getInt(record + GENERATION),
                 getInt(record + PERIOD_MILLIS),
                 getLong(record + DEADLINE_NANOS),

@@ -203,7 +203,11 @@ final class SessionProcessor {
     private void expireEarliestDeadline() {
         SessionDeadline deadline = Objects.requireNonNull(deadlines.findEarliestRunning());
         deadlines.storeDeadline(deadline.withRunning(false));
-        scans.cancelSessionOrders(deadline.sessionIndex(), OutcomeReason.DISCONNECTED);
+        if (deadline.isForAccount()) {
+            scans.cancelAccountOrders(deadline.getSessionIndex(), EntryRecord.NO_SIDE, OutcomeReason.CANCEL_ALL_AFTER);
+        } else {
+            scans.cancelSessionOrders(deadline.getSessionIndex(), OutcomeReason.DISCONNECTED);
+        }
         expiring = hasExpiredDeadline();
     }
 

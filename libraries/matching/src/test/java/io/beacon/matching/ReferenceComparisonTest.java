@@ -94,6 +94,38 @@ class ReferenceComparisonTest {
         assertThat(observedTypes).contains(OutcomeType.USED_PAIRS);
     }
 
+    @Property(tries = 300, shrinking = ShrinkingMode.OFF)
+    void shouldMatchReferenceWithAuctions(@ForAll long seed) throws SnapshotException {
+        SplittableRandom random = new SplittableRandom(seed);
+        Profile profile = Profile.createRandom(random);
+        EntryGenerator generator = new EntryGenerator(random, profile);
+        journal = random.nextBoolean() ? generator.createEntries(4_000) : generator.createEntriesWithBand(4_000);
+        if (random.nextBoolean()) {
+            FundsJournals.addFundsEntries(journal, random, profile);
+        }
+        AuctionJournals.addAuctions(journal, random, profile, random.nextInt(11, 200), 250);
+        compareJournal(random);
+    }
+
+    /** Each uncross takes several entries, between which scans, cancellations and halts occur. */
+    @Property(tries = 30, shrinking = ShrinkingMode.OFF)
+    void shouldMatchReferenceWithLargeAuctions(@ForAll long seed) throws SnapshotException {
+        SplittableRandom random = new SplittableRandom(seed);
+        Profile profile = new Profile(8, random.nextInt(2, 6), 50_000, 1L << random.nextInt(12), 20_000);
+        journal = new EntryGenerator(random, profile).createEntriesWithRefills(51_000, 15_000, 2_000);
+        AuctionJournals.addAuctions(journal, random, profile, random.nextInt(15_000, 15_300), 17_000);
+        compareJournal(random);
+    }
+
+    @Example
+    void shouldGenerateEveryAuctionReason() throws SnapshotException {
+        for (int seed = 1; seed <= 3; seed++) {
+            shouldMatchReferenceWithLargeAuctions(seed);
+        }
+
+        assertThat(observedReasons).containsAll(EnumSet.range(OutcomeReason.AUCTION, OutcomeReason.CANCEL_ALL_AFTER));
+    }
+
     @Example
     void shouldGenerateEveryFundsReason() throws SnapshotException {
         for (int seed = 1; seed <= 20; seed++) {

@@ -1,5 +1,7 @@
 package io.beacon.protocol;
 
+import io.beacon.protocol.codec.OutcomeDecoder;
+
 /** The fee arithmetic of docs/funds.md. */
 public final class Fees {
     /** A rate of 100%, in parts per million. */
@@ -10,5 +12,10 @@ public final class Fees {
     /** Returns the fee on amount, which is not negative, rounded down. No intermediate value overflows. */
     public static long computeFee(long amount, int feePpm) {
         return amount / MAX_FEE_PPM * feePpm + amount % MAX_FEE_PPM * feePpm / MAX_FEE_PPM;
+    }
+
+    /** Returns the fee of a FILL: lots for a buy, and quote units for a sell. */
+    public static long getFee(OutcomeDecoder fill) {
+        return fill.requestSequence();
     }
 }

@@ -17,6 +17,8 @@ public final class Records {
 
     public static final int MAX_CANCEL_GRACE_MILLIS = 60_000;
 
+    public static final int MAX_CANCEL_ALL_AFTER_MILLIS = 3_600_000;
+
     /** The gatewayId of a subscription that selects every outcome, and of an outcome that no gateway receives. */
     public static final int NO_GATEWAY_ID = 0;
 

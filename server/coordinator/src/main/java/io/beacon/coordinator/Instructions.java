@@ -121,13 +121,14 @@ public final class Instructions {
         sendMessage(source, NO_PAYLOAD);
     }
 
-    public void sendTradingStatus(PairCopy owner, TradingStatus status, long revision) {
+    public void sendTradingStatus(PairCopy owner, TradingStatus status, long revision, long auctionEndNanos) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[Records.ENTRY_LENGTH]);
         new StatusEntryEncoder()
                 .wrap(entry, 0)
                 .entryType(EntryType.TRADING_STATUS)
                 .tradingStatus(status)
-                .revision(revision);
+                .revision(revision)
+                .auctionEndNanos(auctionEndNanos);
         message.beginMessage(new SubmitEntryEncoder()).pairId(owner.pair.getId());
         sendMessage(owner.partition, entry);
     }

@@ -254,6 +254,25 @@ class LateCatalogCopyTest {
     }
 
     @Test
+    void shouldImportTheFundsCheckAlthoughTheOtherSettingsContradictTheLog() {
+        Catalog lost = createLostVersion();
+        PairSettings later = PairSettings.createFromMap(Map.of("min_quantity_lots", 100L));
+        PairSettings funded =
+                PairSettings.createFromMap(Map.of("max_quantity_lots", 70L, PairSettings.FUNDS_CHECK_KEY, 1L));
+        var unused = cluster.callAdmin(admin -> admin.changePairSettings(1, later));
+        cluster.runMillis(500);
+
+        offerCopy(lost.withPairs(lost.pairs().stream()
+                .map(pair -> pair.pairId() == 1 ? funded.applyTo(pair, 1) : pair)
+                .toList()));
+
+        assertThat(getCatalog().findPair(1).rules().getFundsOrNone().fundsCheck())
+                .isTrue();
+        assertThat(cluster.callAdmin(AdminService::getAccessSummary).fundedSymbols())
+                .containsExactly(lost.findPair(1).symbol());
+    }
+
+    @Test
     void shouldSuspendLoginsAcrossTermsUntilTheConfirmation() throws IOException {
         markJournalRestored();
         cluster.restartMembers(Role.COORDINATOR);

@@ -20,8 +20,10 @@ import io.beacon.replay.CheckpointReplay;
 import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.OutcomeSink;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,10 @@ public final class BookFollower {
     private int ackSessionId;
     private long replacedPrice;
     private long replacedQuantity;
+    /** The remaining quantity of the last cancelled order. */
+    private long cancelledQuantity;
+    /** The orders' prices for the fills of an uncross that have not been reported. */
+    private final LongArrayQueue auctionLimitPrices = new LongArrayQueue();
 
     public BookFollower(Listener listener) {
         this.listener = listener;
@@ -151,6 +157,11 @@ public final class BookFollower {
         return replay == null ? 0 : replay.state.getLastEntryMark().timestampNanos();
     }
 
+    /** Returns the pair's state after getSequence(), for reading only. Requires isLoaded(). */
+    public PairState getState() {
+        return Objects.requireNonNull(replay).state;
+    }
+
     public void close() {
         if (checkpointReplay != null) {
             checkpointReplay.close();
@@ -167,14 +178,19 @@ public final class BookFollower {
                 countOrder(cancellations, outcome.sessionId(), 1);
             }
             case REPLACED -> {
-                if (!resting) {
+                if (outcome.reason() == OutcomeReason.SELF_TRADE) {
+                    reportChange(outcome.price(), -cancelledQuantity);
+                } else if (!resting) {
                     moveRemovalToOwner(cancellations);
                 }
             }
             case FILL -> {
-                if (resting) {
-                    reportChange(outcome.price(), -outcome.quantity());
+                boolean inAuction = outcome.reason() == OutcomeReason.AUCTION;
+                if (resting || inAuction) {
+                    reportChange(inAuction ? auctionLimitPrices.pollLong() : outcome.price(), -outcome.quantity());
                     countOrder(cancellations, outcome.sessionId(), outcome.remainingQuantity() == 0 ? -1 : 0);
+                }
+                if (resting) {
                     listener.onTrade(
                             outcome.sequence(),
                             outcome.timestampNanos(),
@@ -184,6 +200,7 @@ public final class BookFollower {
                 }
             }
             case CANCELLED -> {
+                cancelledQuantity = outcome.quantity() - outcome.filledQuantity();
                 // With REQUESTED, it repeats the ack of a cancel for the session that placed the order.
                 if (outcome.reason() == OutcomeReason.REQUESTED) {
                     moveRemovalToOwner(cancellations);
@@ -269,6 +286,7 @@ public final class BookFollower {
             delistingReader = new BookReader(state);
             cancellations = new PendingCancellations(reader, BookFollower.this::reportRemoval);
             reader.setCancellationListener(cancellations);
+            reader.setAuctionFillListener(auctionLimitPrices::addLong);
             recordHistoryId(state, state.getOutcomeSequence());
         }
 

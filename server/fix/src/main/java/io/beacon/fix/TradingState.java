@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.beacon.gateway.LoginRequest;
 import io.beacon.gateway.PairCursor;
 import io.beacon.protocol.Cursors;
-import io.beacon.protocol.Records;
 import io.beacon.protocol.Rejections;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
@@ -351,9 +350,9 @@ final class TradingState {
     static boolean changesOrder(OutcomeDecoder outcome) {
         return switch (outcome.outcomeType()) {
             case ACCEPTED ->
-                outcome.entryType() != EntryType.MASS_CANCEL
-                        && outcome.entryType() != EntryType.LIST_ORDERS
-                        && !Records.isFundsCommand(outcome.entryTypeRaw());
+                outcome.entryType() == EntryType.NEW_ORDER
+                        || outcome.entryType() == EntryType.CANCEL
+                        || outcome.entryType() == EntryType.REPLACE;
             case FILL, CANCELLED, RESTED, REPLACED -> true;
             default -> false;
         };

@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.CancelAllAfterDecoder;
 import io.beacon.protocol.codec.CancelOrderDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FundsCommandDecoder;
@@ -70,6 +71,7 @@ final class BinaryDecoder {
     private final CancelOrderDecoder cancelOrder = new CancelOrderDecoder();
     private final ReplaceOrderDecoder replaceOrder = new ReplaceOrderDecoder();
     private final MassCancelDecoder massCancel = new MassCancelDecoder();
+    private final CancelAllAfterDecoder cancelAllAfter = new CancelAllAfterDecoder();
     private final ListOrdersDecoder listOrders = new ListOrdersDecoder();
     private final QuoteMarketOrderDecoder quoteMarketOrder = new QuoteMarketOrderDecoder();
     private final FundsCommandDecoder fundsCommand = new FundsCommandDecoder();
@@ -89,6 +91,7 @@ final class BinaryDecoder {
             case CancelOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeCancelOrder());
             case ReplaceOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeReplaceOrder());
             case MassCancelDecoder.TEMPLATE_ID -> listener.onCommand(decodeMassCancel());
+            case CancelAllAfterDecoder.TEMPLATE_ID -> listener.onCommand(decodeCancelAllAfter());
             case ListOrdersDecoder.TEMPLATE_ID -> listener.onCommand(decodeListOrders());
             case QuoteMarketOrderDecoder.TEMPLATE_ID -> listener.onCommand(decodeQuoteMarketOrder());
             case FundsCommandDecoder.TEMPLATE_ID -> listener.onCommand(decodeFundsCommand());
@@ -144,6 +147,13 @@ final class BinaryDecoder {
         wrapBlock(massCancel, MassCancelDecoder.BLOCK_LENGTH);
         fields.reset(EntryType.MASS_CANCEL, massCancel.requestSequence(), massCancel.pairId());
         fields.side = massCancel.sideRaw();
+        return fields;
+    }
+
+    private CommandFields decodeCancelAllAfter() throws MalformedFrameException {
+        wrapBlock(cancelAllAfter, CancelAllAfterDecoder.BLOCK_LENGTH);
+        fields.reset(EntryType.CANCEL_ALL_AFTER, cancelAllAfter.requestSequence(), cancelAllAfter.pairId());
+        fields.quantity = cancelAllAfter.timeoutMillis();
         return fields;
     }
 

@@ -57,7 +57,8 @@ public final class CommandFields {
     /** A transfer key sends only funds commands. Of those, a trading key sends only the query of its own account. */
     boolean isPermitted(int accountId, boolean transferKey, Router router) {
         if (!Records.isFundsCommand(entryType.value())) {
-            return !transferKey;
+            return !transferKey
+                    && (entryType != EntryType.CANCEL_ALL_AFTER || router.isEnabled(Feature.MATCHING_RULES_4));
         }
         boolean ownQuery = entryType == EntryType.QUERY_FUNDS && clientOrderId == 0 && relatedId == accountId;
         return (transferKey || ownQuery) && router.isEnabled(Feature.FUNDS);

@@ -3,6 +3,7 @@ package io.beacon.websocket;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.feed.BookFollower;
 import io.beacon.feed.statistics.Trade;
+import io.beacon.matching.PairState;
 import io.beacon.protocol.Cursors;
 import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.JsonOutput;
@@ -195,6 +196,15 @@ final class PublishedBook implements BookFollower.Listener {
                 ? new BookTop(
                         getSequence(), follower.getTimestampNanos(), listLevels(bids, depth), listLevels(asks, depth))
                 : null;
+    }
+
+    /** Requires a result of readTop. */
+    PairState getState() {
+        return follower.getState();
+    }
+
+    LevelTable getLevels(boolean buy) {
+        return buy ? bids : asks;
     }
 
     private static List<BookTop.Level> listLevels(LevelTable table, int depth) {

@@ -2,6 +2,7 @@ package io.beacon.websocket;
 
 import io.beacon.cluster.DecimalPair;
 import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Fees;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.Rejections;
 import io.beacon.protocol.RequestSequences;
@@ -46,6 +47,8 @@ final class ReportEncoder {
         }
         if (Records.isFundsCommand(outcome.entryTypeRaw())) {
             FundsMessages.writeAck(output, pair, outcome);
+        } else if (outcome.entryType() == EntryType.CANCEL_ALL_AFTER) {
+            output.writeInteger(Field.TIMEOUT_MILLIS, outcome.quantity());
         } else {
             writeOrderFields(pair, type, ack);
         }
@@ -109,6 +112,9 @@ final class ReportEncoder {
         if (outcome.quantity() != 0) {
             output.writeString(Field.QUANTITY, pair.lot().formatCount(outcome.quantity()));
         }
+        if (type == OutcomeType.FILL && Fees.getFee(outcome) != 0) {
+            output.writeString(Field.FEE, pair.getFeeUnit(outcome.side()).formatCount(Fees.getFee(outcome)));
+        }
         if (ack && outcome.entryType() == EntryType.LIST_ORDERS) {
             output.writeInteger(Field.ORDER_COUNT, outcome.remainingQuantity());
         } else if (type != OutcomeType.REJECTED && outcome.orderId() != 0) {
@@ -124,6 +130,11 @@ final class ReportEncoder {
             case PAIR_NOT_CONFIGURED -> writeError(Field.SYMBOL, "is not open for trading yet");
             case PAIR_HALTED -> writeError(Field.SYMBOL, "is halted");
             case PAIR_CANCEL_ONLY -> writeError(Field.SYMBOL, "accepts only cancels");
+            case PAIR_AUCTION ->
+                writeError(Field.ORDER_TYPE, "must be good_till_cancelled or post_only during an auction");
+            case PAIR_UNCROSSING -> writeError(Field.SYMBOL, "is executing the trades of its auction");
+            case INVALID_TIMEOUT ->
+                writeError(Field.TIMEOUT_MILLIS, "must be from 0 to " + Records.MAX_CANCEL_ALL_AFTER_MILLIS);
             case PAIR_DELISTED -> writeError(Field.SYMBOL, "is delisted");
             case ACCOUNT_DISABLED -> writeError(null, "the account is disabled");
             case PRICE_BAND -> writeError(null, "the best opposite price is outside the pair's price band");

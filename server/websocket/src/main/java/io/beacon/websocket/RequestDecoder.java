@@ -39,6 +39,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,9 @@ final class RequestDecoder {
     private static final Set<Field> MASS_CANCEL_FIELDS = EnumSet.of(TYPE, REQUEST_ID, SYMBOL, SIDE);
     private static final Set<Field> ALL_PAIRS_LIST_FIELDS = EnumSet.of(TYPE, REQUEST_ID, Field.PAIR_COUNT);
     private static final Set<Field> ALL_PAIRS_CANCEL_FIELDS = EnumSet.of(TYPE, REQUEST_ID, Field.PAIR_COUNT, SIDE);
+    private static final Set<Field> TIMEOUT_FIELDS = EnumSet.of(TYPE, REQUEST_ID, SYMBOL, Field.TIMEOUT_MILLIS);
+    private static final Set<Field> ALL_PAIRS_TIMEOUT_FIELDS =
+            EnumSet.of(TYPE, REQUEST_ID, Field.PAIR_COUNT, Field.TIMEOUT_MILLIS);
     private static final Set<Field> LOGIN_FIELDS = EnumSet.of(
             TYPE,
             API_KEY,
@@ -136,6 +140,10 @@ final class RequestDecoder {
                 beginCommand(EntryType.LIST_ORDERS, requestSequence, ORDER_REFERENCE_FIELDS);
                 fields.clientOrderId = input.getOptionalIdentifier(CLIENT_ORDER_ID);
             }
+            case "cancel_all_after" -> {
+                beginCommand(EntryType.CANCEL_ALL_AFTER, requestSequence, TIMEOUT_FIELDS);
+                decodeTimeout();
+            }
             case "query_funds" -> {
                 beginCommand(EntryType.QUERY_FUNDS, requestSequence, FundsMessages.QUERY_FIELDS);
                 fields.relatedId = input.hasField(Field.ACCOUNT_ID)
@@ -148,7 +156,7 @@ final class RequestDecoder {
                 throw MessageException.createForField(
                         ErrorCode.INVALID_FIELD,
                         TYPE,
-                        "must be one of new_order, cancel, replace, mass_cancel, list_orders, query_funds, grant_funds, recall_funds");
+                        "must be one of new_order, cancel, replace, mass_cancel, cancel_all_after, list_orders, query_funds, grant_funds, recall_funds");
         }
         return fields;
     }
@@ -156,17 +164,26 @@ final class RequestDecoder {
     /** Returns the part for pair of a message with pair_count. pair is null beyond the gateway's list. */
     CommandFields decodeCommandForPair(String type, long requestSequence, @Nullable DecimalPair pair)
             throws MessageException {
-        boolean massCancel = type.equals("mass_cancel");
-        if (!massCancel && !type.equals("list_orders")) {
-            throw MessageException.createForField(
-                    ErrorCode.INVALID_FIELD, TYPE, "must be mass_cancel or list_orders with pair_count");
-        }
-        input.requireOnlyFields(massCancel ? ALL_PAIRS_CANCEL_FIELDS : ALL_PAIRS_LIST_FIELDS);
+        EntryType entryType = Objects.requireNonNullElse(Labels.ENTRY_TYPES.findConstant(type), EntryType.NULL_VAL);
+        input.requireOnlyFields(
+                switch (entryType) {
+                    case MASS_CANCEL -> ALL_PAIRS_CANCEL_FIELDS;
+                    case LIST_ORDERS -> ALL_PAIRS_LIST_FIELDS;
+                    case CANCEL_ALL_AFTER -> ALL_PAIRS_TIMEOUT_FIELDS;
+                    default ->
+                        throw MessageException.createForField(
+                                ErrorCode.INVALID_FIELD,
+                                TYPE,
+                                "must be mass_cancel, cancel_all_after or list_orders with pair_count");
+                });
         if (pair == null) {
             throw MessageException.createForField(
                     ErrorCode.UNKNOWN_PAIR, Field.PAIR_COUNT, "is above the number of pairs");
         }
-        fields.reset(massCancel ? EntryType.MASS_CANCEL : EntryType.LIST_ORDERS, requestSequence, pair.getPairId());
+        fields.reset(entryType, requestSequence, pair.getPairId());
+        if (entryType == EntryType.CANCEL_ALL_AFTER) {
+            decodeTimeout();
+        }
         fields.side = input.getConstant(SIDE, Labels.SIDES, Side.NONE).value();
         return fields;
     }
@@ -203,6 +220,10 @@ final class RequestDecoder {
                 ? input.getOptionalDecimal(PRICE, pair.tick())
                 : input.getDecimal(PRICE, pair.tick());
         fields.quantity = input.getDecimal(QUANTITY, pair.lot());
+    }
+
+    private void decodeTimeout() throws MessageException {
+        fields.quantity = input.getInteger(Field.TIMEOUT_MILLIS, Records.MAX_CANCEL_ALL_AFTER_MILLIS);
     }
 
     private void decodeTransfer(EntryType type, long requestSequence) throws MessageException {

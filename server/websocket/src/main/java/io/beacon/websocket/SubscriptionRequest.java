@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A valid subscribe or unsubscribe request. pair is null for the ticker of all pairs. */
 record SubscriptionRequest(Topic.Key key, @Nullable DecimalPair pair, long afterSequence, long historyId) {
-    private static final List<String> CHANNELS = List.of("book", "trades", "status", "ticker", "candles");
+    private static final List<String> CHANNELS = List.of("book", "trades", "status", "ticker", "candles", "auction");
 
     /** Few values, so that many subscribers share each encoding. */
     private static final List<Long> DEPTHS = List.of(1L, 5L, 10L, 20L, 50L, 100L);
@@ -71,7 +71,10 @@ record SubscriptionRequest(Topic.Key key, @Nullable DecimalPair pair, long after
     }
 
     boolean isTopic() {
-        return key.depth() > 0 || key.interval() != null || key.channel().equals("ticker");
+        return key.depth() > 0
+                || key.interval() != null
+                || key.channel().equals("ticker")
+                || key.channel().equals("auction");
     }
 
     private static <T> T requireValue(Field field, T value, List<T> allowedValues) throws MessageException {

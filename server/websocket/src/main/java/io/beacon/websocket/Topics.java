@@ -138,6 +138,9 @@ final class Topics {
             return new CandlesTopic(key, server, pair, key.interval());
         }
         PublishedBook book = server.openBook(pair);
+        if (key.channel().equals("auction")) {
+            return new AuctionTopic(key, server.output, book);
+        }
         return key.depth() > 0 ? new DepthTopic(key, server.output, book) : new TickerTopic(key, server, book);
     }
 

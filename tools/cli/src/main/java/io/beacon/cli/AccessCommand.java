@@ -3,6 +3,7 @@ package io.beacon.cli;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -11,7 +12,8 @@ import picocli.CommandLine.Mixin;
 final class AccessCommand {
     @Command(
             name = "show",
-            description = "Print whether logins are suspended, the key counts and the disabled accounts.")
+            description =
+                    "Print whether logins are suspended, the key counts, the disabled accounts and the funded pairs.")
     int printAccess(@Mixin AdminOptions options) {
         return options.runRequest(AdminClient::getAccessSummary, AccessCommand::formatSummary);
     }
@@ -33,6 +35,7 @@ final class AccessCommand {
                         + " revoked (`beacon key list`)",
                 "Unregistered keys: " + formatList(ranges),
                 "Disabled accounts: " + formatList(summary.disabledAccountIds()),
+                "Funded pairs:      " + formatList(Objects.requireNonNullElse(summary.fundedSymbols(), List.of())),
                 "Copies not seen:   " + formatList(summary.outdatedMembers()));
     }
 

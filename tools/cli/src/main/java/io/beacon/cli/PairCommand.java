@@ -11,6 +11,8 @@ import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.protocol.codec.TradingStatus;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
@@ -34,9 +36,21 @@ final class PairCommand {
             return switch (text.toLowerCase(Locale.ROOT).replace('_', '-')) {
                 case "open" -> TradingStatus.OPEN;
                 case "cancel-only" -> TradingStatus.CANCEL_ONLY;
+                case "auction" -> TradingStatus.AUCTION;
                 case "halted" -> TradingStatus.HALTED;
-                default -> throw new TypeConversionException("expected open, cancel-only or halted: " + text);
+                default -> throw new TypeConversionException("expected open, auction, cancel-only or halted: " + text);
             };
+        }
+    }
+
+    static final class EndTimeConverter implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            try {
+                return Instant.EPOCH.until(new Timestamps().convert(text), ChronoUnit.NANOS);
+            } catch (ArithmeticException e) {
+                throw new TypeConversionException("expected a future time before the year 2262: " + text);
+            }
         }
     }
 
@@ -118,7 +132,7 @@ final class PairCommand {
                             names = "--status",
                             paramLabel = "STATUS",
                             converter = StatusConverter.class,
-                            description = "open, cancel-only or halted. Default: open.")
+                            description = "open, auction, cancel-only or halted. Default: open.")
                     @Nullable
                     TradingStatus status,
             @Mixin PairSettingsOptions settings) {
@@ -140,7 +154,22 @@ final class PairCommand {
         return setTradingStatus(options, pair, TradingStatus.CANCEL_ONLY);
     }
 
-    @Command(name = "resume", description = "Accept all commands again.")
+    @Command(name = "auction", description = "Collect orders without trading, until `pair resume` or a given time.")
+    int startAuction(
+            @Mixin AdminOptions options,
+            @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pair,
+            @Option(
+                            names = "--until",
+                            paramLabel = "TIME",
+                            converter = EndTimeConverter.class,
+                            description = "When the pair opens, such as 2027-01-31T09:30:00Z.")
+                    @Nullable
+                    Long endEpochNanos) {
+        return options.runRequest(
+                client -> client.setTradingStatus(findPairId(client, pair), TradingStatus.AUCTION, endEpochNanos));
+    }
+
+    @Command(name = "resume", description = "Accept all commands again. A crossed book is uncrossed first.")
     int resumePair(@Mixin AdminOptions options, @Parameters(paramLabel = "PAIR", description = PAIR_HELP) String pair) {
         return setTradingStatus(options, pair, TradingStatus.OPEN);
     }

@@ -1,5 +1,6 @@
 package io.beacon.history;
 
+import io.beacon.protocol.Fees;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FundsRulesEntryDecoder;
@@ -74,7 +75,7 @@ final class FundsChecker {
         switch (outcome.outcomeType()) {
             case ACCEPTED -> applyAck(outcome);
             case FILL -> applyFill(outcome);
-            case CANCELLED, RESTED -> updateReservation(outcome);
+            case CANCELLED, RESTED, REPLACED -> updateReservation(outcome);
             default -> {}
         }
         boolean isMakerFill = outcome.outcomeType() == OutcomeType.FILL && outcome.placement() == Placement.RESTING;
@@ -96,9 +97,15 @@ final class FundsChecker {
 
     private void updateReservation(OutcomeDecoder order) {
         Ledger spent = order.side() == Side.BUY ? quote : base;
-        long amount = order.placement() == Placement.RESTING
-                ? computeAmount(spent, order.price(), order.remainingQuantity())
-                : 0;
+        long amount = 0;
+        if (order.reason() == OutcomeReason.AUCTION) {
+            // Both orders are in the book, and reserve at their own prices, which the fill does not have.
+            amount = spent.reservedByOrderId.get(order.orderId())
+                    / Math.addExact(order.remainingQuantity(), order.quantity())
+                    * order.remainingQuantity();
+        } else if (order.placement() == Placement.RESTING) {
+            amount = computeAmount(spent, order.price(), order.remainingQuantity());
+        }
         long increase = Math.subtractExact(amount, spent.reservedByOrderId.get(order.orderId()));
         addAmount(spent.reservedByOrderId, order.orderId(), increase, order);
         addAmount(spent.reservedByAccountId, order.accountId(), increase, order);
@@ -113,6 +120,9 @@ final class FundsChecker {
         long receivedAmount = computeAmount(received, fill.price(), fill.quantity());
         long fee = computeFee(receivedAmount, fill.placement() == Placement.RESTING ? makerFeePpm : takerFeePpm);
         addAmount(spent.freeByAccountId, fill.accountId(), -spentAmount, fill);
+        if (Fees.getFee(fill) != fee) {
+            reportViolation(ViolationKind.FUNDS_IMBALANCE, "expected fee=" + fee, fill);
+        }
         addAmount(received.freeByAccountId, fill.accountId(), receivedAmount - fee, fill);
         addAmount(received.freeByAccountId, FEE_ACCOUNT_ID, fee, fill);
         spent.unsettledAmount += spentAmount;

@@ -28,7 +28,7 @@ final class OutcomeTraits {
     static boolean canPrecedeHead(OutcomeDecoder outcome) {
         boolean isScanReport =
                 switch (outcome.reason()) {
-                    case MASS_CANCEL, DISCONNECTED, OPERATOR, KEY_REVOKED -> true;
+                    case MASS_CANCEL, DISCONNECTED, OPERATOR, KEY_REVOKED, CANCEL_ALL_AFTER -> true;
                     default -> outcome.outcomeType() == OutcomeType.OPEN_ORDER;
                 };
         return isScanReport && outcome.orderId() < outcome.entrySequence();

@@ -33,16 +33,17 @@ final class CommandGenerator {
         int kind = choices.drawInt(0, 99);
         if (kind < 68) {
             OrderType type = choices.drawPercent(70) ? OrderType.GOOD_TILL_CANCELLED : choices.pickElement(ORDER_TYPES);
+            boolean hasQuoteAmount = type == OrderType.MARKET && side == Side.BUY && kind % 2 == 0;
             return new Trader.Command(
                     pairId,
                     EntryType.NEW_ORDER,
                     side,
-                    type,
+                    hasQuoteAmount ? OrderType.QUOTE_MARKET : type,
                     choices.pickElement(PREVENTIONS),
                     choices.drawPercent(2) ? recentOrderId : createOrderId(key),
                     type == OrderType.MARKET ? 0 : drawPrice(side),
                     drawQuantity(),
-                    0);
+                    hasQuoteAmount ? kind * MIDDLE_PRICE / 8L : 0);
         }
         if (kind < 82) {
             return Trader.Command.createWithoutOrder(pairId, EntryType.CANCEL, Side.NONE, recentOrderId);

@@ -7,6 +7,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.simulatedruntime.SimulatedWorld;
 import io.beacon.simulation.RandomScenario.Action;
 import java.util.List;
 
@@ -15,6 +16,7 @@ final class RandomRequests {
     private static final List<TradingStatus> TRADING_STATUSES =
             List.of(TradingStatus.OPEN, TradingStatus.OPEN, TradingStatus.CANCEL_ONLY, TradingStatus.HALTED);
 
+    private final SimulatedWorld world;
     private final SimulatedCluster cluster;
     private final Workload workload;
     private final FaultInjector injector;
@@ -27,6 +29,7 @@ final class RandomRequests {
     RandomRequests(Simulation simulation, RandomTargets targets) {
         this.targets = targets;
         catalogChanges = simulation.catalogChanges;
+        world = simulation.world;
         cluster = simulation.cluster;
         workload = simulation.workload;
         injector = simulation.injector;
@@ -62,6 +65,8 @@ final class RandomRequests {
                         "trading status",
                         () -> restrictions.setTradingStatus(
                                 targets.pickTradingPairId(), choices.pickElement(TRADING_STATUSES))),
+                new Action("auction", this::runAuction),
+                new Action("cancel all after", this::sendCancelAllAfter),
                 new Action("account disabled", this::disableAccount));
     }
 
@@ -87,6 +92,31 @@ final class RandomRequests {
         cluster.callAdmin(admin -> admin.setDraining(partitionId, true));
         injector.scheduleAction(
                 injector.drawDurationNanos(), () -> cluster.callAdmin(admin -> admin.setDraining(partitionId, false)));
+    }
+
+    /** Orders arrive throughout, and the pair may migrate around the auction's end. */
+    private void runAuction() {
+        int pairId = targets.pickTradingPairId();
+        long durationNanos = choices.drawNanos(20 * MILLISECOND, 600 * MILLISECOND);
+        workload.startSurge(pairId, 1500, durationNanos);
+        if (choices.drawPercent(50)) {
+            restrictions.startAuction(pairId, world.getEpochNanos() + durationNanos);
+        } else {
+            restrictions.startAuction(pairId, null);
+            injector.scheduleAction(durationNanos, () -> restrictions.setTradingStatus(pairId, TradingStatus.OPEN));
+        }
+        injector.scheduleAction(
+                durationNanos - choices.drawNanos(MICROSECOND, 20 * MILLISECOND),
+                () -> requestMigration(pairId, targets.pickMember(Role.PARTITION)));
+    }
+
+    private void sendCancelAllAfter() {
+        int pairId = targets.pickTradingPairId();
+        for (Trader trader : workload.getLiveTraders()) {
+            if (trader.canSend() && workload.identities.contains(trader.identity)) {
+                trader.sendCommand(Trader.Command.createCancelAllAfter(pairId, choices.pickInt(-1, 0, 5, 100, 400)));
+            }
+        }
     }
 
     private void disableAccount() {

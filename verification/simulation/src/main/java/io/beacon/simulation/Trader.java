@@ -44,6 +44,19 @@ final class Trader implements SessionListener {
             long quantity,
             long newClientOrderId) {
 
+        static Command createCancelAllAfter(int pairId, int timeoutMillis) {
+            return new Command(
+                    pairId,
+                    EntryType.CANCEL_ALL_AFTER,
+                    Side.NONE,
+                    OrderType.NONE,
+                    SelfTradePrevention.CANCEL_TAKER,
+                    0,
+                    0,
+                    timeoutMillis,
+                    0);
+        }
+
         static Command createWithoutOrder(int pairId, EntryType type, Side side, long clientOrderId) {
             return new Command(
                     pairId, type, side, OrderType.NONE, SelfTradePrevention.CANCEL_TAKER, clientOrderId, 0, 0, 0);
@@ -262,20 +275,29 @@ final class Trader implements SessionListener {
         long clientOrderId = command.clientOrderId();
         return switch (command.type()) {
             case NEW_ORDER ->
-                session.sendNewOrder(
-                        pairId,
-                        command.side(),
-                        command.orderType(),
-                        command.selfTradePrevention(),
-                        clientOrderId,
-                        command.price(),
-                        command.quantity(),
-                        tag);
+                command.orderType() == OrderType.QUOTE_MARKET
+                        ? session.sendQuoteMarketOrder(
+                                pairId,
+                                command.selfTradePrevention(),
+                                clientOrderId,
+                                command.quantity(),
+                                command.newClientOrderId(),
+                                tag)
+                        : session.sendNewOrder(
+                                pairId,
+                                command.side(),
+                                command.orderType(),
+                                command.selfTradePrevention(),
+                                clientOrderId,
+                                command.price(),
+                                command.quantity(),
+                                tag);
             case CANCEL -> session.sendCancel(pairId, clientOrderId, tag);
             case REPLACE ->
                 session.sendReplace(
                         pairId, clientOrderId, command.newClientOrderId(), command.price(), command.quantity(), tag);
             case MASS_CANCEL -> session.sendMassCancel(pairId, command.side(), tag);
+            case CANCEL_ALL_AFTER -> session.sendCancelAllAfter(pairId, (int) command.quantity(), tag);
             case LIST_ORDERS -> session.sendListOrders(pairId, clientOrderId, tag);
             case GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS, RECONCILE_FUNDS ->
                 session.sendFundsCommand(

@@ -19,7 +19,8 @@ final class TradingRestrictions {
     private enum Scope {
         SESSION,
         ACCOUNT,
-        PAIR
+        PAIR,
+        AUCTION
     }
 
     private record Target(Scope scope, int identifier) {}
@@ -47,13 +48,29 @@ final class TradingRestrictions {
 
     @Nullable
     Response setTradingStatus(int pairId, TradingStatus status) {
+        if (status == TradingStatus.OPEN) {
+            removeRestriction(new Target(Scope.AUCTION, pairId));
+        }
         return sendRequest(
                 new Target(Scope.PAIR, pairId),
                 status != TradingStatus.OPEN,
                 admin -> admin.setTradingStatus(pairId, status));
     }
 
+    /** An auction without an end time allows no fill. */
+    @Nullable
+    Response startAuction(int pairId, @Nullable Long endEpochNanos) {
+        removeRestriction(new Target(Scope.PAIR, pairId));
+        return sendRequest(
+                new Target(Scope.AUCTION, pairId),
+                endEpochNanos == null,
+                admin -> admin.setTradingStatus(pairId, TradingStatus.AUCTION, endEpochNanos));
+    }
+
     void checkOutcome(OutcomeDecoder outcome, int pairId) {
+        if (outcome.outcomeType() == OutcomeType.FILL) {
+            checkTarget(new Target(Scope.AUCTION, pairId), pairId, outcome);
+        }
         boolean placesOrder = outcome.entryType() == EntryType.NEW_ORDER || outcome.entryType() == EntryType.REPLACE;
         if (outcome.outcomeType() == OutcomeType.FILL
                 || (placesOrder && outcome.outcomeType() == OutcomeType.ACCEPTED)) {
@@ -71,12 +88,17 @@ final class TradingRestrictions {
         }
     }
 
+    private void removeRestriction(Target target) {
+        removalCounts.merge(target, 1, Integer::sum);
+        confirmedSequences.remove(target);
+    }
+
     private @Nullable Response sendRequest(
             Target target, boolean restricts, Function<AdminService, CompletableFuture<?>> request) {
-        int removalCount = removalCounts.merge(target, restricts ? 0 : 1, Integer::sum);
         if (!restricts) {
-            confirmedSequences.remove(target);
+            removeRestriction(target);
         }
+        int removalCount = removalCounts.getOrDefault(target, 0);
         return simulation.cluster.callAdmin(
                 admin -> new Response(request.apply(admin).thenRun(() -> {
                     if (restricts && removalCounts.getOrDefault(target, 0) == removalCount) {

@@ -5,18 +5,21 @@ import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
+import io.beacon.journal.recovery.LostReplicaDeclaration;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The journal's disks are replaced by copies from before a recall, and the operator accepts the loss. */
+/** The journal's disks are lost or replaced by older copies, and the operator accepts the loss. */
 class FundsLossTest {
     private final ScriptedRun run = new ScriptedRun(1);
 
@@ -42,6 +45,30 @@ class FundsLossTest {
         run.world.runFor(10 * SECOND);
         run.cluster.callAdmin(AdminService::acceptJournalLoss);
         run.confirmRestore();
+        run.simulation.waitUntilReady();
+
+        assertThat(sendTransfer(EntryType.RECALL_FUNDS, 2).getRejectionCounts())
+                .containsOnlyKeys(OutcomeReason.FUNDS_NOT_RECONCILED);
+    }
+
+    @Test
+    void shouldStopAPairWhoseOwnerKeepsRunningThroughADeclaredLoss() {
+        PairSettings settings = PairSettings.createFromMap(Map.of(PairSettings.FUNDS_CHECK_KEY, 1L));
+        run.cluster.callAdmin(admin -> admin.changePairSettings(PAIR_ID, settings));
+        run.world.runFor(SECOND);
+        assertThat(sendTransfer(EntryType.GRANT_FUNDS, 1).getAcceptedCount()).isOne();
+
+        run.simulation.monitor.recordEntryLoss();
+        for (Member replica : run.journals.subList(0, 2)) {
+            run.injectFault(replica, NodeFault.KILL, SECOND / 10);
+            run.cluster.getDisk(replica).wipe();
+        }
+        run.world.runFor(SECOND);
+        LostReplicaDeclaration declaration = new LostReplicaDeclaration(run.journals.get(1), true);
+        run.world.startProcess(
+                "operator", environment -> declaration.sendTo(environment, run.journals.get(0), result -> {}));
+        run.world.runFor(3 * SECOND);
+        run.cluster.callAdmin(AdminService::confirmAccess);
         run.simulation.waitUntilReady();
 
         assertThat(sendTransfer(EntryType.RECALL_FUNDS, 2).getRejectionCounts())

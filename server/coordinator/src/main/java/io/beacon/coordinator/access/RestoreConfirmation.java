@@ -2,6 +2,7 @@ package io.beacon.coordinator.access;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.AdminException;
@@ -49,6 +50,10 @@ public final class RestoreConfirmation {
                 context.view.nodes.stream()
                         .filter(node -> node.catalogVersion < catalog.keys().accessRevision())
                         .map(node -> node.member.getName())
+                        .toList(),
+                catalog.pairs().stream()
+                        .filter(pair -> pair.rules().getFundsOrNone().fundsCheck())
+                        .map(PairDefinition::symbol)
                         .toList());
     }
 

@@ -216,10 +216,14 @@ public final class AdminClient {
 
     /** Returns once the owner has applied the status. */
     public Acknowledgement setTradingStatus(int pairId, TradingStatus status) {
+        return setTradingStatus(pairId, status, null);
+    }
+
+    public Acknowledgement setTradingStatus(int pairId, TradingStatus status, @Nullable Long auctionEndEpochNanos) {
         return transport.callLeader(
                 "PUT",
                 "/v1/pairs/" + pairId + "/trading-status",
-                new TradingStatusRequest(status),
+                new TradingStatusRequest(status, auctionEndEpochNanos),
                 Acknowledgement.class);
     }
 

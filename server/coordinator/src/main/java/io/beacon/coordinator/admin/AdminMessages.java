@@ -17,7 +17,11 @@ public final class AdminMessages {
     public record MigrateRequest(
             @Nullable Integer targetPartitionId, @Nullable Integer sourcePartitionId) {}
 
-    public record TradingStatusRequest(@Nullable TradingStatus tradingStatus) {}
+    public record TradingStatusRequest(
+            @Nullable TradingStatus tradingStatus,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long auctionEndEpochNanos) {}
 
     public record PolicyRequest(@Nullable Boolean enabled) {}
 
@@ -96,7 +100,8 @@ public final class AdminMessages {
             int revokedKeyCount,
             List<KeyState.SessionIdRange> unregisteredRanges,
             List<Integer> disabledAccountIds,
-            List<String> outdatedMembers) {}
+            List<String> outdatedMembers,
+            List<String> fundedSymbols) {}
 
     public record CreateKeyRequest(
             int accountId,

@@ -63,13 +63,13 @@ final class AdminRoutes {
                     case "POST /v1/pairs/{id}/settings" ->
                         admin.changePairSettings(shortId, parseBody(body, PairSettings.class));
                     case "POST /v1/pairs/{id}/abort" -> admin.abortMigration(shortId);
-                    case "PUT /v1/pairs/{id}/trading-status" ->
-                        admin.setTradingStatus(
+                    case "PUT /v1/pairs/{id}/trading-status" -> {
+                        TradingStatusRequest change = parseBody(body, TradingStatusRequest.class);
+                        yield admin.setTradingStatus(
                                 shortId,
-                                requireKey(
-                                        parseBody(body, TradingStatusRequest.class)
-                                                .tradingStatus(),
-                                        "trading_status"));
+                                requireKey(change.tradingStatus(), "trading_status"),
+                                change.auctionEndEpochNanos());
+                    }
                     case "POST /v1/members" -> admin.addMembers(parseBody(body, AddMembersRequest.class));
                     case "POST /v1/members/remove" ->
                         admin.removeMember(requireKey(

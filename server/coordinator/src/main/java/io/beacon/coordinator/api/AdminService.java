@@ -193,7 +193,12 @@ public final class AdminService {
     }
 
     public CompletableFuture<Acknowledgement> setTradingStatus(int pairId, TradingStatus status) {
-        return new PairRequests(context, requireLeader()).setTradingStatus(pairId, status);
+        return setTradingStatus(pairId, status, null);
+    }
+
+    public CompletableFuture<Acknowledgement> setTradingStatus(
+            int pairId, TradingStatus status, @Nullable Long auctionEndEpochNanos) {
+        return new PairRequests(context, requireLeader()).setTradingStatus(pairId, status, auctionEndEpochNanos);
     }
 
     public CompletableFuture<PairDefinition> changePairSettings(int pairId, PairSettings settings) {

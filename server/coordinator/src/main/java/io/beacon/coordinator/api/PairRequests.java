@@ -5,6 +5,7 @@ import static io.beacon.coordinator.api.RequestChecks.requirePair;
 import static io.beacon.coordinator.api.RequestChecks.requirePartition;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.coordinator.CoordinatorContext;
@@ -24,6 +25,7 @@ import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.TradingStatus;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -95,7 +97,8 @@ final class PairRequests {
         return active;
     }
 
-    CompletableFuture<Acknowledgement> setTradingStatus(int pairId, TradingStatus status) {
+    CompletableFuture<Acknowledgement> setTradingStatus(
+            int pairId, TradingStatus status, @Nullable Long auctionEndNanos) {
         PairView pair = requirePair(context.view, pairId);
         if (!pair.definition.isTradingPair() || status == TradingStatus.NULL_VAL) {
             throw new AdminException(
@@ -104,7 +107,18 @@ final class PairRequests {
         if (status != TradingStatus.DELISTED) {
             requireListed(pair);
         }
-        return leader.tradingStatuses.startChange(pair, status);
+        if (status == TradingStatus.AUCTION) {
+            CatalogAdditions.requireFeature(leader.catalogs.getLatest(), Feature.MATCHING_RULES_4, "an auction");
+        }
+        if (auctionEndNanos != null
+                && (status != TradingStatus.AUCTION || auctionEndNanos <= context.clock.getEpochNanos())) {
+            throw new AdminException(
+                    Kind.INVALID_REQUEST,
+                    "an end time must be in the future, and needs the status AUCTION: status=" + status + ", endTime="
+                            + Instant.EPOCH.plusNanos(auctionEndNanos) + ", leaderTime="
+                            + Instant.EPOCH.plusNanos(context.clock.getEpochNanos()));
+        }
+        return leader.tradingStatuses.startChange(pair, status, auctionEndNanos == null ? 0 : auctionEndNanos);
     }
 
     /** Completes once the owner has applied the settings. */

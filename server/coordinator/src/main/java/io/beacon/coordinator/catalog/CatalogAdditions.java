@@ -116,9 +116,11 @@ public final class CatalogAdditions {
                 chooseValue("journalGroup", request.journalGroup(), groups, catalog, PairDefinition::journalGroup),
                 chooseValue(
                         "homePartitionId", request.homePartitionId(), homes, catalog, PairDefinition::homePartitionId));
-        if (request.tradingStatus() != null && request.tradingStatus().value() > TradingStatus.HALTED.value()) {
-            throw createInvalidRequest(
-                    "a new pair must be open, cancel-only or halted: tradingStatus=" + request.tradingStatus());
+        if (request.tradingStatus() == TradingStatus.AUCTION) {
+            requireFeature(catalog, Feature.MATCHING_RULES_4, "an auction");
+        } else if (request.tradingStatus() != null && request.tradingStatus().value() > TradingStatus.HALTED.value()) {
+            throw createInvalidRequest("a new pair must be open, in auction, cancel-only or halted: tradingStatus="
+                    + request.tradingStatus());
         }
         PairDefinition pair = new PairDefinition(
                 pairId,

@@ -17,8 +17,12 @@ import org.slf4j.LoggerFactory;
 /** The pairs of a {@link CatalogImport}, with their feeds, trading statuses and settings. The symbol identifies a pair. */
 final class PairImport {
     private static final Logger LOG = LoggerFactory.getLogger(PairImport.class);
-    private static final List<TradingStatus> STATUSES_BY_RESTRICTION =
-            List.of(TradingStatus.OPEN, TradingStatus.CANCEL_ONLY, TradingStatus.HALTED, TradingStatus.DELISTED);
+    private static final List<TradingStatus> STATUSES_BY_RESTRICTION = List.of(
+            TradingStatus.OPEN,
+            TradingStatus.AUCTION,
+            TradingStatus.CANCEL_ONLY,
+            TradingStatus.HALTED,
+            TradingStatus.DELISTED);
 
     private final Catalog stored;
     private final Catalog copy;

@@ -24,14 +24,16 @@ public final class TradingStatusChanges {
     private static final class Change {
         final PairView pair;
         final TradingStatus status;
+        final long auctionEndNanos;
         final CompletableFuture<Acknowledgement> result;
         long revision;
         boolean revisionCommitted;
         long sentNanos = RunClock.NEVER;
 
-        Change(PairView pair, TradingStatus status, CompletableFuture<Acknowledgement> result) {
+        Change(PairView pair, TradingStatus status, long auctionEndNanos, CompletableFuture<Acknowledgement> result) {
             this.pair = pair;
             this.status = status;
+            this.auctionEndNanos = auctionEndNanos;
             this.result = result;
         }
     }
@@ -48,13 +50,16 @@ public final class TradingStatusChanges {
     }
 
     /** Throws AdminException if another change of the pair is pending. A change is dropped when its request times out. */
-    public CompletableFuture<Acknowledgement> startChange(PairView pair, TradingStatus status) {
+    public CompletableFuture<Acknowledgement> startChange(PairView pair, TradingStatus status, long auctionEndNanos) {
         Change previous = changes.get(pair.getId());
         if (previous != null && !previous.result.isDone()) {
             throw new AdminException(Kind.CONFLICT, "another trading status change is pending: pairId=" + pair.getId());
         }
-        Change change =
-                new Change(pair, status, requests.addRequest("the journal, and the owner of pair " + pair.getId()));
+        Change change = new Change(
+                pair,
+                status,
+                auctionEndNanos,
+                requests.addRequest("the journal, and the owner of pair " + pair.getId()));
         changes.put(pair.getId(), change);
         Catalog catalog = catalogs.getLatest();
         // The pair is ahead of a catalog whose log has lost entries.
@@ -75,13 +80,15 @@ public final class TradingStatusChanges {
         if (owner == null || !change.revisionCommitted) {
             return;
         }
-        if (owner.statusRevision == change.revision && owner.tradingStatus == change.status.value()) {
-            PendingRequests.acknowledgeRequest(change.result, change.pair.definition.symbol() + " is " + change.status);
+        TradingStatus status = TradingStatus.get(owner.tradingStatus);
+        boolean auctionEnded = change.auctionEndNanos > 0 && status == TradingStatus.OPEN;
+        if (owner.statusRevision == change.revision && (status == change.status || auctionEnded)) {
+            PendingRequests.acknowledgeRequest(change.result, change.pair.definition.symbol() + " is " + status);
         } else if (owner.tradingStatus == TradingStatus.DELISTED.value() && change.status != TradingStatus.DELISTED) {
             change.result.completeExceptionally(createDelistedConflict(change.pair));
         } else if (context.clock.hasElapsed(change.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS)) {
             change.sentNanos = context.clock.getNanos();
-            context.instructions.sendTradingStatus(owner, change.status, change.revision);
+            context.instructions.sendTradingStatus(owner, change.status, change.revision, change.auctionEndNanos);
         }
     }
 

@@ -41,7 +41,7 @@ final class TradingStatusPublisher {
                 continue;
             }
             if (owner.statusRevision < revision) {
-                context.instructions.sendTradingStatus(owner, catalog.getTradingStatus(pair.getId()), revision);
+                context.instructions.sendTradingStatus(owner, catalog.getTradingStatus(pair.getId()), revision, 0);
             } else if (owner.statusRevision == 0
                     && statuses.containsKey(pair.getId())
                     && !revisions.containsKey(pair.getId())) {

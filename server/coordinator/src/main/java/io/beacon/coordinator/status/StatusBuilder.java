@@ -182,6 +182,8 @@ public final class StatusBuilder {
                 reasonsBySymbol.put(pair.definition.symbol(), "trading is halted");
             } else if (hasTradingStatus(pair, TradingStatus.CANCEL_ONLY)) {
                 reasonsBySymbol.put(pair.definition.symbol(), "trading is restricted to cancels");
+            } else if (hasTradingStatus(pair, TradingStatus.AUCTION)) {
+                reasonsBySymbol.put(pair.definition.symbol(), "an auction is collecting orders");
             }
         }
         return reasonsBySymbol;

@@ -15,6 +15,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class Ingress {
     private final PartitionContext context;
     private final PairReplica replica;
     private final Sequencer sequencer;
+    private final SettingsReconciler settings;
     private final PairAdmission admission;
     private final Publisher publisher;
     private final CursorVerifier cursors;
@@ -45,6 +47,10 @@ public final class Ingress {
     private final List<Subscription> gapSubscriptions = new ArrayList<>();
 
     private long queuedStatusRevision;
+    /** The revision of the last auction whose end is queued. */
+    private long endedAuctionRevision = -1;
+
+    private long queuedHistoryGeneration;
     private boolean open;
 
     /** disconnectedMillis are the previous epoch's; see {@link GatewayLossDetector}. */
@@ -61,6 +67,7 @@ public final class Ingress {
         this.replica = replica;
         this.admission = admission;
         this.sequencer = sequencer;
+        this.settings = settings;
         this.publisher = publisher;
         cursors = new CursorVerifier(context.getJournal(replica.getDefinition()), context.getLosses(), replica);
         sessionTimeouts = new SessionTimeouts(context.getEnvironment(), replica, sequencer);
@@ -77,6 +84,7 @@ public final class Ingress {
         Runnable task = () -> {
             open = true;
             submitLostStatus();
+            sessionTimeouts.checkDeadlines(); // Orders that expired without an owner must not trade.
             onOpen.run();
         };
         if (access == null) {
@@ -139,10 +147,20 @@ public final class Ingress {
         if (access != null) {
             access.checkCommands(buffer, offset, entryCount);
         }
+        enqueueHistoryBreakIfDue();
         sequencer.enqueueEntries(buffer, offset, entryCount);
         if (entryCount > 0) {
             lastSequencesByGatewayId.put(
                     subscription.getGatewayId(), replica.getEntries().getNextSequence() - 1);
+        }
+    }
+
+    /** Stops a funded pair whose journal group has accepted a loss since the epoch's start. */
+    public void enqueueHistoryBreakIfDue() {
+        long generation = context.getJournal(replica.getDefinition()).getProbedDiskGeneration();
+        if (generation > Math.max(queuedHistoryGeneration, replica.getFundsHistoryGeneration())) {
+            queuedHistoryGeneration = generation;
+            sequencer.enqueueEntries(sequencer.getControlEntries().encodeHistoryBreak(generation), 0, 1);
         }
     }
 
@@ -169,10 +187,14 @@ public final class Ingress {
             if (entry.revision() <= Math.max(queuedStatusRevision, replica.getStatusRevision())) {
                 return;
             }
+            if (entry.tradingStatus() == TradingStatus.AUCTION && settings.getEnqueuedRulesVersion() < 4) {
+                return;
+            }
             queuedStatusRevision = entry.revision();
         } else if (!sequencer.hasCapacity()) {
             return;
         }
+        enqueueHistoryBreakIfDue();
         sequencer.enqueueEntries(buffer, offset, 1);
     }
 
@@ -190,7 +212,9 @@ public final class Ingress {
     }
 
     public boolean needsTick() {
-        return gatewayLossDetector.hasAbsentGateways() || sessionTimeouts.needsTick();
+        return gatewayLossDetector.hasAbsentGateways()
+                || sessionTimeouts.needsTick()
+                || replica.getAuctionEndNanos() > 0;
     }
 
     /**
@@ -218,6 +242,23 @@ public final class Ingress {
         if (serving) {
             gatewayLossDetector.checkGateways();
             sessionTimeouts.checkDeadlines();
+            endAuctionIfDue();
+        }
+    }
+
+    /** It must not undo a later status, so it waits until every status in the log and in the queue is applied. */
+    private void endAuctionIfDue() {
+        long revision = replica.getStatusRevision();
+        if (replica.getAuctionEndNanos() > 0
+                && context.getEnvironment().getEpochNanos() >= replica.getAuctionEndNanos()
+                && open
+                && replica.getAppliedSequence() >= epochStartSequence
+                && revision >= queuedStatusRevision
+                && revision > endedAuctionRevision) {
+            endedAuctionRevision = revision;
+            enqueueHistoryBreakIfDue();
+            sequencer.enqueueEntries(
+                    sequencer.getControlEntries().encodeTradingStatus(TradingStatus.OPEN, revision), 0, 1);
         }
     }
 

@@ -4,6 +4,7 @@ import io.beacon.matching.SessionDeadline;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.runtime.Environment;
+import org.jspecify.annotations.Nullable;
 
 /** Journals SESSION_TIMEOUT when the earliest deadline of a pair's sessions has passed. */
 final class SessionTimeouts {
@@ -16,6 +17,7 @@ final class SessionTimeouts {
     /** A lower bound of the deadlines' clock less the monotonic one. A slower wall clock than the previous owner's must not delay them. */
     private long clockOffsetNanos = NO_OFFSET;
 
+    private @Nullable SessionDeadline lastDeadline;
     private long lastTimeoutSequence;
 
     SessionTimeouts(Environment environment, PairReplica replica, Sequencer sequencer) {
@@ -34,6 +36,10 @@ final class SessionTimeouts {
             clockOffsetNanos = NO_OFFSET;
             return;
         }
+        if (!deadline.equals(lastDeadline) && deadline.getStartNanos() <= environment.getEpochNanos()) {
+            clockOffsetNanos = NO_OFFSET; // The previous owner's clock must not shorten a deadline of this one.
+        }
+        lastDeadline = deadline;
         long monotonicNanos = environment.getMonotonicNanos();
         clockOffsetNanos = Math.max(clockOffsetNanos, deadline.getStartNanos() - monotonicNanos);
         long nowNanos = Math.max(environment.getEpochNanos(), monotonicNanos + clockOffsetNanos);

@@ -12,6 +12,7 @@ import io.beacon.partition.publisher.PublisherSchedule;
 import io.beacon.partition.sequencer.ScanContinuation;
 import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.partition.sequencer.SettingsReconciler;
+import io.beacon.partition.sequencer.UncrossSchedule;
 import io.beacon.partition.sequencer.WriterEvents;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Records;
@@ -59,6 +60,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     private final LogWriter writer;
     private final OwnerConfirmer confirmer;
     private final ScanContinuation scanContinuation;
+    private final UncrossSchedule uncrossSchedule;
     private final SettingsReconciler settingsReconciler;
     private final CreditUpdater credits;
     private final PublisherSchedule publisherSchedule;
@@ -92,6 +94,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         credits = new CreditUpdater(admission, replica, context, services.sizes());
         sequencer = new Sequencer(context, replica, writer, admission);
         scanContinuation = new ScanContinuation(replica, sequencer);
+        uncrossSchedule = new UncrossSchedule(replica, sequencer);
         settingsReconciler = new SettingsReconciler(replica, sequencer);
         publisher = new Publisher(context, services.publishing(), getPairId(), replica.getOutcomes(), epoch, admission);
         latencies = new PairLatencies(context::getNanos, context.getEnvironment(), epochStartSequence);
@@ -220,6 +223,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         confirmer.startRoundIfDue();
         if (active && !sealed) {
             scanContinuation.enqueueIfDue();
+            continueUncross();
         }
         return hasWork || (!sealed && sequencer.getSequenceableCount() > 0);
     }
@@ -242,6 +246,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
 
         settingsReconciler.enqueueIfDue(context.getCatalog());
+        continueUncross();
         publisherSchedule.onTick(checkpoints.getNewestSequence());
         if (!migration.isRunning()) {
             checkpoints.storeAsOwner(replica, publisher::advanceCursors);
@@ -252,6 +257,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     public boolean needsTick() {
         return sequencer.hasUncommittedEntries()
                 || ingress.needsTick()
+                || replica.isUncrossing()
                 || publisherSchedule.needsTick()
                 || credits.isOutOfMemory()
                 || checkpoints.isOwnerStorePending(replica);
@@ -360,6 +366,15 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         return request.gatewayId() == Records.NO_GATEWAY_ID
                 || request.cursor() != Records.NEWEST_CURSOR
                 || confirmer.confirmConnection(connection);
+    }
+
+    /** An uncross trades, so it follows every entry that must precede a command. */
+    private void continueUncross() {
+        if (replica.isUncrossing() && ingress.isOpen()) {
+            ingress.enqueueHistoryBreakIfDue();
+            uncrossSchedule.enqueueIfDue(
+                    replica.getOutcomes().getNextSequence() - 1 - publisher.getPublishedOutcomeSequence());
+        }
     }
 
     private void activate() {

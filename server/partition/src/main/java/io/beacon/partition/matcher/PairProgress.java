@@ -27,6 +27,9 @@ final class PairProgress {
     long reusableRecordCount;
     long sizeBytes;
     boolean hasQueuedScans;
+    boolean uncrossing;
+    long auctionEndNanos;
+    long fundsHistoryGeneration = Long.MAX_VALUE;
 
     @Nullable
     SessionDeadline nextSessionDeadline;
@@ -49,6 +52,9 @@ final class PairProgress {
         unusedLevelBytes = state.getUnusedLevelBytes();
         reusableRecordCount = state.getReusableRecordCount();
         hasQueuedScans = state.hasQueuedScans();
+        uncrossing = state.isUncrossing();
+        auctionEndNanos = state.getAuctionEndNanos();
+        fundsHistoryGeneration = state.getFundsHistoryGeneration();
         nextSessionDeadline = state.findNextSessionDeadline();
         sizeBytes = state.getSizeBytes();
         cancelOnDisconnectGatewayIds.clear();

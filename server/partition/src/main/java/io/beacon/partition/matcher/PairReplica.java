@@ -212,6 +212,18 @@ public final class PairReplica {
         return progress.hasQueuedScans;
     }
 
+    public boolean isUncrossing() {
+        return progress.uncrossing;
+    }
+
+    public long getAuctionEndNanos() {
+        return progress.auctionEndNanos;
+    }
+
+    public long getFundsHistoryGeneration() {
+        return progress.fundsHistoryGeneration;
+    }
+
     public int getRulesVersion() {
         return progress.rulesVersion;
     }

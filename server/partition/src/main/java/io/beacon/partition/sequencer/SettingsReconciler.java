@@ -58,6 +58,10 @@ public final class SettingsReconciler {
         }
     }
 
+    public int getEnqueuedRulesVersion() {
+        return enqueuedRulesVersion;
+    }
+
     /** Includes the entries that the matcher has not applied yet. */
     private static int findLastRulesVersion(PairReplica replica) {
         RecordQueue entries = replica.getEntries();

@@ -64,7 +64,11 @@ final class ReportDecoder {
                 .gatewayId((int) input.getInteger(Field.GATEWAY_ID, Integer.MAX_VALUE))
                 .sessionId(sessionId)
                 .accountId(accountId)
-                .requestSequence(decodeRequestSequence())
+                .requestSequence(
+                        input.hasField(Field.FEE)
+                                ? input.getDecimal(
+                                        Field.FEE, pair.getFeeUnit(input.getConstant(Field.SIDE, Labels.SIDES)))
+                                : decodeRequestSequence())
                 .clientOrderId(input.getOptionalIdentifier(Field.CLIENT_ORDER_ID))
                 .price(input.getOptionalDecimal(Field.PRICE, pair.tick()))
                 .quantity(input.getOptionalDecimal(Field.QUANTITY, pair.lot()))
