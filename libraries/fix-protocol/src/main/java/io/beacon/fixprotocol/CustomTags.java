@@ -20,5 +20,8 @@ public final class CustomTags {
     /** Logon: how long {@link #CANCEL_ON_DISCONNECT} waits for the next logon, in milliseconds. */
     public static final int CANCEL_GRACE_MILLIS = 9010;
 
+    /** OrderMassCancelRequest: makes it a CANCEL_ALL_AFTER with this timeout. */
+    public static final int CANCEL_ALL_AFTER_MILLIS = 9011;
+
     private CustomTags() {}
 }

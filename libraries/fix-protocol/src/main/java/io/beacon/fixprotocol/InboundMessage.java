@@ -30,6 +30,8 @@ public final class InboundMessage extends Message {
                     CustomTags.INCLUDE_OUTCOMES),
             MsgType.ORDER_SINGLE,
             Set.of(CustomTags.SELF_TRADE_PREVENTION),
+            MsgType.ORDER_MASS_CANCEL_REQUEST,
+            Set.of(CustomTags.CANCEL_ALL_AFTER_MILLIS),
             MsgType.EXECUTION_REPORT,
             REPORT_TAGS,
             MsgType.ORDER_CANCEL_REJECT,
@@ -113,6 +115,11 @@ public final class InboundMessage extends Message {
     /** Returns the value of a body field, or "" if it is absent. */
     public String getValue(int tag) {
         return getOptionalString(tag).orElseGet(() -> extractedValues.getOrDefault(tag, ""));
+    }
+
+    /** Unlike isSetField, it covers the custom fields. */
+    public boolean hasTag(int tag) {
+        return isSetField(tag) || extractedValues.containsKey(tag);
     }
 
     /** Returns the value of a header field, or "" if it is absent. */

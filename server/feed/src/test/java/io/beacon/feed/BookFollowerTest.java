@@ -81,15 +81,41 @@ class BookFollowerTest {
         }
         assertThat(pendingRoundCount).isGreaterThan(10);
 
-        applyEntries(1, entry -> new StatusEntryEncoder()
-                .wrap(entry.buffer(), entry.offset())
-                .entryType(EntryType.TRADING_STATUS)
-                .tradingStatus(TradingStatus.DELISTED));
+        applyStatus(TradingStatus.DELISTED);
         verifyLevels(Map.of());
         fixture.storeCheckpoint();
         startFollower();
         applyEntries(50, entry -> encodeCommand(entry, selectType(SCAN_TYPES), 1));
         verifyLevels(Map.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void shouldFollowAnUncrossFromACheckpointInItsMiddle(long seed) {
+        random = new SplittableRandom(seed);
+        fixture.addEntries(1);
+        startFollower();
+        applyStatus(TradingStatus.AUCTION);
+        applyEntries(12_000, entry -> encodeCommand(entry, EntryType.NEW_ORDER, -30));
+        applyEntries(1, entry -> encodeCommand(entry, EntryType.SESSION_END, 1));
+        applyStatus(TradingStatus.OPEN);
+        fixture.storeCheckpoint();
+        startFollower();
+        assertThat(fixture.partition.getState().isUncrossing()).isTrue();
+
+        while (fixture.partition.getState().isUncrossing()) {
+            applyEntries(1, entry -> entry.entryType(EntryType.UNCROSS));
+            Levels expected = new Levels(new HashMap<>());
+            new BookReader(fixture.partition.getState()).visitNextOrders(Integer.MAX_VALUE, expected::onQuantityChange);
+            verifyLevels(expected.totals());
+        }
+    }
+
+    private void applyStatus(TradingStatus status) {
+        applyEntries(1, entry -> new StatusEntryEncoder()
+                .wrap(entry.buffer(), entry.offset())
+                .entryType(EntryType.TRADING_STATUS)
+                .tradingStatus(status));
     }
 
     private void startFollower() {

@@ -95,12 +95,15 @@ final class IgnoredFields {
         };
     }
 
-    /** currencyIndex is 0 for the base currency and 1 for the quote currency. */
-    private static @Nullable String compareCurrency(String value, String symbol, int currencyIndex) {
+    /** currencyIndex is 0 for the base currency and 1 for the quote currency. Returns "" unless symbol has two parts. */
+    static String findCurrency(String symbol, int currencyIndex) {
         String[] currencies = symbol.split("[-/_]", -1);
-        return currencies.length == 2
-                ? compareValue(value, currencies[currencyIndex])
-                : "requires a Symbol (55) of the form BASE-QUOTE";
+        return currencies.length == 2 ? currencies[currencyIndex] : "";
+    }
+
+    private static @Nullable String compareCurrency(String value, String symbol, int currencyIndex) {
+        String currency = findCurrency(symbol, currencyIndex);
+        return currency.isEmpty() ? "requires a Symbol (55) of the form BASE-QUOTE" : compareValue(value, currency);
     }
 
     private static @Nullable String compareValue(String value, String expectedValue) {

@@ -1,6 +1,7 @@
 package io.beacon.fix;
 
 import io.beacon.cluster.DecimalPair;
+import io.beacon.cluster.FundsRules;
 import io.beacon.cluster.PairIndex;
 import io.beacon.cluster.TradingRules;
 import io.beacon.fixprotocol.QuickFixSessions;
@@ -72,10 +73,12 @@ final class ListResponses {
         Message reject = QuickFixSessions.createMessage(MsgType.BUSINESS_MESSAGE_REJECT);
         reject.setString(
                 RefMsgType.FIELD,
-                request.type == Request.MASS_STATUS
-                        ? MsgType.ORDER_MASS_STATUS_REQUEST
-                        : MsgType.SECURITY_LIST_REQUEST);
-        reject.setString(BusinessRejectRefID.FIELD, request.qualifier);
+                switch (request.type) {
+                    case Request.MASS_STATUS -> MsgType.ORDER_MASS_STATUS_REQUEST;
+                    case Request.QUERY_FUNDS -> MsgType.COLLATERAL_INQUIRY;
+                    default -> MsgType.SECURITY_LIST_REQUEST;
+                });
+        ReportEncoder.setIfPresent(reject, BusinessRejectRefID.FIELD, request.qualifier);
         reject.setInt(
                 BusinessRejectReason.FIELD,
                 failure.code().equals(Failure.UNKNOWN_SYMBOL)
@@ -185,8 +188,17 @@ final class ListResponses {
                         + " max_price="
                         + pair.tick().formatCount(pair.definition().maxPrice())
                         + " max_quantity="
-                        + pair.lot().formatCount(pair.definition().maxQuantity()));
+                        + pair.lot().formatCount(pair.definition().maxQuantity()) + describeFunds(pair));
         return group;
+    }
+
+    private static String describeFunds(DecimalPair pair) {
+        FundsRules funds = pair.definition().rules().funds();
+        return funds == null
+                ? ""
+                : " funds_check=" + funds.fundsCheck() + " maker_fee_ppm=" + funds.makerFeePpm() + " taker_fee_ppm="
+                        + funds.takerFeePpm() + " min_notional="
+                        + pair.createQuoteUnit().formatCount(funds.minNotional());
     }
 
     private static boolean selectsPair(Request request, int pairId) {

@@ -6,10 +6,11 @@ import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.PairIndex;
 import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.protocol.Fees;
 import io.beacon.protocol.codec.ExecutionReportEncoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
-import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.Placement;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -23,6 +24,12 @@ import quickfix.Message;
 import quickfix.field.Account;
 import quickfix.field.AvgPx;
 import quickfix.field.ClOrdID;
+import quickfix.field.CollInquiryID;
+import quickfix.field.CollRptID;
+import quickfix.field.CollStatus;
+import quickfix.field.CommCurrency;
+import quickfix.field.CommType;
+import quickfix.field.Commission;
 import quickfix.field.CumQty;
 import quickfix.field.CxlRejReason;
 import quickfix.field.CxlRejResponseTo;
@@ -34,6 +41,7 @@ import quickfix.field.LastLiquidityInd;
 import quickfix.field.LastPx;
 import quickfix.field.LastQty;
 import quickfix.field.LeavesQty;
+import quickfix.field.MarginExcess;
 import quickfix.field.MassCancelRequestType;
 import quickfix.field.MassCancelResponse;
 import quickfix.field.MsgType;
@@ -45,6 +53,7 @@ import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
 import quickfix.field.Price;
+import quickfix.field.Quantity;
 import quickfix.field.Side;
 import quickfix.field.Symbol;
 import quickfix.field.Text;
@@ -124,7 +133,17 @@ final class ReportEncoder implements TradingState.Listener {
                     outcome.placement() == Placement.RESTING
                             ? LastLiquidityInd.ADDED_LIQUIDITY
                             : LastLiquidityInd.REMOVED_LIQUIDITY);
-        } else if (outcome.outcomeType() == OutcomeType.CANCELLED) {
+            if (Fees.getFee(outcome) != 0) {
+                report.setString(Commission.FIELD, pair.getFeeUnit(order.side).formatCount(Fees.getFee(outcome)));
+                report.setChar(CommType.FIELD, CommType.ABSOLUTE);
+                setIfPresent(
+                        report,
+                        CommCurrency.FIELD,
+                        IgnoredFields.findCurrency(
+                                pair.getSymbol(), order.side == io.beacon.protocol.codec.Side.BUY ? 0 : 1));
+            }
+        }
+        if (outcome.reason() != OutcomeReason.NONE) {
             report.setString(Text.FIELD, outcome.reason().name());
         }
         Instant time = Instant.ofEpochSecond(0, outcome.timestampNanos());
@@ -156,8 +175,11 @@ final class ReportEncoder implements TradingState.Listener {
     }
 
     @Override
-    public void onMassCancel(Request request) {
-        sendMessage(createMassCancelReport(request, request.qualifier));
+    public void onAccountCommand(Request request, OutcomeDecoder ack) {
+        sendMessage(
+                request.type == Request.QUERY_FUNDS
+                        ? createCollateralReport(request, ack)
+                        : createMassCancelReport(request, request.qualifier));
     }
 
     @Override
@@ -170,8 +192,9 @@ final class ReportEncoder implements TradingState.Listener {
         Message answer =
                 switch (request.type) {
                     case Request.NEW_ORDER, Request.STATUS -> createOrderFailure(request, failure);
-                    case Request.MASS_CANCEL -> createMassCancelReport(request, "0");
-                    case Request.MASS_STATUS, Request.SECURITY_LIST -> ListResponses.createRejection(request, failure);
+                    case Request.MASS_CANCEL, Request.CANCEL_ALL_AFTER -> createMassCancelReport(request, "0");
+                    case Request.MASS_STATUS, Request.SECURITY_LIST, Request.QUERY_FUNDS ->
+                        ListResponses.createRejection(request, failure);
                     default -> createCancelReject(request, failure);
                 };
         answer.setString(Text.FIELD, failure.formatText());
@@ -191,7 +214,8 @@ final class ReportEncoder implements TradingState.Listener {
                 OrdRejReason.FIELD,
                 switch (failure.code()) {
                     case Failure.UNKNOWN_SYMBOL, "UNKNOWN_PAIR" -> OrdRejReason.UNKNOWN_SYMBOL;
-                    case "PAIR_HALTED", "PAIR_CANCEL_ONLY", "PAIR_DELISTED" -> OrdRejReason.EXCHANGE_CLOSED;
+                    case "PAIR_HALTED", "PAIR_CANCEL_ONLY", "PAIR_DELISTED", "PAIR_AUCTION", "PAIR_UNCROSSING" ->
+                        OrdRejReason.EXCHANGE_CLOSED;
                     case "ACCOUNT_ORDER_LIMIT",
                             "SESSION_ORDER_LIMIT",
                             "BOOK_FULL",
@@ -213,7 +237,9 @@ final class ReportEncoder implements TradingState.Listener {
             setIfPresent(
                     report,
                     Price.FIELD,
-                    request.orderType == OrderType.MARKET ? "" : pair.tick().formatCount(request.price));
+                    request.orderType == OrderType.MARKET || request.orderType == OrderType.QUOTE_MARKET
+                            ? ""
+                            : pair.tick().formatCount(request.price));
         } else {
             // A value that is no FIX decimal would make the client reject the report.
             setIfPresent(
@@ -256,6 +282,25 @@ final class ReportEncoder implements TradingState.Listener {
         report.setString(MassCancelResponse.FIELD, response);
         setIfPresent(report, Symbol.FIELD, request.symbol);
         setIfPresent(report, Side.FIELD, request.sideText);
+        return report;
+    }
+
+    private Message createCollateralReport(Request request, OutcomeDecoder ack) {
+        DecimalPair pair = pairs.getPair(request.pairId);
+        String freeBase = pair.lot().formatCount(ack.quantity());
+        String freeQuote = pair.createQuoteUnit().formatCount(ack.price());
+        Message report = QuickFixSessions.createMessage(MsgType.COLLATERAL_REPORT);
+        report.setString(CollRptID.FIELD, createAnswerId());
+        setIfPresent(report, CollInquiryID.FIELD, request.qualifier);
+        report.setInt(CollStatus.FIELD, CollStatus.ASSIGNED);
+        report.setString(Symbol.FIELD, pair.getSymbol());
+        report.setString(Quantity.FIELD, freeBase);
+        report.setString(MarginExcess.FIELD, freeQuote);
+        report.setString(
+                Text.FIELD,
+                "free_base=" + freeBase + " reserved_base=" + pair.lot().formatCount(ack.filledQuantity())
+                        + " free_quote=" + freeQuote + " reserved_quote="
+                        + pair.createQuoteUnit().formatCount(ack.remainingQuantity()));
         return report;
     }
 
@@ -338,7 +383,7 @@ final class ReportEncoder implements TradingState.Listener {
         return "R" + session.getSessionId() + "-" + state.getAnswerCount();
     }
 
-    private static void setIfPresent(Message message, int tag, String value) {
+    static void setIfPresent(Message message, int tag, String value) {
         if (!value.isEmpty()) {
             message.setString(tag, value);
         }

@@ -18,6 +18,10 @@ final class Request {
 
     /** Stands for the MsgType AF. */
     static final char MASS_STATUS = '*';
+    /** Stands for the MsgType BB. */
+    static final char QUERY_FUNDS = '$';
+    /** Stands for a MASS_CANCEL with a timeout, which is in quantity. */
+    static final char CANCEL_ALL_AFTER = '@';
 
     /** One of the constants above. */
     final char type;
@@ -52,7 +56,9 @@ final class Request {
     OrderType orderType = OrderType.NONE;
     SelfTradePrevention selfTradePrevention = SelfTradePrevention.CANCEL_TAKER;
     long clientOrderId;
+    /** The quote amount of a QUOTE_MARKET order. */
     long price;
+
     long quantity;
 
     /** Set by {@link TradingState}: the order that the request creates or names. */
@@ -125,12 +131,19 @@ final class Request {
         return type == MASS_STATUS || type == SECURITY_LIST;
     }
 
+    /** Returns whether the command concerns the account, and no single order. */
+    boolean isAccountCommand() {
+        return type == MASS_CANCEL || type == CANCEL_ALL_AFTER || type == QUERY_FUNDS;
+    }
+
     EntryType getEntryType() {
         return switch (type) {
             case NEW_ORDER -> EntryType.NEW_ORDER;
             case CANCEL -> EntryType.CANCEL;
             case REPLACE -> EntryType.REPLACE;
             case MASS_CANCEL -> EntryType.MASS_CANCEL;
+            case CANCEL_ALL_AFTER -> EntryType.CANCEL_ALL_AFTER;
+            case QUERY_FUNDS -> EntryType.QUERY_FUNDS;
             default -> EntryType.LIST_ORDERS;
         };
     }

@@ -6,7 +6,9 @@ import io.beacon.cluster.PairIndex;
 import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
@@ -18,7 +20,9 @@ import java.util.function.BooleanSupplier;
 import quickfix.Field;
 import quickfix.UnsupportedMessageType;
 import quickfix.field.Account;
+import quickfix.field.CashOrderQty;
 import quickfix.field.ClOrdID;
+import quickfix.field.CollInquiryID;
 import quickfix.field.DeliverToCompID;
 import quickfix.field.ExecInst;
 import quickfix.field.MassCancelRequestType;
@@ -57,7 +61,9 @@ final class RequestParser {
 
     /** The dictionary determines which of these a message type can have. */
     private static final Set<Integer> INTERPRETED_TAGS = Set.of(
+            CashOrderQty.FIELD,
             ClOrdID.FIELD,
+            CollInquiryID.FIELD,
             ExecInst.FIELD,
             MassCancelRequestType.FIELD,
             MassStatusReqID.FIELD,
@@ -78,6 +84,7 @@ final class RequestParser {
     private final FixSettings settings;
     private final TradingState state;
     private final IgnoredFields ignoredFields;
+    private final BooleanSupplier hasFundsFeature;
     private final BooleanSupplier hasEveryPair;
 
     RequestParser(
@@ -86,7 +93,9 @@ final class RequestParser {
             PairIndex pairs,
             FixSettings settings,
             TradingState state,
+            BooleanSupplier hasFundsFeature,
             BooleanSupplier hasEveryPair) {
+        this.hasFundsFeature = hasFundsFeature;
         this.hasEveryPair = hasEveryPair;
         this.session = session;
         this.pairs = pairs;
@@ -103,6 +112,9 @@ final class RequestParser {
                 parseStatusRequest(request, message);
             } else if (request.isListRequest()) {
                 parseListRequest(request, message);
+            } else if (request.type == Request.QUERY_FUNDS) {
+                checkIgnoredFields(request, message);
+                parseSymbol(request);
             } else if (checkClOrdId(request, message)) {
                 checkIgnoredFields(request, message);
                 switch (request.type) {
@@ -123,10 +135,20 @@ final class RequestParser {
         return List.of(request);
     }
 
-    private static Request createRequest(InboundMessage message) throws UnsupportedMessageType {
+    private Request createRequest(InboundMessage message) throws UnsupportedMessageType {
         Request request = new Request(
                 switch (message.getType()) {
-                    case "D", "F", "G", "H", "q", "x" -> message.getType().charAt(0);
+                    case "D", "F", "G", "H", "x" -> message.getType().charAt(0);
+                    case MsgType.ORDER_MASS_CANCEL_REQUEST ->
+                        message.hasTag(CustomTags.CANCEL_ALL_AFTER_MILLIS) && hasFundsFeature.getAsBoolean()
+                                ? Request.CANCEL_ALL_AFTER
+                                : Request.MASS_CANCEL;
+                    case MsgType.COLLATERAL_INQUIRY -> {
+                        if (!hasFundsFeature.getAsBoolean()) {
+                            throw new UnsupportedMessageType();
+                        }
+                        yield Request.QUERY_FUNDS;
+                    }
                     case MsgType.ORDER_MASS_STATUS_REQUEST -> Request.MASS_STATUS;
                     default -> throw new UnsupportedMessageType();
                 });
@@ -141,6 +163,7 @@ final class RequestParser {
                     case Request.STATUS -> OrdStatusReqID.FIELD;
                     case Request.MASS_STATUS -> MassStatusReqID.FIELD;
                     case Request.SECURITY_LIST -> SecurityReqID.FIELD;
+                    case Request.QUERY_FUNDS -> CollInquiryID.FIELD;
                     default -> MassCancelRequestType.FIELD;
                 });
         return request;
@@ -313,6 +336,9 @@ final class RequestParser {
     private List<Request> parseMassCancel(Request request, InboundMessage message)
             throws InvalidRequestException, UnsupportedMessageType {
         parseScope(request, message, MassCancelRequestType.FIELD, "1", "7");
+        if (message.hasTag(CustomTags.CANCEL_ALL_AFTER_MILLIS)) {
+            request.quantity = parseTimeoutMillis(request, message.getValue(CustomTags.CANCEL_ALL_AFTER_MILLIS));
+        }
         if (request.pairId != 0) {
             return List.of(request);
         }
@@ -323,6 +349,7 @@ final class RequestParser {
             part.symbol = pair.getSymbol();
             part.pairId = pair.getPairId();
             part.side = request.side;
+            part.quantity = request.quantity;
             requests.add(part);
         }
         if (!hasEveryPair.getAsBoolean()) {
@@ -333,8 +360,48 @@ final class RequestParser {
         return requests;
     }
 
+    private int parseTimeoutMillis(Request request, String text) throws InvalidRequestException {
+        requireFundsFeature("CancelAllAfterMillis (9010)");
+        if (!text.matches("[0-9]{1,9}")
+                || Integer.parseInt(text) > Records.MAX_CANCEL_ALL_AFTER_MILLIS
+                || request.side != Side.NONE) {
+            throw new InvalidRequestException(
+                    Failure.UNSUPPORTED_VALUE,
+                    "CancelAllAfterMillis (9010) must be from 0 to " + Records.MAX_CANCEL_ALL_AFTER_MILLIS
+                            + ", in a request without Side (54)");
+        }
+        return Integer.parseInt(text);
+    }
+
+    private void parseQuoteAmount(Request request, InboundMessage message, DecimalPair pair)
+            throws InvalidRequestException {
+        requireFundsFeature("CashOrderQty (152)");
+        if (request.orderType != OrderType.MARKET || request.side != Side.BUY || message.isSetField(Price.FIELD)) {
+            throw new InvalidRequestException(
+                    Failure.UNSUPPORTED_VALUE, "CashOrderQty (152) needs a market buy without Price (44)");
+        }
+        request.price =
+                parseDecimal(message, CashOrderQty.FIELD, pair.createQuoteUnit(), OutcomeReason.INVALID_AMOUNT.name());
+        long maxQuantity = pair.definition().maxQuantity();
+        request.quantity = message.isSetField(OrderQty.FIELD)
+                ? parseDecimal(message, OrderQty.FIELD, pair.lot(), Failure.INVALID_QUANTITY)
+                : maxQuantity - maxQuantity % pair.definition().rules().quantityIncrement();
+        request.orderType = OrderType.QUOTE_MARKET;
+    }
+
+    private void requireFundsFeature(String fieldName) throws InvalidRequestException {
+        if (!hasFundsFeature.getAsBoolean()) {
+            throw new InvalidRequestException(
+                    RefusalReason.NOT_PERMITTED.name(), fieldName + " needs a finalized upgrade");
+        }
+    }
+
     private void parsePriceAndQuantity(Request request, InboundMessage message) throws InvalidRequestException {
         DecimalPair pair = parseSymbol(request);
+        if (message.isSetField(CashOrderQty.FIELD)) {
+            parseQuoteAmount(request, message, pair);
+            return;
+        }
         request.quantity = parseDecimal(message, OrderQty.FIELD, pair.lot(), Failure.INVALID_QUANTITY);
         if (request.orderType != OrderType.MARKET || message.isSetField(Price.FIELD)) {
             request.price = parseDecimal(message, Price.FIELD, pair.tick(), Failure.INVALID_PRICE);

@@ -14,6 +14,7 @@ import io.beacon.gateway.Session;
 import io.beacon.gateway.SessionTransport;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
@@ -99,6 +100,7 @@ final class TradingSession implements FixApplication, SessionTransport {
                 pairs,
                 settings,
                 state,
+                () -> isEnabled(Feature.FUNDS),
                 () -> core == null || (core.hasEveryPair() && !pairListCheck.isUnconfirmed()));
         detailLoader =
                 new DetailLoader(session.getLog(), state.orders.retiredIds, session.getConnection()::recordProgress);
@@ -393,7 +395,12 @@ final class TradingSession implements FixApplication, SessionTransport {
             fields.price = request.price;
             fields.quantity = request.quantity;
             fields.deadlineNanos = command.deadlineNanos();
-            if (request.type != Request.NEW_ORDER && request.order != null) {
+            if (request.type == Request.QUERY_FUNDS) {
+                fields.relatedId = requireNonNull(core).getAccountId();
+            } else if (request.orderType == OrderType.QUOTE_MARKET) {
+                fields.price = 0;
+                fields.relatedId = request.price;
+            } else if (request.type != Request.NEW_ORDER && request.order != null) {
                 fields.relatedId = request.order.orderId;
             }
             submittedCount++;

@@ -35,7 +35,7 @@ final class TradingState {
 
         default void onStatus(Request request, Order order) {}
 
-        default void onMassCancel(Request request) {}
+        default void onAccountCommand(Request request, OutcomeDecoder ack) {}
 
         /** A valid list request has its turn. */
         default void onListRequest(Request request) {}
@@ -98,7 +98,8 @@ final class TradingState {
     }
 
     boolean hasUnansweredMassCancel() {
-        return requests.stream().anyMatch(request -> request.type == Request.MASS_CANCEL);
+        return requests.stream()
+                .anyMatch(request -> request.type == Request.MASS_CANCEL || request.type == Request.CANCEL_ALL_AFTER);
     }
 
     boolean isLastRequestAList() {
@@ -234,10 +235,14 @@ final class TradingState {
             // Before rules version 3: another session gave the order's client order identifier to another order.
             failRequest(request, createFailure(request, OutcomeReason.UNKNOWN_ORDER), listener);
             updateOrder(pairId, null, outcome, listener);
-        } else if (request != null && request.type == Request.MASS_CANCEL) {
-            orders.retireId(request.clOrdId);
-            massCancels.addMassCancel(pairId, request.side, outcome.entrySequence());
-            listener.onMassCancel(request);
+        } else if (request != null && request.isAccountCommand()) {
+            if (request.type != Request.QUERY_FUNDS) {
+                orders.retireId(request.clOrdId);
+            }
+            if (request.type == Request.MASS_CANCEL) {
+                massCancels.addMassCancel(pairId, request.side, outcome.entrySequence());
+            }
+            listener.onAccountCommand(request, outcome);
         } else if (changesOrder(outcome)) {
             updateOrder(pairId, request, outcome, listener);
         }
@@ -359,7 +364,7 @@ final class TradingState {
     }
 
     private @Nullable Order findNamedOrder(Request request) {
-        boolean namesOrder = request.type != Request.MASS_CANCEL
+        boolean namesOrder = !request.isAccountCommand()
                 && !request.isListRequest()
                 && (request.type != Request.NEW_ORDER || request.statusRequested);
         return namesOrder ? orders.findById(request.statusRequested ? request.clOrdId : request.origClOrdId) : null;

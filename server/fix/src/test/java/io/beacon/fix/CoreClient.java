@@ -59,6 +59,14 @@ final class CoreClient implements SessionTransport {
         submitCommand(createCommand(EntryType.CANCEL, clientOrderId));
     }
 
+    void grantFunds(long transferNumber, int accountId, long baseAmount, long quoteAmount) {
+        CommandFields fields = createCommand(EntryType.GRANT_FUNDS, transferNumber);
+        fields.relatedId = accountId;
+        fields.quantity = baseAmount * UNIT_LOT_COUNT;
+        fields.price = quoteAmount * 100 * UNIT_LOT_COUNT;
+        submitCommand(fields);
+    }
+
     void closeSession() {
         venue.runForMillis(100);
         runOnGateway(session::close);

@@ -38,7 +38,7 @@ class FundsMessagesTest {
         buyer.sendCommand("'type':'new_order','symbol':'BTC-USD','side':'buy','order_type':'quote_market',"
                 + "'client_order_id':1,'quantity':'9','quote_amount':'50'");
         buyer.expectMessage("{'type':'accepted','quote_amount':'50.0000000000'}");
-        seller.expectMessage("{'type':'fill','quantity':'0.50000000'}");
+        seller.expectMessage("{'type':'fill','quantity':'0.50000000','fee':'0.5000000000'}");
 
         seller.sendCommand("'type':'query_funds','symbol':'BTC-USD'");
         seller.expectMessage("{'free_base':'0','reserved_base':'1.50000000','free_quote':'49.5000000000'}");

@@ -107,7 +107,7 @@ public final class SimulatedHost {
         return powered;
     }
 
-    long getEpochNanos() {
+    public long getEpochNanos() {
         return START_EPOCH_NANOS + (world.getMonotonicNanos() - EventQueue.START_NANOS) + clockSkewNanos;
     }
 

@@ -100,7 +100,9 @@ final class RandomRequests {
         long durationNanos = choices.drawNanos(20 * MILLISECOND, 600 * MILLISECOND);
         workload.startSurge(pairId, 1500, durationNanos);
         if (choices.drawPercent(50)) {
-            restrictions.startAuction(pairId, world.getEpochNanos() + durationNanos);
+            restrictions.startAuction(
+                    pairId,
+                    world.getHost(cluster.getMember(Role.COORDINATOR, 0).host()).getEpochNanos() + durationNanos);
         } else {
             restrictions.startAuction(pairId, null);
             injector.scheduleAction(durationNanos, () -> restrictions.setTradingStatus(pairId, TradingStatus.OPEN));

@@ -166,6 +166,12 @@ final class PairImport {
                         copySettings);
             }
         }
+        if (copyPair.rules().getFundsOrNone().fundsCheck()) {
+            // No command turns the check off, so none can override it.
+            Map<String, Long> values = settings.convertToMap();
+            values.put(PairSettings.FUNDS_CHECK_KEY, 1L);
+            settings = PairSettings.createFromMap(values);
+        }
         return settings.applyTo(
                 storedPair, Math.max(computeRevision(storedPair, settings), computeRevision(copyPair, settings)));
     }

@@ -387,7 +387,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
             if (result.requestId() == PeerRelay.PROBE_REQUEST_ID) {
                 probeTimers[replicaIndex].recordResponse(environment.getMonotonicNanos());
                 if (voting[replicaIndex]) {
-                    probedDiskGeneration = Math.max(probedDiskGeneration, 0 * result.diskGenerations(replicaIndex));
+                    probedDiskGeneration = Math.max(probedDiskGeneration, result.diskGenerations(replicaIndex));
                 }
                 if (result.lastSequence() + 1 >= result.firstSequence()) {
                     unverified[replicaIndex] = false;

@@ -1,5 +1,6 @@
 package io.beacon.bench.load;
 
+import io.beacon.bench.report.Report;
 import org.jspecify.annotations.Nullable;
 
 /** Totals since the first login, preload included. A load thread updates its own; the generator sums copies. */
@@ -31,7 +32,16 @@ public final class LoadCounters {
     /** Why a gateway ended a session permanently, or null. */
     public @Nullable String termination;
 
+    public Report.@Nullable Uncross longestUncross;
+
+    void recordUncross(Report.@Nullable Uncross uncross) {
+        if (uncross != null && (longestUncross == null || uncross.durationMs() > longestUncross.durationMs())) {
+            longestUncross = uncross;
+        }
+    }
+
     public void addCounters(LoadCounters other) {
+        recordUncross(other.longestUncross);
         loggedInCount += other.loggedInCount;
         connectionLossCount += other.connectionLossCount;
         pendingCount += other.pendingCount;

@@ -129,6 +129,7 @@ public final class LoadGenerator implements LoadSource {
     public LoadCounters sumCounters() {
         LoadCounters sum = new LoadCounters();
         callOnEach(shards, LoadShard::copyCounters).forEach(sum::addCounters);
+        callOnEach(recorders, StreamRecorder::copyCounters).forEach(sum::addCounters);
         return sum;
     }
 

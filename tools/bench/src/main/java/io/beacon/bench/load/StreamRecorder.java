@@ -2,6 +2,7 @@ package io.beacon.bench.load;
 
 import io.beacon.bench.load.RecordingState.Position;
 import io.beacon.bench.report.EpochChange;
+import io.beacon.bench.report.Report;
 import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSettings;
 import io.beacon.client.OutcomeSubscriber;
@@ -10,6 +11,7 @@ import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.runtime.Environment;
 import java.util.ArrayList;
@@ -30,6 +32,9 @@ final class StreamRecorder {
     private final long epochOffsetNanos;
     private final List<PairStream> streams = new ArrayList<>();
     private final List<EpochChange> epochChanges = new ArrayList<>();
+    /** Has only longestUncross. */
+    private final LoadCounters counters = new LoadCounters();
+
     private long reportCount;
     private boolean ending;
     private @Nullable String termination;
@@ -56,6 +61,12 @@ final class StreamRecorder {
             throw new IllegalStateException("a feed ended a subscription: " + termination);
         }
         return reportCount;
+    }
+
+    LoadCounters copyCounters() {
+        LoadCounters copy = new LoadCounters();
+        copy.addCounters(counters);
+        return copy;
     }
 
     List<EpochChange> copyEpochChanges() {
@@ -96,6 +107,8 @@ final class StreamRecorder {
         private long lastSequence;
         private long lastEntrySequence;
         private long recordedEpoch;
+        private long statusEpochNanos;
+        private long auctionFillCount;
         private long requiredSequence;
         /** A later owner may deliver earlier outcomes, and the verifier needs the start of its epoch. */
         private long requiredEpoch;
@@ -116,6 +129,13 @@ final class StreamRecorder {
             lastEntrySequence = outcome.entrySequence();
             requiredEpoch = Math.max(requiredEpoch, epoch);
             OutcomeType type = outcome.outcomeType();
+            if (outcome.reason() == OutcomeReason.AUCTION) {
+                counters.recordUncross(
+                        new Report.Uncross(pairId, ++auctionFillCount, (getEpochNanos() - statusEpochNanos) / 1e6));
+            } else if (type == OutcomeType.CONTROL && outcome.entryType() == EntryType.TRADING_STATUS) {
+                statusEpochNanos = outcome.timestampNanos();
+                auctionFillCount = 0;
+            }
             if (type == OutcomeType.CONTROL) {
                 recordEpochChange(outcome);
             } else if (type != OutcomeType.SESSION_SUPERSEDED) {

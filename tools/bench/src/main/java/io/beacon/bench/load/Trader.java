@@ -76,7 +76,8 @@ final class Trader {
     void preparePreloadOrder(Command command, RandomGenerator random) {
         command.kind = CommandKind.LIMIT;
         command.preload = true;
-        prepareOrder(command, Math.max(1, pair.preloadOffset().drawSample(random)), 0, random);
+        long offset = Math.max(1, pair.preloadOffset().drawSample(random));
+        prepareOrder(command, pair.preloadCrossed() ? -offset : offset, 0, random);
     }
 
     void prepareMarketOrder(Command command, Side side, long quantity) {

@@ -44,6 +44,7 @@ public record Report(
         CutoverBound cutoverBound,
         List<Migration> migrations,
         List<Takeover> takeovers,
+        @Nullable Uncross longestUncross,
         List<FaultResult> faults,
         List<EventResult> events,
         Generator generator,
@@ -52,6 +53,9 @@ public record Report(
         List<ResourceSample> resources,
         List<StageLatency> stageLatencies,
         List<Second> timeSeries) {
+
+    /** durationMs lasts from the entry that opens the pair until the subscriber has the last fill. */
+    public record Uncross(int pairId, long fillCount, double durationMs) {}
 
     /** partitionCount excludes the spares. */
     public record Topology(

@@ -1,5 +1,6 @@
 package io.beacon.bench.report;
 
+import io.beacon.bench.load.Allowances;
 import io.beacon.bench.report.RunRecord.InjectedFault;
 import io.beacon.bench.scenario.Fault;
 import io.beacon.bench.scenario.LoadPlan;
@@ -74,7 +75,10 @@ public final class ReportBuilder {
                 periods.getSurgeStartSeconds(),
                 run.originEpochNanos() / 1e9,
                 verification.violationCount()
-                        + (attached ? 0 : verification.counts().foreignCommandCount()),
+                        + (attached
+                                ? 0
+                                : Math.abs(verification.counts().foreignCommandCount()
+                                        - new Allowances(plan).getGrantCount())),
                 verification.counts().unresolvedCommandCount(),
                 run.skippedFaultCount(),
                 total.getCount() - total.getInfiniteCount(),
@@ -90,6 +94,7 @@ public final class ReportBuilder {
                 CutoverBound.evaluateCutovers(migrationResults, outagePossible ? List.of() : takeoverResults),
                 migrationResults,
                 takeoverResults,
+                run.longestUncross(),
                 run.faults().stream().map(this::measureFault).toList(),
                 run.events(),
                 describeGenerator(),

@@ -13,6 +13,12 @@ public final class ReportText {
     public static String formatReport(Report report) {
         ReportText formatter = new ReportText();
         report.migrations().forEach(formatter::appendMigration);
+        Report.Uncross uncross = report.longestUncross();
+        if (uncross != null) {
+            formatter.appendLine(
+                    "Longest uncross: %,d fills on pair %d in %.0f ms",
+                    uncross.fillCount(), uncross.pairId(), uncross.durationMs());
+        }
         formatter.appendFaults(report);
         formatter.appendLatencies(report);
         if (report.reduced()) {

@@ -21,6 +21,7 @@ public record RunRecord(
         GeneratorUsage generatorUsage,
         List<ObservedMigration> migrations,
         List<EpochChange> epochChanges,
+        Report.@Nullable Uncross longestUncross,
         List<InjectedFault> faults,
         int skippedFaultCount,
         List<Report.EventResult> events,

@@ -2,6 +2,7 @@ package io.beacon.bench.run;
 
 import io.beacon.bench.distributed.BarrierServer;
 import io.beacon.bench.distributed.RunParameters;
+import io.beacon.bench.load.Allowances;
 import io.beacon.bench.load.LoadGenerator;
 import io.beacon.bench.load.LoadTarget;
 import io.beacon.bench.load.Placement;
@@ -110,6 +111,11 @@ public final class BenchRun {
     private RunRecord generateLoad(LoadPlan plan, BenchCluster cluster, AdminClient admin)
             throws IOException, InterruptedException {
         LoadTarget target = cluster.createLoadTarget();
+        Allowances allowances = new Allowances(plan);
+        if (allowances.getGrantCount() > 0) {
+            progress.accept("Granting " + allowances.getGrantCount() + " allowances");
+            allowances.sendGrants(target);
+        }
         BenchOptions.RemoteGenerators remote = options.remoteGenerators();
         int processCount = remote == null ? GeneratorLauncher.chooseProcessCount(plan) : remote.processCount();
         if (remote == null && processCount == 1) {

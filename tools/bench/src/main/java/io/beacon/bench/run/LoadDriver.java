@@ -4,9 +4,11 @@ import io.beacon.bench.load.LoadCounters;
 import io.beacon.bench.load.LoadSource;
 import io.beacon.bench.report.RunRecord;
 import io.beacon.bench.scenario.LoadPlan;
+import io.beacon.bench.scenario.PairPlan;
 import io.beacon.bench.scenario.Scenario;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
+import io.beacon.protocol.codec.TradingStatus;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -102,6 +104,7 @@ final class LoadDriver {
                 usage,
                 monitor.listMigrations(),
                 generator.listEpochChanges(),
+                last.longestUncross,
                 faults.listFaults(),
                 faults.countSkippedFaults() + (command.hasSucceeded() ? 0 : 1),
                 timeline.listResults(),
@@ -116,6 +119,9 @@ final class LoadDriver {
             return;
         }
         reportProgress("Preloading %,d orders", plan.getPreloadOrderCount());
+        plan.getPairs().stream()
+                .filter(PairPlan::preloadCrossed)
+                .forEach(pair -> admin.setTradingStatus(pair.getPairId(), TradingStatus.AUCTION));
         generator.startPreload();
         double seconds =
                 waitUntilZero("preload orders", counters -> counters.remainingPreloadCount + counters.pendingCount);

@@ -6,6 +6,8 @@ import io.beacon.bench.scenario.PairPlan;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.protocol.codec.TradingStatus;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -55,6 +57,7 @@ final class OperatorEvents {
             case CANCEL_ONLY ->
                 scheduleForPairs(event, seconds, pairId -> admin.setTradingStatus(pairId, TradingStatus.CANCEL_ONLY));
             case OPEN -> scheduleForPairs(event, seconds, pairId -> admin.setTradingStatus(pairId, TradingStatus.OPEN));
+            case AUCTION -> scheduleForPairs(event, seconds, pairId -> startAuction(pairId, event.durationSeconds));
             case ENABLE_POLICY, DISABLE_POLICY ->
                 timeline.scheduleAction(
                         seconds, name, "", () -> admin.setPolicyEnabled(event.action == Event.Action.ENABLE_POLICY));
@@ -79,6 +82,11 @@ final class OperatorEvents {
                     pair.definition().symbol(),
                     () -> request.accept(pair.getPairId()));
         }
+    }
+
+    private void startAuction(int pairId, double durationSeconds) {
+        long nowNanos = Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS);
+        admin.setTradingStatus(pairId, TradingStatus.AUCTION, nowNanos + (long) (durationSeconds * 1e9));
     }
 
     /** Like an operator, tries again while the pair is still moving or recovering. */

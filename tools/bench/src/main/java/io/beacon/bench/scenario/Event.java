@@ -17,6 +17,7 @@ public final class Event {
         HALT(false),
         CANCEL_ONLY(false),
         OPEN(false),
+        AUCTION(false),
         DRAIN(false),
         UNDRAIN(false),
         ADD_SPARE(false),

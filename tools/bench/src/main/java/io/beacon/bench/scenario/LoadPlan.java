@@ -268,6 +268,7 @@ public final class LoadPlan {
                     surges.get(index),
                     preloads[index].orderCount,
                     offset == null ? flow.prices.passiveOffset : offset,
+                    preloads[index].crossed,
                     flow.microbursts.correlated ? correlatedBurstSeed : random.nextLong());
             boolean loaded = pair.rateFactor() > 0 || pair.isHot() || pair.preloadOrderCount() > 0;
             Checks.requireCondition(

@@ -17,6 +17,7 @@ public record PairPlan(
         List<Surge> surges,
         int preloadOrderCount,
         Distribution preloadOffset,
+        boolean preloadCrossed,
         long burstSeed) {
 
     public int getPairId() {

@@ -10,6 +10,9 @@ public final class Preload {
     /** The distance from the mid price; by default the flow's passive offset. */
     public @Nullable Distribution offset;
 
+    /** Starts an auction first, and puts each order on the other side of the mid price, so that all orders cross. */
+    public boolean crossed;
+
     void validateValues(String key) {
         Checks.requireRange(key + "order_count", orderCount, 1, 100_000_000);
         if (offset != null) {

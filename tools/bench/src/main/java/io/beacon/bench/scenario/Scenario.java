@@ -33,6 +33,10 @@ public final class Scenario {
 
     public double warmupSeconds = 5;
     public double drainTimeoutSeconds = 30;
+    /** What each account is granted on each funded pair that it trades. */
+    public long allowanceLots;
+
+    public long allowanceQuoteUnits;
     public List<SessionGroup> sessions = List.of(new SessionGroup());
     public List<Flow> flows = List.of(new Flow());
     public List<Preload> preloads = List.of();
@@ -88,6 +92,9 @@ public final class Scenario {
         requireRange("max_extension_seconds", maxExtensionSeconds, 0, MAX_SECONDS - durationSeconds);
         requireRange("warmup_seconds", warmupSeconds, 0, MAX_SECONDS);
         requireRange("drain_timeout_seconds", drainTimeoutSeconds, 1, MAX_SECONDS);
+        requireCondition(
+                allowanceLots >= 0 && allowanceQuoteUnits >= 0,
+                "allowance_lots and allowance_quote_units must not be negative");
         requireCondition(!sessions.isEmpty(), "sessions must have at least one group");
         validateList("sessions", sessions, SessionGroup::validateValues);
         requireRange(

@@ -50,7 +50,7 @@ final class UnusedKeys {
         checkKey("pairs", !ACTIONS_WITHOUT_PAIRS.contains(action), cause);
         checkKey("group", action.isClientAction(), cause);
         checkKey("session_count", action.isClientAction(), cause);
-        checkKey("duration_seconds", action == Event.Action.STOP_READING, cause);
+        checkKey("duration_seconds", action == Event.Action.STOP_READING || action == Event.Action.AUCTION, cause);
         checkKey("quantity", ORDER_ACTIONS.contains(action), cause);
     }
 

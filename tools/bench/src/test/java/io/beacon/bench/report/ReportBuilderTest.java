@@ -323,6 +323,7 @@ class ReportBuilderTest {
                 new RunRecord.GeneratorUsage(1, 0, 0, 0),
                 migrations,
                 epochChanges,
+                null,
                 faults,
                 skippedFaultCount,
                 List.of(),
