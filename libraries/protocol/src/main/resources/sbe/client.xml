@@ -384,6 +384,14 @@
       <field name="priceBandBasisPoints" id="23" type="int32"/>
       <field name="tradingStatus" id="24" type="TradingStatus"/>
     </group>
+    <!-- One element for each pair with funds settings (docs/funds.md). The message of release 0.3.0 ends before it. -->
+    <group name="funds" id="30">
+      <field name="pairId" id="31" type="int32"/>
+      <field name="fundsCheck" id="32" type="BooleanType"/>
+      <field name="makerFeePpm" id="33" type="int32"/>
+      <field name="takerFeePpm" id="34" type="int32"/>
+      <field name="minNotional" id="35" type="int64"/>
+    </group>
   </sbe:message>
 
   <!-- Client to gateway, before a Login without state. The login then replays the session's acks and reports since

@@ -1,6 +1,7 @@
 package io.beacon.cluster;
 
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.PairListEncoder;
 import io.beacon.runtime.Connection;
 import java.util.List;
@@ -49,6 +50,18 @@ public final class PairListMessage {
                     .priceIncrement(pair.rules().priceIncrement())
                     .quantityIncrement(pair.rules().quantityIncrement())
                     .priceBandBasisPoints(pair.rules().priceBandBasisPoints());
+        }
+        List<PairDefinition> fundedPairs =
+                pairs.stream().filter(pair -> pair.rules().funds() != null).toList();
+        PairListEncoder.FundsEncoder funds = list.fundsCount(fundedPairs.size());
+        for (PairDefinition pair : fundedPairs) {
+            FundsRules settings = pair.rules().getFundsOrNone();
+            funds.next()
+                    .pairId(pair.pairId())
+                    .fundsCheck(settings.fundsCheck() ? BooleanType.TRUE : BooleanType.FALSE)
+                    .makerFeePpm(settings.makerFeePpm())
+                    .takerFeePpm(settings.takerFeePpm())
+                    .minNotional(settings.minNotional());
         }
     }
 }

@@ -426,8 +426,7 @@ public final class ClientSession {
                 case RefusalDecoder.TEMPLATE_ID -> onRefusal(Messages.wrapMessage(context.refusal, buffer, offset));
                 case LoginAcceptedDecoder.TEMPLATE_ID ->
                     onLoginAccepted(Messages.wrapMessage(new LoginAcceptedDecoder(), buffer, offset));
-                case PairListDecoder.TEMPLATE_ID ->
-                    listener.onPairList(Messages.wrapMessage(new PairListDecoder(), buffer, offset));
+                case PairListDecoder.TEMPLATE_ID -> listener.onPairList(Pair.wrapPairList(buffer, offset, length));
                 case GatewayDrainingDecoder.TEMPLATE_ID -> {
                     if (canMoveWithOrders()) {
                         departure.scheduleMove();

@@ -1,10 +1,16 @@
 package io.beacon.client;
 
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.PairListDecoder;
 import io.beacon.protocol.codec.TradingStatus;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** A trading pair. Prices are in ticks and quantities in lots. priceBandBasisPoints is 0 for no band. */
 public record Pair(
@@ -18,7 +24,37 @@ public record Pair(
         long priceIncrement,
         long quantityIncrement,
         int priceBandBasisPoints,
-        TradingStatus tradingStatus) {
+        TradingStatus tradingStatus,
+        PairEvent.FundsRules funds) {
+    private static final PairEvent.FundsRules NO_FUNDS_RULES = new PairEvent.FundsRules(false, 0, 0, 0);
+
+    /** A pair without funds settings. */
+    public Pair(
+            int pairId,
+            String symbol,
+            BigDecimal tickSize,
+            BigDecimal lotSize,
+            long maxPrice,
+            long minQuantity,
+            long maxQuantity,
+            long priceIncrement,
+            long quantityIncrement,
+            int priceBandBasisPoints,
+            TradingStatus tradingStatus) {
+        this(
+                pairId,
+                symbol,
+                tickSize,
+                lotSize,
+                maxPrice,
+                minQuantity,
+                maxQuantity,
+                priceIncrement,
+                quantityIncrement,
+                priceBandBasisPoints,
+                tradingStatus,
+                NO_FUNDS_RULES);
+    }
 
     /** An open pair with increments of 1 and no price band. */
     public Pair(
@@ -45,6 +81,22 @@ public record Pair(
                 newQuantityIncrement,
                 newBasisPoints,
                 newStatus);
+    }
+
+    private Pair withFunds(PairEvent.FundsRules newFunds) {
+        return new Pair(
+                pairId,
+                symbol,
+                tickSize,
+                lotSize,
+                maxPrice,
+                minQuantity,
+                maxQuantity,
+                priceIncrement,
+                quantityIncrement,
+                priceBandBasisPoints,
+                tradingStatus,
+                newFunds);
     }
 
     /** Throws IllegalArgumentException unless price is a whole number of ticks. */
@@ -85,6 +137,11 @@ public record Pair(
         }
     }
 
+    /** The decoder's buffer ends with the frame, which shows whether the last group is present. */
+    static PairListDecoder wrapPairList(DirectBuffer buffer, int offset, int length) {
+        return Messages.wrapMessage(new PairListDecoder(), new UnsafeBuffer(buffer, offset, length), 0);
+    }
+
     static List<Pair> decodePairs(PairListDecoder message) {
         List<Pair> pairs = new ArrayList<>();
         for (PairListDecoder.PairsDecoder pair : message.pairs()) {
@@ -109,6 +166,20 @@ public record Pair(
                                     rules.tradingStatus()));
             index++;
         }
-        return List.copyOf(pairs);
+        Map<Integer, PairEvent.FundsRules> fundsByPairId = new HashMap<>();
+        if (message.limit() < message.buffer().capacity()) {
+            for (PairListDecoder.FundsDecoder funds : message.funds()) {
+                fundsByPairId.put(
+                        funds.pairId(),
+                        new PairEvent.FundsRules(
+                                funds.fundsCheck() == BooleanType.TRUE,
+                                funds.makerFeePpm(),
+                                funds.takerFeePpm(),
+                                funds.minNotional()));
+            }
+        }
+        return pairs.stream()
+                .map(pair -> pair.withFunds(fundsByPairId.getOrDefault(pair.pairId(), NO_FUNDS_RULES)))
+                .toList();
     }
 }

@@ -1,6 +1,5 @@
 package io.beacon.client;
 
-import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.FeedLoginEncoder;
 import io.beacon.protocol.codec.ListPairsEncoder;
@@ -43,7 +42,7 @@ final class PairListRequest implements FailoverLink.Owner {
     @Override
     public void onFrame(int templateId, DirectBuffer buffer, int offset, int length) {
         if (templateId == PairListDecoder.TEMPLATE_ID) {
-            result.complete(Pair.decodePairs(Messages.wrapMessage(new PairListDecoder(), buffer, offset)));
+            result.complete(Pair.decodePairs(Pair.wrapPairList(buffer, offset, length)));
         }
     }
 

@@ -7,7 +7,7 @@ public enum ConnectionKind {
     /** A trader or subscriber, whose input is untrusted. The application protocol detects silence. */
     CLIENT(256 << 10),
     /** A gateway or feed, at the client's end of a CLIENT connection. The limit admits the longest list of pairs. */
-    SERVER(1 << 20),
+    SERVER(2 << 20),
     /** As CLIENT, for a protocol with its own framing: there is no length prefix, and a frame is any run of bytes. */
     CLIENT_STREAM(256 << 10);
 

@@ -3,10 +3,13 @@ package io.beacon.cli;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.protocol.codec.OutcomeDecoder;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,41 +74,56 @@ final class ExportCommand {
         }
     }
 
+    static final class RangeOptions {
+        @Parameters(paramLabel = "PAIR", arity = "0..*", description = "Symbols or identifiers. Default: all pairs.")
+        List<String> pairNames = new ArrayList<>();
+
+        @Option(
+                names = "--from",
+                paramLabel = "TIME",
+                converter = Timestamps.class,
+                description = "The start, such as 2027-01-31 or 2027-01-31T09:30, in UTC unless it has an offset.")
+        Instant startTime = Instant.MIN;
+
+        @Option(
+                names = "--to",
+                paramLabel = "TIME",
+                converter = Timestamps.class,
+                description = "The end, which is excluded.")
+        Instant endTime = Instant.MAX;
+
+        void exportRange(
+                ExportOptions options,
+                List<String> columns,
+                BiFunction<PairDefinition, RowWriter, Consumer<OutcomeDecoder>> createVisitor)
+                throws IOException {
+            options.requireUsage(
+                    startTime.isBefore(endTime),
+                    "--from must be before --to, which is excluded: from=" + startTime + ", to=" + endTime);
+            options.exportPairs(pairNames, columns, (scanner, pair, rows) -> {
+                long maxDecreaseNanos =
+                        endTime.equals(Instant.MAX) ? 0 : TimeRangeQuery.findMaxDecreaseNanos(scanner, pair);
+                scanner.scanPair(
+                        pair,
+                        new TimeRangeQuery(startTime, endTime, maxDecreaseNanos, createVisitor.apply(pair, rows)));
+            });
+        }
+    }
+
     @Command(name = "trades", description = "Print the trades of a time range, pair by pair.")
     void exportTrades(
             @Mixin ExportOptions options,
-            @Parameters(
-                            paramLabel = "PAIR",
-                            arity = "0..*",
-                            description = "Symbols or identifiers. Default: all pairs.")
-                    @Nullable
-                    List<String> pairNames,
-            @Option(
-                            names = "--from",
-                            paramLabel = "TIME",
-                            converter = Timestamps.class,
-                            description =
-                                    "The start, such as 2027-01-31 or 2027-01-31T09:30, in UTC unless it has an offset.")
-                    @Nullable
-                    Instant from,
-            @Option(
-                            names = "--to",
-                            paramLabel = "TIME",
-                            converter = Timestamps.class,
-                            description = "The end, which is excluded.")
-                    @Nullable
-                    Instant to)
+            @Mixin RangeOptions range,
+            @Option(names = "--fees", description = "Add the columns maker_fee, taker_fee and reason.")
+                    boolean withFees)
             throws IOException {
-        Instant startTime = Objects.requireNonNullElse(from, Instant.MIN);
-        Instant endTime = Objects.requireNonNullElse(to, Instant.MAX);
-        options.requireUsage(
-                startTime.isBefore(endTime),
-                "--from must be before --to, which is excluded: from=" + from + ", to=" + to);
-        options.exportPairs(
-                Objects.requireNonNullElse(pairNames, List.of()), TradeQuery.COLUMNS, (scanner, pair, rows) -> {
-                    long maxDecreaseNanos = to == null ? 0 : TradeQuery.findMaxDecreaseNanos(scanner, pair);
-                    scanner.scanPair(pair, new TradeQuery(pair, startTime, endTime, maxDecreaseNanos, rows));
-                });
+        List<String> columns = withFees ? TradeQuery.COLUMNS_WITH_FEES : TradeQuery.COLUMNS;
+        range.exportRange(options, columns, (pair, rows) -> new TradeQuery(pair, columns.size(), rows));
+    }
+
+    @Command(name = "transfers", description = "Print the grants and recalls of a time range, pair by pair.")
+    void exportTransfers(@Mixin ExportOptions options, @Mixin RangeOptions range) throws IOException {
+        range.exportRange(options, TransferQuery.COLUMNS, TransferQuery::new);
     }
 
     @Command(name = "order", description = "Print every outcome of one order. Exits with 1 if there is none.")

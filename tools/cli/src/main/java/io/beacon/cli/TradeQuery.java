@@ -1,16 +1,19 @@
 package io.beacon.cli;
 
-import io.beacon.cluster.DecimalUnit;
+import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.matching.PairState;
+import io.beacon.protocol.Fees;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
-import java.time.Instant;
+import io.beacon.protocol.codec.Side;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** Writes one row for each trade of a pair from startTime until before endTime. */
-final class TradeQuery implements JournalScanner.Query {
+/** Writes one row for each trade of a pair. */
+final class TradeQuery implements Consumer<OutcomeDecoder> {
     static final List<String> COLUMNS = List.of(
             "time",
             "symbol",
@@ -25,86 +28,57 @@ final class TradeQuery implements JournalScanner.Query {
             "taker_order_id",
             "taker_client_order_id");
 
-    private final String symbol;
-    private final DecimalUnit tick;
-    private final DecimalUnit lot;
-    private final Instant startTime;
-    private final Instant endTime;
-    /** The scan continues for this long after endTime. */
-    private final long maxDecreaseNanos;
+    static final List<String> COLUMNS_WITH_FEES = Stream.concat(
+                    COLUMNS.stream(), Stream.of("maker_fee", "taker_fee", "reason"))
+            .toList();
 
+    private final DecimalPair pair;
+    private final int columnCount;
     private final RowWriter rows;
     private int makerAccountId;
     private long makerClientOrderId;
+    private long makerFee;
 
-    TradeQuery(PairDefinition pair, Instant startTime, Instant endTime, long maxDecreaseNanos, RowWriter rows) {
-        symbol = pair.symbol();
-        tick = new DecimalUnit(pair.tickSize());
-        lot = new DecimalUnit(pair.lotSize());
-        this.startTime = startTime;
-        this.endTime = endTime;
-        this.maxDecreaseNanos = maxDecreaseNanos;
+    /** It writes the first columnCount of COLUMNS_WITH_FEES. */
+    TradeQuery(PairDefinition definition, int columnCount, RowWriter rows) {
+        pair = new DecimalPair(definition);
+        this.columnCount = columnCount;
         this.rows = rows;
     }
 
-    /** Returns the most by which a timestamp in the pair's journal is below an earlier one. */
-    static long findMaxDecreaseNanos(JournalScanner scanner, PairDefinition pair) {
-        var search = new JournalScanner.Query() {
-            long decreaseNanos;
-
-            @Override
-            public boolean canStartFrom(PairState checkpoint) {
-                return true;
-            }
-
-            @Override
-            public boolean visitOutcome(OutcomeDecoder outcome) {
-                return true;
-            }
-
-            @Override
-            public void visitFinalState(PairState state) {
-                decreaseNanos = state.getTimestampBounds().getMaxDecreaseNanos();
-            }
-        };
-        scanner.scanPair(pair, search);
-        return search.decreaseNanos;
-    }
-
-    @Override
-    public boolean canStartFrom(PairState checkpoint) {
-        return Instant.ofEpochSecond(0, checkpoint.getTimestampBounds().getHighestNanos())
-                .isBefore(startTime);
-    }
-
-    @Override
-    public boolean visitOutcome(OutcomeDecoder outcome) {
-        Instant time = Instant.ofEpochSecond(0, outcome.timestampNanos());
-        if (outcome.outcomeType() == OutcomeType.FILL && !time.isBefore(startTime) && time.isBefore(endTime)) {
-            visitFill(outcome);
-        }
-        return time.minusNanos(maxDecreaseNanos).isBefore(endTime);
-    }
-
     /** The taker's fill directly follows the maker's. */
-    private void visitFill(OutcomeDecoder fill) {
+    @Override
+    public void accept(OutcomeDecoder fill) {
+        if (fill.outcomeType() != OutcomeType.FILL) {
+            return;
+        }
         if (fill.placement() == Placement.RESTING) {
             makerAccountId = fill.accountId();
             makerClientOrderId = fill.clientOrderId();
-        } else {
-            rows.writeRow(
-                    Timestamps.formatTime(fill.timestampNanos()),
-                    symbol,
-                    fill.sequence() - 1,
-                    tick.formatCount(fill.price()),
-                    lot.formatCount(fill.quantity()),
-                    fill.side(),
-                    makerAccountId,
-                    fill.relatedId(),
-                    Long.toString(makerClientOrderId),
-                    fill.accountId(),
-                    fill.orderId(),
-                    Long.toString(fill.clientOrderId()));
+            makerFee = Fees.getFee(fill);
+            return;
         }
+        Object[] values = {
+            Timestamps.formatTime(fill.timestampNanos()),
+            pair.getSymbol(),
+            fill.sequence() - 1,
+            pair.tick().formatCount(fill.price()),
+            pair.lot().formatCount(fill.quantity()),
+            fill.side(),
+            makerAccountId,
+            fill.relatedId(),
+            Long.toString(makerClientOrderId),
+            fill.accountId(),
+            fill.orderId(),
+            Long.toString(fill.clientOrderId()),
+            formatFee(fill.side() == Side.BUY ? Side.SELL : Side.BUY, makerFee),
+            formatFee(fill.side(), Fees.getFee(fill)),
+            fill.reason()
+        };
+        rows.writeRow(Arrays.copyOf(values, columnCount));
+    }
+
+    private String formatFee(Side side, long fee) {
+        return fee == 0 ? "0" : pair.getFeeUnit(side).formatCount(fee);
     }
 }

@@ -96,13 +96,12 @@ class ExportQueriesTest {
                 .hasSize(1);
     }
 
-    private TradeQuery createTradeQuery(long startSeconds, long endSeconds, RowWriter rows) {
-        return new TradeQuery(
-                PAIR,
+    private TimeRangeQuery createTradeQuery(long startSeconds, long endSeconds, RowWriter rows) {
+        return new TimeRangeQuery(
                 Instant.ofEpochSecond(startSeconds),
                 Instant.ofEpochSecond(endSeconds),
                 state.getTimestampBounds().getMaxDecreaseNanos(),
-                rows);
+                new TradeQuery(PAIR, TradeQuery.COLUMNS.size(), rows));
     }
 
     /** Returns the rows without the header. */

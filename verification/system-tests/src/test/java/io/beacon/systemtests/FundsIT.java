@@ -7,6 +7,8 @@ import io.beacon.client.Allowance;
 import io.beacon.client.BeaconClient;
 import io.beacon.client.Order;
 import io.beacon.client.Pair;
+import io.beacon.client.PairEvent;
+import io.beacon.client.Report;
 import io.beacon.client.Transfer;
 import io.beacon.client.TransferResult;
 import io.beacon.cluster.Member;
@@ -48,6 +50,7 @@ class FundsIT {
             cluster.start();
             verifyTradeAndTransfers();
             verifyNewPair();
+            verifyAuction();
             verifyRestore();
             assertThat(runCommand("replay BTC-USD", 0)).contains("PASSED");
             verifyRelayExample(databaseDirectory);
@@ -108,6 +111,37 @@ class FundsIT {
                     .isEqualTo(OutcomeReason.MIN_NOTIONAL);
         }
         assertThat(runCommand("pair set ETH-USD --funds-check false", 3)).contains("cannot be turned off");
+    }
+
+    private void verifyAuction() throws InterruptedException {
+        runCommand("pair add DOT-USD --status auction --lot-size 1 --funds-check --taker-fee-ppm 100000", 0);
+        runCommand("funds grant DOT-USD --account 4 --transfer-number 1 --quote 100", 0);
+        runCommand("funds grant DOT-USD --account 4 --transfer-number 1 --quote 100", 0);
+        runCommand("funds grant DOT-USD --account 5 --transfer-number 2 --base 10", 0);
+        try (BeaconClient buyer = connectClient("4");
+                BeaconClient seller = connectClient("5")) {
+            Pair pair = buyer.getPair("DOT-USD");
+            assertThat(pair.funds()).isEqualTo(new PairEvent.FundsRules(true, 0, 100_000, 0));
+            buyer.placeOrder(pair, Order.createLimitOrder(1, Side.BUY, 105, 10)).join();
+            buyer.placeOrder(pair, Order.createLimitOrder(2, Side.BUY, 50, 10)).join();
+            seller.placeOrder(pair, Order.createLimitOrder(1, Side.SELL, 95, 10))
+                    .join();
+            assertThat(buyer.queryFunds(pair).join()).isEqualTo(new Allowance(4, 0, 0, 8_450, 1_550, 0, 0));
+
+            assertThat(runCommand("pair auction DOT-USD --until 2020-01-01", 2)).contains("must be in the future");
+            runCommand("pair auction DOT-USD --until 2200-01-01", 0);
+            runCommand("pair resume DOT-USD", 0);
+            assertThat(buyer.queryFunds(pair).join()).isEqualTo(new Allowance(4, 10, 0, 8_500, 500, 0, 0));
+
+            assertThat(buyer.cancelAllAfter(1).join()).allMatch(Report::isAccepted);
+            while (!buyer.queryFunds(pair).join().equals(new Allowance(4, 10, 0, 9_000, 0, 0, 0))) {
+                Thread.sleep(10);
+            }
+        }
+        assertThat(runCommand("export trades DOT-USD --fees", 0)).contains(",1.00,10,SELL,4,", ",0,1.00,AUCTION");
+        assertThat(runCommand("export transfers DOT-USD", 0))
+                .containsOnlyOnce("GRANT_FUNDS,999999999,1,4,0,100.00")
+                .contains(",2,5,10,0");
     }
 
     private void verifyRestore() throws IOException {

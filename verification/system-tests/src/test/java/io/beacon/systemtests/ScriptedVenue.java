@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.beacon.cluster.FundsRules;
 import io.beacon.cluster.Json;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.admin.ClusterStatus.NodeStatus;
@@ -211,7 +212,8 @@ final class ScriptedVenue implements AutoCloseable {
                 hot ? 2_100_000 : 4000,
                 1,
                 -1,
-                hot ? 100 : 0);
+                hot ? 100 : 0,
+                hot ? new FundsRules(true, 1_000, 2_000, 0, 0) : null);
     }
 
     private static PartitionStatus createPartition(int partitionId, List<PairStatus> pairs) {

@@ -1,5 +1,7 @@
 package io.beacon.coordinator.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.beacon.cluster.FundsRules;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import java.util.List;
@@ -89,7 +91,7 @@ public record ClusterStatus(
      *
      * @param ownerPartitionId -1 while no running partition owns the pair
      * @param unavailableReason null if the pair is available
-     * @param tradingStatus OPEN, CANCEL_ONLY, HALTED or DELISTED
+     * @param tradingStatus OPEN, AUCTION, CANCEL_ONLY, HALTED or DELISTED
      * @param standbyPartitionId -1 without a standby that has finished loading
      * @param migrationId 0 outside a migration
      */
@@ -110,7 +112,10 @@ public record ClusterStatus(
             long restingOrderCount,
             long sizeBytes,
             int standbyPartitionId,
-            long migrationId) {}
+            long migrationId,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            FundsRules funds) {}
 
     public @Nullable PairStatus findPair(int pairId) {
         return pairs.stream().filter(pair -> pair.pairId() == pairId).findAny().orElse(null);

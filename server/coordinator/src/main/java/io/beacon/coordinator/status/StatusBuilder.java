@@ -342,7 +342,8 @@ public final class StatusBuilder {
                 figures == null ? 0 : figures.restingOrderCount,
                 figures == null ? 0 : figures.sizeBytes,
                 standby == null ? -1 : standby.partition.getId(),
-                migration == null ? 0 : migration.migrationId());
+                migration == null ? 0 : migration.migrationId(),
+                pair.definition.rules().funds());
     }
 
     private @Nullable String getUnavailableReason(PairView pair, @Nullable PairCopy owner) {

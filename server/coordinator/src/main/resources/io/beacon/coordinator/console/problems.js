@@ -12,7 +12,7 @@ const PAIR_ACTIONS = [
   [/taking over/, "Wait for the takeover."],
   [/./, "Start the stopped partitions; a ready partition takes over automatically."],
 ];
-const RESTRICTIONS = { HALTED: "halted", CANCEL_ONLY: "restricted to cancels" };
+const RESTRICTIONS = { HALTED: "halted", CANCEL_ONLY: "restricted to cancels", AUCTION: "in an auction" };
 const ROLES_BY_SEVERITY = ["journal", "gateway", "partition", "feed", "coordinator"];
 
 /** Returns [{pairs, headline, text}], where pairs are those that the problem stops. */

@@ -95,6 +95,7 @@ function createPairBadges(pair) {
     !pair.available && createBadge("bad", "unavailable", pair.unavailable_reason),
     pair.available && isDegraded(pair) && createBadge("bad", pair.traffic.refused_count > 0 ? "refusing" : "slow"),
     pair.available && createBadge(pair.trading_status === "OPEN" ? "good" : "warn", formatConstant(pair.trading_status)),
+    pair.funds?.funds_check && createBadge("", "funds check", `Fees: maker ${pair.funds.maker_fee_ppm} ppm, taker ${pair.funds.taker_fee_ppm} ppm`),
     pair.standby_partition_id >= 0 && createBadge("", "has standby", formatPartition(pair.standby_partition_id)),
   ];
 }
