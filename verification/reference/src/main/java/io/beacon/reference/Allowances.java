@@ -102,19 +102,36 @@ final class Allowances {
         return quantity - quantity % Math.max(1, quantityIncrement);
     }
 
-    void settleTrade(Order maker, Order taker, long quantity) {
+    long computeFee(Side side, boolean isMaker, long price, long quantity) {
+        int feePpm = isMaker ? makerFeePpm : takerFeePpm;
+        if (!checkEnabled || feePpm < 0 || feePpm > MILLION) {
+            return 0;
+        }
+        long amount = side == Side.BUY ? quantity : Math.multiplyExact(price, quantity);
+        return amount / MILLION * feePpm + amount % MILLION * feePpm / MILLION;
+    }
+
+    void settleTrade(Order maker, Order taker, long price, long quantity) {
         if (taker.orderType == OrderType.QUOTE_MARKET) {
-            taker.remainingQuoteAmount -= Math.multiplyExact(maker.price, quantity);
+            taker.remainingQuoteAmount -= Math.multiplyExact(price, quantity);
         }
         if (checkEnabled) {
-            payCounterparty(maker, taker, computeCost(maker.side, maker.price, quantity), takerFeePpm);
-            payCounterparty(taker, maker, computeCost(taker.side, maker.price, quantity), makerFeePpm);
+            payCounterparty(
+                    maker,
+                    taker,
+                    computeCost(maker.side, price, quantity),
+                    computeFee(taker.side, false, price, quantity));
+            payCounterparty(
+                    taker,
+                    maker,
+                    computeCost(taker.side, price, quantity),
+                    computeFee(maker.side, true, price, quantity));
             updateReservation(maker);
+            updateReservation(taker);
         }
     }
 
-    private void payCounterparty(Order payer, Order payee, long amount, int feePpm) {
-        long fee = feePpm < 0 || feePpm > MILLION ? 0 : amount / MILLION * feePpm + amount % MILLION * feePpm / MILLION;
+    private void payCounterparty(Order payer, Order payee, long amount, long fee) {
         getSpentBalance(payer).total -= amount;
         getSpentBalance(payee.session.accountId, payer.side).total += amount - fee;
         getSpentBalance(FEE_ACCOUNT_ID, payer.side).total += fee;

@@ -32,6 +32,7 @@ final class CommandProcessor {
     private @Nullable BandReference bandReference;
 
     private TradingStatus tradingStatus = TradingStatus.OPEN;
+    private boolean uncrossing;
 
     CommandProcessor(
             EntryDecoder entry,
@@ -81,6 +82,28 @@ final class CommandProcessor {
         if (bandReference != null) {
             bandReference.recordTrade(price, quantity, entry.timestampNanos());
         }
+    }
+
+    void executeAuctionTrade(Order maker, Order taker, long price, long quantity) {
+        executor.executeTrade(maker, taker, price, quantity, OutcomeReason.AUCTION);
+        setReferencePrice(price);
+    }
+
+    /** Returns 0 without a reference. */
+    long getBandReferencePrice() {
+        return bandReference == null ? 0 : bandReference.getPrice();
+    }
+
+    long getPriceIncrement() {
+        return Math.max(1, rules.priceIncrement());
+    }
+
+    boolean isUncrossing() {
+        return uncrossing;
+    }
+
+    void setUncrossing(boolean uncrossing) {
+        this.uncrossing = uncrossing;
     }
 
     boolean isDelisted() {
@@ -198,6 +221,9 @@ final class CommandProcessor {
         if (tradingStatus == TradingStatus.HALTED && entryType != EntryType.LIST_ORDERS) {
             return OutcomeReason.PAIR_HALTED;
         }
+        if (uncrossing && entryType != EntryType.LIST_ORDERS) {
+            return OutcomeReason.PAIR_UNCROSSING;
+        }
         if (entryType == EntryType.NEW_ORDER || entryType == EntryType.REPLACE) {
             if (tradingStatus == TradingStatus.CANCEL_ONLY || book.hasUnfundedOrders()) {
                 return OutcomeReason.PAIR_CANCEL_ONLY;
@@ -225,12 +251,16 @@ final class CommandProcessor {
         order.funded = allowances.isCheckEnabled();
         OutcomeReason reason = checkNewOrder(order, pairLimits);
         if (reason == OutcomeReason.NONE) {
-            Placement placement = executor.getAckPlacement(order);
+            Placement placement = getAckPlacement(order);
             publisher.beginOrderAck(order, placement);
             publisher.publishInChain(session);
             executor.executeOrder(order, placement, rules.quantityIncrement());
         }
         return reason;
+    }
+
+    private Placement getAckPlacement(Order order) {
+        return tradingStatus == TradingStatus.AUCTION ? Placement.RESTING : executor.getAckPlacement(order);
     }
 
     private OutcomeReason checkNewOrder(Order order, PairLimits pairLimits) {
@@ -277,6 +307,9 @@ final class CommandProcessor {
 
     /** Also fixes the order's band limit. */
     private OutcomeReason checkCrossing(Order order, long price) {
+        if (tradingStatus == TradingStatus.AUCTION && order.orderType != OrderType.POST_ONLY) {
+            return order.canRest() ? OutcomeReason.NONE : OutcomeReason.PAIR_AUCTION;
+        }
         if (!book.crossesBook(order, price)) {
             return OutcomeReason.NONE;
         }
@@ -347,7 +380,7 @@ final class CommandProcessor {
         order.price = entry.price();
         order.quantity = entry.quantity();
         allowances.updateReservation(order);
-        Placement placement = keepsPriority ? Placement.RESTING : executor.getAckPlacement(order);
+        Placement placement = keepsPriority ? Placement.RESTING : getAckPlacement(order);
         publisher
                 .beginOrderAck(order, placement)
                 .clientOrderId(entry.clientOrderId())

@@ -192,7 +192,7 @@ final class FundsCommands {
         if (entry.relatedId() != historyGeneration) {
             return OutcomeReason.HISTORY_MISMATCH;
         }
-        if (!reconciled && status == TradingStatus.OPEN) {
+        if (!reconciled && (status == TradingStatus.OPEN || status == TradingStatus.AUCTION)) {
             return OutcomeReason.PAIR_OPEN;
         }
         reconciled = true;

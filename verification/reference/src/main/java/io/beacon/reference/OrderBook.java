@@ -2,6 +2,7 @@ package io.beacon.reference;
 
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -108,6 +109,23 @@ final class OrderBook {
         return getLevels(side).isEmpty()
                 ? null
                 : getLevels(side).firstEntry().getValue().getOldestOrder();
+    }
+
+    boolean isCrossed() {
+        return !bids.isEmpty() && !asks.isEmpty() && bids.firstKey() >= asks.firstKey();
+    }
+
+    /** Returns the orders in price-time priority. */
+    ArrayDeque<Order> listUncancelledOrders(Side side) {
+        ArrayDeque<Order> orders = new ArrayDeque<>();
+        for (PriceLevel level : getLevels(side).values()) {
+            for (Order order = level.getOldestOrder(); order != null; order = order.newerOrder) {
+                if (!order.isCancelled()) {
+                    orders.add(order);
+                }
+            }
+        }
+        return orders;
     }
 
     long getLastTradePrice() {

@@ -69,7 +69,10 @@ final class OrderExecutor {
                                     : OutcomeReason.UNFILLED);
                     return;
                 }
-                executeTrade(maker, taker, affordableQuantity);
+                long quantity = Math.min(
+                        affordableQuantity, Math.min(maker.getRemainingQuantity(), taker.getRemainingQuantity()));
+                tradeListener.onTrade(maker.price, quantity);
+                executeTrade(maker, taker, maker.price, quantity, OutcomeReason.NONE);
                 continue;
             }
             if (taker.selfTradePrevention != SelfTradePrevention.CANCEL_TAKER) {
@@ -104,25 +107,26 @@ final class OrderExecutor {
         publisher.publishCancelled(order, Placement.RESTING, reason);
     }
 
-    private void executeTrade(Order maker, Order taker, long maxQuantity) {
-        long quantity = Math.min(maxQuantity, Math.min(maker.getRemainingQuantity(), taker.getRemainingQuantity()));
-        book.recordTrade(maker.price);
-        tradeListener.onTrade(maker.price, quantity);
+    void executeTrade(Order maker, Order taker, long price, long quantity, OutcomeReason reason) {
+        book.recordTrade(price);
         maker.filledQuantity += quantity;
         taker.filledQuantity += quantity;
-        allowances.settleTrade(maker, taker, quantity);
-        if (maker.getRemainingQuantity() == 0) {
-            book.removeOrder(maker);
-        }
-        publishFill(maker, Placement.RESTING, taker, maker.price, quantity);
-        publishFill(taker, Placement.NONE, maker, maker.price, quantity);
+        allowances.settleTrade(maker, taker, price, quantity);
+        finishFill(maker, true, taker, price, quantity, reason);
+        finishFill(taker, false, maker, price, quantity, reason);
     }
 
-    private void publishFill(Order order, Placement placement, Order otherOrder, long price, long quantity) {
+    private void finishFill(
+            Order order, boolean isMaker, Order otherOrder, long price, long quantity, OutcomeReason reason) {
+        if (order.level != null && order.getRemainingQuantity() == 0) {
+            book.removeOrder(order);
+        }
         publisher
-                .beginReport(OutcomeType.FILL, order, order.session, placement)
+                .beginReport(OutcomeType.FILL, order, order.session, isMaker ? Placement.RESTING : Placement.NONE)
+                .reason(reason)
                 .price(price)
                 .quantity(quantity)
+                .requestSequence(allowances.computeFee(order.side, isMaker, price, quantity))
                 .relatedId(otherOrder.orderId);
         publisher.publishInChain(order.session);
     }

@@ -15,7 +15,9 @@ import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -31,6 +33,8 @@ public final class ReferenceMatcher {
     private final AccountScans scans = new AccountScans(book, publisher);
     private final FundsCommands funds = new FundsCommands(entry, allowances, scans, publisher);
     private final CommandProcessor commands = new CommandProcessor(entry, book, allowances, funds, scans, publisher);
+    private final Auction auction = new Auction(book, allowances, funds, scans, commands, publisher);
+    private final Map<Integer, Long> cancelDeadlineNanosByAccountId = new HashMap<>();
     private final SessionRegistry registry = new SessionRegistry(entry, publisher);
     private final Int2ObjectHashMap<Session> sessionsById = new Int2ObjectHashMap<>();
     /** In the order in which the pair first saw them. */
@@ -64,14 +68,16 @@ public final class ReferenceMatcher {
             case SESSION_FENCE -> applySessionFence();
             case SESSION_END -> applySessionEnd();
             case SESSION_TIMEOUT -> applySessionTimeout();
+            case CANCEL_ALL_AFTER -> applyCancelAllAfter();
+            case UNCROSS -> applyUncross();
+            case HISTORY_BREAK -> applyHistoryBreak(new EpochEntryDecoder().wrap(buffer, offset));
             case GATEWAY_LOST -> applyGatewayLost();
             case GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS, RECONCILE_FUNDS -> applyFundsCommand(entrySequence);
             case FUNDS_RULES -> applyFundsRules(new FundsRulesEntryDecoder().wrap(buffer, offset));
             case EPOCH_START -> applyEpochStart(new EpochEntryDecoder().wrap(buffer, offset));
             case SEAL -> publisher.publishControl(OutcomeReason.NONE);
             case PAIR_CONFIGURATION -> applyConfiguration(new ConfigurationEntryDecoder().wrap(buffer, offset));
-            case TRADING_STATUS ->
-                applyTradingStatus(new StatusEntryDecoder().wrap(buffer, offset).tradingStatus());
+            case TRADING_STATUS -> applyTradingStatus(new StatusEntryDecoder().wrap(buffer, offset));
             case TRADING_RULES -> applyTradingRules(new RulesEntryDecoder().wrap(buffer, offset));
             case CANCEL_ACCOUNT -> applyCancelAccount();
             case REVOKE_SESSION -> applyRevokeSession();
@@ -110,13 +116,62 @@ public final class ReferenceMatcher {
     private void applyFundsRules(FundsRulesEntryDecoder rules) {
         publisher.publishControl(rulesVersion < 4 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
         if (rulesVersion >= 4) {
+            boolean wasEnabled = allowances.isCheckEnabled();
             funds.applyRules(rules);
+            if (wasEnabled != allowances.isCheckEnabled()) {
+                commands.setUncrossing(false);
+            }
         }
     }
 
     private void applyEpochStart(EpochEntryDecoder epochStart) {
         publisher.publishControl(OutcomeReason.NONE);
-        funds.onEpochStart(epochStart);
+        updateHistoryGeneration(epochStart);
+    }
+
+    private void applyHistoryBreak(EpochEntryDecoder historyBreak) {
+        publisher.publishControl(rulesVersion < 4 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
+        if (rulesVersion >= 4) {
+            updateHistoryGeneration(historyBreak);
+        }
+    }
+
+    private void updateHistoryGeneration(EpochEntryDecoder epochEntry) {
+        funds.onEpochStart(epochEntry);
+        if (!funds.isReconciled()) {
+            commands.setUncrossing(false);
+        }
+    }
+
+    private void applyUncross() {
+        publisher.publishControl(rulesVersion < 4 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
+        if (rulesVersion >= 4) {
+            auction.continueUncross();
+        }
+    }
+
+    private void applyCancelAllAfter() {
+        Session session = getOrCreateSession();
+        if (!admitRequest(session)) {
+            return;
+        }
+        OutcomeReason reason = OutcomeReason.NONE;
+        if (session.revoked) {
+            reason = OutcomeReason.KEY_REVOKED;
+        } else if (rulesVersion < 4) {
+            reason = OutcomeReason.PAIR_NOT_CONFIGURED;
+        } else if (entry.quantity() < 0 || entry.quantity() > 3_600_000) {
+            reason = OutcomeReason.INVALID_TIMEOUT;
+        } else if (entry.quantity() == 0) {
+            cancelDeadlineNanosByAccountId.remove(session.accountId);
+        } else {
+            cancelDeadlineNanosByAccountId.put(
+                    session.accountId, entry.timestampNanos() + entry.quantity() * 1_000_000);
+        }
+        publisher
+                .beginHead(reason == OutcomeReason.NONE ? OutcomeType.ACCEPTED : OutcomeType.REJECTED)
+                .reason(reason);
+        publisher.publishInChain(session);
     }
 
     private Session getOrCreateSession() {
@@ -208,15 +263,26 @@ public final class ReferenceMatcher {
 
     private void applySessionTimeout() {
         publisher.publishControl(rulesVersion < 4 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
-        List<Session> expiredSessions = sessions.stream()
-                .filter(session ->
-                        rulesVersion >= 4 && session.deadlineRunning && session.deadlineNanos <= entry.price())
-                .sorted(Comparator.comparingLong(session -> session.deadlineNanos))
-                .toList();
-        for (Session session : expiredSessions) {
-            session.deadlineRunning = false;
-            cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
+        record Expiry(long deadlineNanos, Runnable action) {}
+        List<Expiry> expiries = new ArrayList<>();
+        for (Session session : sessions) {
+            if (rulesVersion >= 4 && session.deadlineRunning && session.deadlineNanos <= entry.price()) {
+                session.deadlineRunning = false;
+                expiries.add(new Expiry(
+                        session.deadlineNanos, () -> cancelSessionOrders(session, OutcomeReason.DISCONNECTED)));
+            }
         }
+        for (Session session : sessions) {
+            Long deadlineNanos = cancelDeadlineNanosByAccountId.get(session.accountId);
+            if (rulesVersion >= 4 && deadlineNanos != null && deadlineNanos <= entry.price()) {
+                cancelDeadlineNanosByAccountId.remove(session.accountId);
+                expiries.add(new Expiry(
+                        deadlineNanos,
+                        () -> scans.cancelOrders(session.accountId, order -> true, OutcomeReason.CANCEL_ALL_AFTER)));
+            }
+        }
+        expiries.sort(Comparator.comparingLong(Expiry::deadlineNanos));
+        expiries.forEach(expiry -> expiry.action().run());
     }
 
     private void applyContinueScans() {
@@ -280,14 +346,16 @@ public final class ReferenceMatcher {
                 configuration.maxRestingOrderCount()));
     }
 
-    private void applyTradingStatus(TradingStatus status) {
+    private void applyTradingStatus(StatusEntryDecoder statusEntry) {
+        TradingStatus status = statusEntry.tradingStatus();
         publisher.publishControl(OutcomeReason.NONE);
         boolean isKnown = status == TradingStatus.OPEN
                 || status == TradingStatus.CANCEL_ONLY
                 || status == TradingStatus.HALTED
+                || (status == TradingStatus.AUCTION && rulesVersion >= 4)
                 || (status == TradingStatus.DELISTED && rulesVersion >= 2);
         if (isKnown && !commands.isDelisted()) {
-            commands.setTradingStatus(status);
+            auction.setTradingStatus(status);
         }
     }
 
