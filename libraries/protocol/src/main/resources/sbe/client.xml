@@ -197,7 +197,7 @@
       <type name="relatedId" primitiveType="int64"/>
       <type name="timestampNanos" primitiveType="int64"/>
     </composite>
-    <!-- View of an EPOCH_START, SEAL or HISTORY_BREAK entry, or of its outcome. A SEAL names the next epoch and its owner. -->
+    <!-- View of an EPOCH_START or SEAL entry, or of its outcome. A SEAL names the next epoch and its owner. -->
     <composite name="EpochEntry">
       <ref name="entryType" type="EntryType"/>
       <type name="epoch" primitiveType="int64" offset="20"/>

@@ -238,12 +238,14 @@ final class EntryProcessor {
                 }
             }
             case UNCROSS -> uncross.startSteps();
-            case HISTORY_BREAK -> applyHistoryGeneration(entry);
+
             case TRADING_RULES -> controls.applyTradingRules(entry);
             case FUNDS_RULES -> funds.applyRules(entry);
             case EPOCH_START -> {
                 controls.applyEpochStart(entry);
-                applyHistoryGeneration(entry);
+                if (controls.historyBounds.tryRaiseGeneration(entry) && funds.isEnabled()) {
+                    controls.requireReconciliation();
+                }
                 controls.historyBounds.applyEpochStart(
                         entry, outcomes.getOutcomeSequence() + 1, controls.getRulesVersion());
             }
@@ -268,14 +270,8 @@ final class EntryProcessor {
             case 0, 1 -> EntryType.CANCEL_ACCOUNT;
             case 2 -> EntryType.TRADING_RULES;
             case 3 -> EntryType.ACCESS_REVISION;
-            default -> EntryType.HISTORY_BREAK;
+            default -> EntryType.CANCEL_ALL_AFTER;
         };
-    }
-
-    private void applyHistoryGeneration(long entry) {
-        if (controls.historyBounds.tryRaiseGeneration(entry) && funds.isEnabled()) {
-            controls.requireReconciliation();
-        }
     }
 
     private void startAccountCancel(int accountId) {

@@ -151,11 +151,6 @@ public final class PairState implements AutoCloseable {
         return controls.selectAuctionPrice(auction);
     }
 
-    /** Returns the highest history generation that needs no HISTORY_BREAK, which is Long.MAX_VALUE without the funds check. */
-    public long getFundsHistoryGeneration() {
-        return funds.isEnabled() ? controls.historyBounds.getGeneration() : Long.MAX_VALUE;
-    }
-
     /** Includes the cancelled orders whose reports are pending. */
     public long getRestingOrderCount() {
         return book.getOrderCount();

@@ -4,6 +4,7 @@ import static io.beacon.matching.NativeMemory.getInt;
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
 import java.nio.ByteBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -53,6 +54,9 @@ final class PrecedingReports {
         int accountId = SessionTable.getAccountId(session);
         if (Records.isFundsCommand(EntryRecord.getRawEntryType(entry))) {
             return tryEndScan(fundsHandler.findAccountToScan(entry, accountId));
+        }
+        if (EntryRecord.getEntryType(entry) == EntryType.CANCEL_ALL_AFTER) {
+            return false;
         }
         int accountIndex = SessionTable.getAccountIndex(session);
         int index = book.findOrder(accountId, EntryRecord.getClientOrderId(entry));

@@ -31,8 +31,6 @@ final class AuctionJournals {
                 TradingStatus status = phaseIndex == 10 ? TradingStatus.AUCTION : TradingStatus.OPEN;
                 entries.putBytes(offset, Entries.createStatus(status).buffer(), 0, Records.ENTRY_LENGTH);
                 entry.clientOrderId(random.nextLong());
-            } else if (fields.entryTypeRaw() == EntryType.EPOCH_START.value() && random.nextBoolean()) {
-                entry.entryType(EntryType.HISTORY_BREAK);
             } else if (fields.entryTypeRaw() == EntryType.NEW_ORDER.value()) {
                 convertOrder(entry, random, profile, phaseIndex < auctionLength);
             }

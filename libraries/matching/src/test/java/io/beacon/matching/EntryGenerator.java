@@ -53,6 +53,7 @@ final class EntryGenerator {
         3_037_000_500L
     };
     private static final int GATEWAY_COUNT = 4;
+    private static final int UNKNOWN_STATUS = 5;
 
     private final SplittableRandom random;
     private final Profile profile;
@@ -255,7 +256,8 @@ final class EntryGenerator {
             }
             case 7 -> entry.entryType(random.nextBoolean() ? EntryType.EPOCH_START : EntryType.SEAL);
             case 8, 9 -> {
-                entry.buffer().putByte(1, (byte) ((1 << Math.max(0, random.nextInt(-10, 4))) >> 1));
+                int status = Math.max(0, random.nextInt(-10, 4));
+                entry.buffer().putByte(1, (byte) (status <= TradingStatus.HALTED.value() ? status : UNKNOWN_STATUS));
                 yield entry.entryType(EntryType.TRADING_STATUS);
             }
             case 10 ->

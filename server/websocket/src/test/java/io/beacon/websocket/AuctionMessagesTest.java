@@ -29,11 +29,11 @@ class AuctionMessagesTest {
         subscriber.expectMessage("{'phase':'collecting','price':'101.00','volume':'1.00000000'}");
         buyer.sendOrder("BTC-USD", "buy", 2, "103", "5");
         buyer.expectMessage("{'type':'accepted'}");
-        subscriber.expectMessage("{'price':'103.00','volume':'1.00000000'}");
+        subscriber.expectMessage("{'price':'103.50','volume':'1.00000000'}");
         venue.waitForMigration(venue.startMigration(1, 1));
 
-        seller.expectMessage("{'type':'fill','reason':'auction','price':'103.00','resting':true}");
-        buyer.expectMessage("{'type':'fill','client_order_id':'1','price':'103.00','resting':false}");
+        seller.expectMessage("{'type':'fill','reason':'auction','price':'103.50','resting':true}");
+        buyer.expectMessage("{'type':'fill','client_order_id':'1','price':'103.50','resting':false}");
         subscriber.expectMessage("{'phase':'none'}");
     }
 

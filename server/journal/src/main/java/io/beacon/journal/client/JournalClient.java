@@ -216,11 +216,6 @@ public final class JournalClient implements EntrySource {
         return readers.getDiskGeneration();
     }
 
-    /** Returns the highest disk generation of the replicas that this client's writers use. */
-    public long getProbedDiskGeneration() {
-        return writers.probedDiskGeneration;
-    }
-
     /** A takeover waits while the group's disks have a generation above maxDiskGeneration. */
     public void setMaxDiskGeneration(long maxDiskGeneration) {
         writers.maxDiskGeneration = maxDiskGeneration;

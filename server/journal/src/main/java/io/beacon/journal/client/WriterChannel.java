@@ -126,8 +126,6 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     HistoryBreak historyBreak = HistoryBreak.NONE;
 
     long historyGeneration;
-    /** The highest disk generation that a voting replica has reported for itself. */
-    long probedDiskGeneration;
 
     public WriterChannel(Environment environment, Supplier<List<Member>> replicas, JournalClientSettings settings) {
         this.environment = environment;
@@ -386,9 +384,6 @@ public final class WriterChannel implements ReplicaLinks.Listener {
             }
             if (result.requestId() == PeerRelay.PROBE_REQUEST_ID) {
                 probeTimers[replicaIndex].recordResponse(environment.getMonotonicNanos());
-                if (voting[replicaIndex]) {
-                    probedDiskGeneration = Math.max(probedDiskGeneration, result.diskGenerations(replicaIndex));
-                }
                 if (result.lastSequence() + 1 >= result.firstSequence()) {
                     unverified[replicaIndex] = false;
                 }

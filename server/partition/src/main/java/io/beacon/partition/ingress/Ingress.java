@@ -147,20 +147,10 @@ public final class Ingress {
         if (access != null) {
             access.checkCommands(buffer, offset, entryCount);
         }
-        enqueueHistoryBreakIfDue();
         sequencer.enqueueEntries(buffer, offset, entryCount);
         if (entryCount > 0) {
             lastSequencesByGatewayId.put(
                     subscription.getGatewayId(), replica.getEntries().getNextSequence() - 1);
-        }
-    }
-
-    /** Stops a funded pair whose journal group has accepted a loss since the epoch's start. */
-    public void enqueueHistoryBreakIfDue() {
-        long generation = context.getJournal(replica.getDefinition()).getProbedDiskGeneration();
-        if (generation > Math.max(queuedHistoryGeneration, replica.getFundsHistoryGeneration())) {
-            queuedHistoryGeneration = generation;
-            sequencer.enqueueEntries(sequencer.getControlEntries().encodeHistoryBreak(generation), 0, 1);
         }
     }
 
@@ -194,7 +184,6 @@ public final class Ingress {
         } else if (!sequencer.hasCapacity()) {
             return;
         }
-        enqueueHistoryBreakIfDue();
         sequencer.enqueueEntries(buffer, offset, 1);
     }
 
@@ -256,7 +245,6 @@ public final class Ingress {
                 && revision >= queuedStatusRevision
                 && revision > endedAuctionRevision) {
             endedAuctionRevision = revision;
-            enqueueHistoryBreakIfDue();
             sequencer.enqueueEntries(
                     sequencer.getControlEntries().encodeTradingStatus(TradingStatus.OPEN, revision), 0, 1);
         }

@@ -371,7 +371,6 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     /** An uncross trades, so it follows every entry that must precede a command. */
     private void continueUncross() {
         if (replica.isUncrossing() && ingress.isOpen()) {
-            ingress.enqueueHistoryBreakIfDue();
             uncrossSchedule.enqueueIfDue(
                     replica.getOutcomes().getNextSequence() - 1 - publisher.getPublishedOutcomeSequence());
         }

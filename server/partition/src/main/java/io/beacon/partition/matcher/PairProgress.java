@@ -29,7 +29,6 @@ final class PairProgress {
     boolean hasQueuedScans;
     boolean uncrossing;
     long auctionEndNanos;
-    long fundsHistoryGeneration = Long.MAX_VALUE;
 
     @Nullable
     SessionDeadline nextSessionDeadline;
@@ -54,7 +53,6 @@ final class PairProgress {
         hasQueuedScans = state.hasQueuedScans();
         uncrossing = state.isUncrossing();
         auctionEndNanos = state.getAuctionEndNanos();
-        fundsHistoryGeneration = state.getFundsHistoryGeneration();
         nextSessionDeadline = state.findNextSessionDeadline();
         sizeBytes = state.getSizeBytes();
         cancelOnDisconnectGatewayIds.clear();

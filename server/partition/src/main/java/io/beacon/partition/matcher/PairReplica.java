@@ -220,10 +220,6 @@ public final class PairReplica {
         return progress.auctionEndNanos;
     }
 
-    public long getFundsHistoryGeneration() {
-        return progress.fundsHistoryGeneration;
-    }
-
     public int getRulesVersion() {
         return progress.rulesVersion;
     }

@@ -11,7 +11,6 @@ import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryEncoder;
 import io.beacon.protocol.codec.FundsRulesEntryEncoder;
-import io.beacon.protocol.codec.HistoryBreak;
 import io.beacon.protocol.codec.RulesEntryEncoder;
 import io.beacon.protocol.codec.StatusEntryEncoder;
 import io.beacon.protocol.codec.TradingStatus;
@@ -119,15 +118,6 @@ public final class ControlEntries {
 
     DirectBuffer encodeUncross() {
         new EntryEncoder().wrap(clearBuffer(), 0).entryType(EntryType.UNCROSS);
-        return buffer;
-    }
-
-    public DirectBuffer encodeHistoryBreak(long historyGeneration) {
-        epochEntry
-                .wrap(clearBuffer(), 0)
-                .entryType(EntryType.HISTORY_BREAK)
-                .historyBreak(HistoryBreak.ACCEPTED_LOSS)
-                .historyGeneration(historyGeneration);
         return buffer;
     }
 
