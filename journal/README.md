@@ -32,6 +32,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [A partition's memory budget](partition-memory.md)
 - [Trying each memory budget at ten times its size](memory-budgets.md)
 - [Funds](funds.md)
+- [Call auctions](auctions.md)
 
 ## Journal and catalog
 

@@ -21,6 +21,10 @@ So allowances are part of each pair's state ([rules](../docs/funds.md#rules)). T
 The first version missed a log that had lost `FUNDS_RULES` itself: its `EPOCH_START` precedes the check, so it applied grant 1 again. An independent model-run check found that.
 The entry now has the time of the command that turned the check on.
 
+Two further gaps each had a failing test. A surviving copy of the catalog was ignored, with its `funds_check`, if its other settings contradicted the log's. The check is now always imported.
+An owner that kept running through `declare-lost --accept-data-loss` went on transferring until its next epoch. A new entry type fixed that, and was removed again when writers began to end their epoch
+on disks of a higher generation. Voiding the promises on the replicas was rejected, because the owner may hold the only copy of committed entries.
+
 ## Speed
 
 `AlternatingBenchmark` on a loaded 32-core machine, with the builds running at the same time. Each cell has the speed ratios to exchange-core of three runs.

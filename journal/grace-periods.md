@@ -28,4 +28,8 @@ only stops the deadline, and the end of a login that was never accepted starts t
 
 ## A timeout that the client renews
 
-`cancel_all_after` is not built. It needs one command that stores a running deadline in `SessionDeadlines`. The expiry entry, the owner's timer and the snapshot table then apply unchanged.
+`cancel_all_after` stores its deadline in the same table, so the expiry entry, the owner's timer and the snapshot are shared. The deadline belongs to the account, like a mass cancel, so that
+a separate watchdog session can hold it. A renewal is never refused for load, because an overload would otherwise cancel the makers' quotes.
+
+Renewals keep some deadline running all the time. The owner's clock offset, which it took from a faster predecessor, would then never be reset, and would shorten every later timeout. It is now reset
+for a deadline that started in the owner's past. A new owner also checks the deadlines before it admits a command.

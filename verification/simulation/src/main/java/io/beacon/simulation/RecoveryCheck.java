@@ -128,8 +128,12 @@ final class RecoveryCheck {
         for (int pairId : workload.getPairIds()) {
             long acceptedCount = trader.getAcceptedCount();
             simulation.waitUntil("an accepted order on pair " + pairId, () -> {
-                if (trader.getAcceptedCount() > acceptedCount || isRestricted(pairId)) {
+                if (trader.getAcceptedCount() > acceptedCount
+                        || hasStatus(pairId, TradingStatus.HALTED, TradingStatus.CANCEL_ONLY, TradingStatus.DELISTED)) {
                     return null;
+                }
+                if (hasStatus(pairId, TradingStatus.AUCTION)) {
+                    simulation.restrictions.endUntimedAuction(pairId);
                 }
                 if (trader.canSend() && trader.session.getUnresolvedCount() == 0) {
                     trader.sendCommand(Probe.createOrder(pairId));
@@ -139,11 +143,11 @@ final class RecoveryCheck {
         }
     }
 
-    private boolean isRestricted(int pairId) {
+    private boolean hasStatus(int pairId, TradingStatus... statuses) {
         ClusterStatus status = cluster.callAdmin(AdminService::getStatus);
         ClusterStatus.PairStatus pair = status == null ? null : status.findPair(pairId);
         return pair != null
-                && Stream.of(TradingStatus.HALTED, TradingStatus.CANCEL_ONLY, TradingStatus.DELISTED)
+                && Stream.of(statuses)
                         .anyMatch(restriction -> restriction.name().equals(pair.tradingStatus()));
     }
 

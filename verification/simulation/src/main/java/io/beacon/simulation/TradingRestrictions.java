@@ -6,7 +6,9 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class TradingRestrictions {
     private record Target(Scope scope, int identifier) {}
 
     private final Simulation simulation;
+    private final Set<Integer> untimedAuctionPairIds = new HashSet<>();
     private final Map<Target, Integer> removalCounts = new HashMap<>();
     /** For each confirmed restriction, the applied sequence of each pairId at its confirmation. */
     private final Map<Target, Map<Integer, Long>> confirmedSequences = new HashMap<>();
@@ -61,10 +64,20 @@ final class TradingRestrictions {
     @Nullable
     Response startAuction(int pairId, @Nullable Long endEpochNanos) {
         removeRestriction(new Target(Scope.PAIR, pairId));
+        if (endEpochNanos == null) {
+            untimedAuctionPairIds.add(pairId);
+        }
         return sendRequest(
                 new Target(Scope.AUCTION, pairId),
                 endEpochNanos == null,
                 admin -> admin.setTradingStatus(pairId, TradingStatus.AUCTION, endEpochNanos));
+    }
+
+    /** A fault may have lost the request that ends the auction. One with an end time must end by itself. */
+    void endUntimedAuction(int pairId) {
+        if (untimedAuctionPairIds.contains(pairId)) {
+            setTradingStatus(pairId, TradingStatus.OPEN);
+        }
     }
 
     void checkOutcome(OutcomeDecoder outcome, int pairId) {

@@ -1,0 +1,17 @@
+# Call auctions
+
+**Problem.** After a halt, a taker took all five stale quotes before their maker could cancel, and a new pair had no reference for its price band.
+The [rules](../docs/matching-rules.md#auctions) were written first, and the reference matcher's side from that text alone. The rejected options below were compared on paper.
+
+| Question | Decision | Rejected |
+|---|---|---|
+| How a large uncross runs | In `UNCROSS` entries of 1,024 steps, so a snapshot or a seal fits between two of them | One entry cannot migrate, and delays the later results of every session that sent the pair a command |
+| Commands during the uncross | A retryable rejection | Queued commands would delay their sessions' results on other pairs. An accepted cancel would let a trader see the price and withdraw. |
+| The price | One walk inside an entry, over segment sums, or over orders while cancellations are pending | Draining the scans first never ends if sessions keep starting new ones. Running sums would slow every order. |
+| Tie-breaks | The range that leaves no better-priced order unfilled, then the price nearest to the reference | The least imbalance needs further sums, and can pass over a better-priced order |
+| Two orders of one account | Both lose the matched quantity, so the price and all other fills equal the indicative ones | Cancelling one of them whole leaves the book crossed, and needs a second price. A check at entry needs each account's best prices. A trade would break self-trade prevention. |
+| The two fills | A maker's and a taker's, as in any trade | Two maker fills would be counted as two trades by every existing consumer |
+| The end time | The owner appends an ordinary `TRADING_STATUS` | The first version opened the pair with an `UNCROSS` entry, so subscribers saw no change of status |
+| The indicative price | The feed computes it from its levels, with the matcher's class | In the matcher, it would cost each order time |
+
+Random journals showed one difference from the reference: the text did not say whether pending reports precede a `CANCEL_ALL_AFTER`.
