@@ -361,13 +361,13 @@ final class RequestParser {
     }
 
     private int parseTimeoutMillis(Request request, String text) throws InvalidRequestException {
-        requireFundsFeature("CancelAllAfterMillis (9010)");
+        requireFundsFeature("CancelAllAfterMillis (9011)");
         if (!text.matches("[0-9]{1,9}")
                 || Integer.parseInt(text) > Records.MAX_CANCEL_ALL_AFTER_MILLIS
                 || request.side != Side.NONE) {
             throw new InvalidRequestException(
                     Failure.UNSUPPORTED_VALUE,
-                    "CancelAllAfterMillis (9010) must be from 0 to " + Records.MAX_CANCEL_ALL_AFTER_MILLIS
+                    "CancelAllAfterMillis (9011) must be from 0 to " + Records.MAX_CANCEL_ALL_AFTER_MILLIS
                             + ", in a request without Side (54)");
         }
         return Integer.parseInt(text);

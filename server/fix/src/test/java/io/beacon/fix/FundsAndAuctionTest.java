@@ -44,12 +44,12 @@ class FundsAndAuctionTest extends VenueTest {
     @Test
     void shouldCancelOrdersOnceTheTimeoutIsNotRenewed() {
         placeOrder(buyer, "bid", "44=100|38=1|" + BUY);
-        buyer.sendMessage("q", "11=invalid|530=1|55=BTC-USD|60=<TIME>|9010=-1");
+        buyer.sendMessage("q", "11=invalid|530=1|55=BTC-USD|60=<TIME>|9011=-1");
         buyer.expectMessage("35=r|11=invalid|531=0");
-        buyer.sendMessage("q", "11=empty|530=1|55=BTC-USD|60=<TIME>|9010=");
+        buyer.sendMessage("q", "11=empty|530=1|55=BTC-USD|60=<TIME>|9011=");
         buyer.expectMessage("35=r|11=empty|531=0");
         for (int count = 0; count < 4; count++) {
-            buyer.sendMessage("q", "11=" + count + "|530=1|55=BTC-USD|60=<TIME>|9010=1000");
+            buyer.sendMessage("q", "11=" + count + "|530=1|55=BTC-USD|60=<TIME>|9011=1000");
             buyer.expectMessage("35=r|11=" + count + "|531=1");
             venue.runForMillis(700);
         }
