@@ -16,6 +16,8 @@ final class CommandGenerator {
     private static final List<SelfTradePrevention> PREVENTIONS = List.of(
             SelfTradePrevention.CANCEL_TAKER, SelfTradePrevention.CANCEL_MAKER, SelfTradePrevention.CANCEL_BOTH);
 
+    boolean drawsQuoteAmounts;
+
     private final Choices choices;
     private final int priceRange;
     private final Long2LongHashMap lastOrderIdsByAccountAndPair = new Long2LongHashMap(0);
@@ -33,7 +35,7 @@ final class CommandGenerator {
         int kind = choices.drawInt(0, 99);
         if (kind < 68) {
             OrderType type = choices.drawPercent(70) ? OrderType.GOOD_TILL_CANCELLED : choices.pickElement(ORDER_TYPES);
-            boolean hasQuoteAmount = type == OrderType.MARKET && side == Side.BUY && kind % 2 == 0;
+            boolean hasQuoteAmount = drawsQuoteAmounts && type == OrderType.MARKET && side == Side.BUY && kind % 2 == 0;
             return new Trader.Command(
                     pairId,
                     EntryType.NEW_ORDER,
@@ -43,7 +45,7 @@ final class CommandGenerator {
                     choices.drawPercent(2) ? recentOrderId : createOrderId(key),
                     type == OrderType.MARKET ? 0 : drawPrice(side),
                     drawQuantity(),
-                    hasQuoteAmount ? kind * MIDDLE_PRICE / 8L : 0);
+                    hasQuoteAmount ? (long) kind * MIDDLE_PRICE / 8 : 0);
         }
         if (kind < 82) {
             return Trader.Command.createWithoutOrder(pairId, EntryType.CANCEL, Side.NONE, recentOrderId);

@@ -56,6 +56,7 @@ final class RandomScenario {
             simulation.waitUntilReady();
         }
         workload.cancelGraceMillis = 700;
+        workload.commands.drawsQuoteAmounts = true;
         workload.startTraders(choices.drawInt(2, 5), 35);
         workload.getPairIds().stream().filter(pairId -> choices.drawPercent(70)).forEach(workload::startSubscriber);
         workload.startSending(choices.pickInt(30, 100, 100, 300));

@@ -133,7 +133,7 @@ final class RecoveryCheck {
                     return null;
                 }
                 if (hasStatus(pairId, TradingStatus.AUCTION)) {
-                    simulation.restrictions.endUntimedAuction(pairId);
+                    simulation.restrictions.endAuctionUnlessDue(pairId);
                 }
                 if (trader.canSend() && trader.session.getUnresolvedCount() == 0) {
                     trader.sendCommand(Probe.createOrder(pairId));

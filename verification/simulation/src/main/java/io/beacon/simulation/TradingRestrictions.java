@@ -6,9 +6,7 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +26,7 @@ final class TradingRestrictions {
     private record Target(Scope scope, int identifier) {}
 
     private final Simulation simulation;
-    private final Set<Integer> untimedAuctionPairIds = new HashSet<>();
+    private final Map<Integer, Long> latestAuctionEndsByPairId = new HashMap<>();
     private final Map<Target, Integer> removalCounts = new HashMap<>();
     /** For each confirmed restriction, the applied sequence of each pairId at its confirmation. */
     private final Map<Target, Map<Integer, Long>> confirmedSequences = new HashMap<>();
@@ -64,18 +62,20 @@ final class TradingRestrictions {
     @Nullable
     Response startAuction(int pairId, @Nullable Long endEpochNanos) {
         removeRestriction(new Target(Scope.PAIR, pairId));
-        if (endEpochNanos == null) {
-            untimedAuctionPairIds.add(pairId);
-        }
+        latestAuctionEndsByPairId.merge(pairId, endEpochNanos == null ? Long.MAX_VALUE : endEpochNanos, Math::max);
         return sendRequest(
                 new Target(Scope.AUCTION, pairId),
                 endEpochNanos == null,
                 admin -> admin.setTradingStatus(pairId, TradingStatus.AUCTION, endEpochNanos));
     }
 
-    /** A fault may have lost the request that ends the auction. One with an end time must end by itself. */
-    void endUntimedAuction(int pairId) {
-        if (untimedAuctionPairIds.contains(pairId)) {
+    /** A fault may have lost the request that ends the auction. One that is due on its owner's clock must end by itself. */
+    void endAuctionUnlessDue(int pairId) {
+        long ownerEpochNanos = simulation
+                .world
+                .getHost(simulation.monitor.getOwnerHost(pairId))
+                .getEpochNanos();
+        if (ownerEpochNanos < latestAuctionEndsByPairId.getOrDefault(pairId, 0L)) {
             setTradingStatus(pairId, TradingStatus.OPEN);
         }
     }

@@ -39,7 +39,7 @@ final class Workload {
     private final SimulatedCluster cluster;
     private final SimulatedWorld world;
     private final Choices choices;
-    private final CommandGenerator commands;
+    final CommandGenerator commands;
     private final HistoryWriter writer = history.createWriter();
     private final List<PairDefinition> pairs = new ArrayList<>();
     private final List<Integer> pairIds = new ArrayList<>();

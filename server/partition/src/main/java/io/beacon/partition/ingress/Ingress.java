@@ -50,7 +50,6 @@ public final class Ingress {
     /** The revision of the last auction whose end is queued. */
     private long endedAuctionRevision = -1;
 
-    private long queuedHistoryGeneration;
     private boolean open;
 
     /** disconnectedMillis are the previous epoch's; see {@link GatewayLossDetector}. */
