@@ -47,6 +47,9 @@ public final class PairAdmission {
     /** Whether the list of the {@link PartitionAdmission} contains this pair. */
     boolean listed;
 
+    /** Whether {@link PartitionAdmission} counts the pair as waiting for the matcher. */
+    boolean waitingForMatcher;
+
     public WorkMeter getWorkMeter() {
         return workMeter;
     }

@@ -36,6 +36,11 @@ public final class PartitionAdmission {
     private long roundWork;
     private boolean roundBacklogged;
 
+    /** The pairs that had unapplied entries at their last visit. A round visits them only if they have an event. */
+    private int waitingPairCount;
+
+    private int unvisitedWaitingPairCount;
+
     public PartitionAdmission(long nowNanos, long loopBusyNanos) {
         drainRate = new DrainRate(nowNanos, loopBusyNanos);
         periodEndNanos = nowNanos;
@@ -45,6 +50,7 @@ public final class PartitionAdmission {
     public void recordPairRound(PairAdmission pair) {
         roundWork += pair.getWorkMeter().getRoundWork();
         roundBacklogged |= pair.getWorkMeter().isBacklogged();
+        updateWaitingCounts(pair);
         if (!pair.listed) {
             pair.listed = true;
             pairs.add(pair);
@@ -55,11 +61,14 @@ public final class PartitionAdmission {
 
     public void removePair(PairAdmission pair) {
         pair.getWorkMeter().recordMissingCopy();
+        updateWaitingCounts(pair);
         pair.endEpoch(); // It leaves the list once its demand has expired.
     }
 
     /** Call after every {@link #recordPairRound} of the round. loopBusyNanos is cumulative. */
     public void recordRound(long nowNanos, long loopBusyNanos) {
+        roundBacklogged |= unvisitedWaitingPairCount > 0;
+        unvisitedWaitingPairCount = waitingPairCount;
         long periodNanos = drainRate.recordRound(nowNanos, roundWork, !roundBacklogged, loopBusyNanos);
         roundWork = 0;
         roundBacklogged = false;
@@ -67,6 +76,15 @@ public final class PartitionAdmission {
             periodEndNanos = nowNanos;
             updateCredits(nowNanos);
         }
+    }
+
+    private void updateWaitingCounts(PairAdmission pair) {
+        if (pair.waitingForMatcher) {
+            waitingPairCount--;
+            unvisitedWaitingPairCount--;
+        }
+        pair.waitingForMatcher = pair.getWorkMeter().hasUnappliedEntries();
+        waitingPairCount += pair.waitingForMatcher ? 1 : 0;
     }
 
     private void updateCredits(long nowNanos) {

@@ -77,6 +77,10 @@ public final class WorkMeter {
         periodHasScans = false;
     }
 
+    boolean hasUnappliedEntries() {
+        return started && appliedSequence < committedSequence;
+    }
+
     boolean isBacklogged() {
         return backlogged || unpublishedOutcomeCount > 0;
     }

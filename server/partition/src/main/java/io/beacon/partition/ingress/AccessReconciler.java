@@ -77,9 +77,7 @@ final class AccessReconciler {
             rules = context.getAccessRules();
             startScan();
         }
-        if (phase == Phase.SCANNING
-                && replica.getAppliedSequence() >= lastUncheckedSequence
-                && sequencer.hasCapacity()) {
+        if (isScanWaiting() && sequencer.hasCapacity()) {
             phase = Phase.QUERY_PENDING;
             AccessRules queryRules = rules;
             int cursor = sessionCursor;
@@ -87,8 +85,9 @@ final class AccessReconciler {
         }
     }
 
+    /** Returns whether the scan waits only for capacity, whose return causes no event. */
     boolean isScanWaiting() {
-        return phase == Phase.SCANNING;
+        return phase == Phase.SCANNING && replica.getAppliedSequence() >= lastUncheckedSequence;
     }
 
     /** Queues the entries that make the matcher reject each denied command. Call it before queuing the commands. */

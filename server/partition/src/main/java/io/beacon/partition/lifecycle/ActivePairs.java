@@ -99,10 +99,12 @@ final class ActivePairs {
             pair.membership.inTick = false;
             if (!pair.isReleased()) {
                 pair.getState().onTick();
-                // A pending round may start a timeout, which only a later tick would notice.
-                if (pair.membership.inRound
+                if (pair.isWaitingForTakeover()) {
+                    scheduleTick(pair);
+                } else if (pair.membership.inRound
                         || pair.needsRound()
                         || pair.getState().needsTick()) {
+                    // A pending round may start a timeout, which only a later tick would notice.
                     pair.scheduleRound();
                 }
             }

@@ -294,7 +294,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
 
     @Override
     public boolean needsRound() {
-        return readerPaused || getRole() != PairRole.STANDBY;
+        return readerPaused || !caughtUp || migration != null;
     }
 
     @Override
@@ -346,7 +346,8 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
 
     @Override
     public void onCommit(long committedSequence) {
-        // Until it owns the pair, a follower learns of commits from its reader.
+        // The reader delivers the entries, and may have delivered EPOCH_START already.
+        transitions.scheduleRound();
     }
 
     @Override

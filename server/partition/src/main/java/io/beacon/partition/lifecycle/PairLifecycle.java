@@ -99,12 +99,9 @@ public final class PairLifecycle {
         return released;
     }
 
+    /** A pair that waits for the matcher needs no round: its next result schedules one. */
     boolean needsRound() {
-        PairReplica replica = state.getReplica();
-        // The drain rate is measured in every round of a backlog.
-        return !released
-                && (state.needsRound()
-                        || (replica != null && replica.getAppliedSequence() < replica.getCommittedSequence()));
+        return !released && state.needsRound();
     }
 
     public HostedPair getState() {
@@ -186,6 +183,10 @@ public final class PairLifecycle {
     /** Returns whether the pair is a standby, or is loading to become one. */
     boolean isStandby() {
         return role == PairRole.STANDBY || role == PairRole.LOADING;
+    }
+
+    boolean isWaitingForTakeover() {
+        return role == PairRole.TAKING_OVER && state instanceof FollowedPair;
     }
 
     public void setExpectedSizeBytes(long sizeBytes) {

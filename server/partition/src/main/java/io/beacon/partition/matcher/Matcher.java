@@ -16,10 +16,14 @@ final class Matcher {
     record Request(MatchedPair pair, Consumer<MatchedPair> action) {}
 
     /** With the default slice, the matcher can run about 5 ms ahead of the event loop. */
-    private static final int RESULT_COUNT = 128;
+    private static final int MAX_PENDING_SLICE_COUNT = 128;
+
+    /** Short turns need more results, or thousands of pairs with one entry each would wait for dozens of rounds. */
+    private static final int RESULT_COUNT = 8 * MAX_PENDING_SLICE_COUNT;
 
     private static final int REQUEST_CAPACITY = 1024;
     private static final int MAX_CHUNK_SHIFT = 7;
+    private static final int MAX_RESULT_CHUNK_SHIFT = 5;
 
     final Queue<Request> requests = new OneToOneConcurrentArrayQueue<>(REQUEST_CAPACITY);
     final Queue<TurnResult> results = new OneToOneConcurrentArrayQueue<>(RESULT_COUNT);
@@ -38,14 +42,18 @@ final class Matcher {
     private final int sliceWorkUnits;
     private final int roundWorkUnits;
 
+    /** The work of the results that are not free. */
+    private long pendingWorkUnits;
+
     Matcher(PartitionSettings settings) {
         sliceWorkUnits = settings.sliceWorkUnits();
         roundWorkUnits = settings.roundWorkUnits();
         int chunkShift = Math.min(settings.queueChunkShift(), MAX_CHUNK_SHIFT);
         scratchOutcomes = new RecordQueue(new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, chunkShift), 0);
-        RecordQueue.ChunkPool pool = new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, chunkShift);
+        RecordQueue.ChunkPool pool =
+                new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, Math.min(chunkShift, MAX_RESULT_CHUNK_SHIFT));
         if (settings.reserveMebibytes() > 0) {
-            pool.addMemory(pool.allocateMemory(RESULT_COUNT * (3 << MAX_CHUNK_SHIFT)));
+            pool.addMemory(pool.allocateMemory(MAX_PENDING_SLICE_COUNT * (3 << MAX_CHUNK_SHIFT)));
         }
         for (int index = 0; index < RESULT_COUNT; index++) {
             freeResults.push(new TurnResult(pool));
@@ -61,6 +69,7 @@ final class Matcher {
         for (TurnResult result = consumedResults.poll(); result != null; result = consumedResults.poll()) {
             result.outcomes.reset(0);
             result.handlers.clear();
+            pendingWorkUnits -= result.workUnitCount;
             result.workUnitCount = 0;
             result.elapsedNanos = 0;
             freeResults.push(result);
@@ -70,17 +79,22 @@ final class Matcher {
             schedulePair(request.pair());
         }
         int remainingUnits = roundWorkUnits;
-        while (remainingUnits > 0 && hasScheduledPairs() && !freeResults.isEmpty()) {
+        while (remainingUnits > 0 && hasScheduledPairs() && canAddResult()) {
             MatchedPair pair = scheduledPairs.removeFirst();
             pair.scheduled = false;
             TurnResult result = freeResults.pop();
             pair.runTurn(sliceWorkUnits, scratchOutcomes, result);
             remainingUnits -= result.workUnitCount;
+            pendingWorkUnits += result.workUnitCount;
             results.add(result);
             schedulePair(pair);
         }
-        boolean hasFreeResult = !freeResults.isEmpty() || !consumedResults.isEmpty();
+        boolean hasFreeResult = canAddResult() || !consumedResults.isEmpty();
         return hasFreeResult && (hasScheduledPairs() || !requests.isEmpty());
+    }
+
+    private boolean canAddResult() {
+        return !freeResults.isEmpty() && pendingWorkUnits < (long) MAX_PENDING_SLICE_COUNT * sliceWorkUnits;
     }
 
     private void schedulePair(MatchedPair pair) {

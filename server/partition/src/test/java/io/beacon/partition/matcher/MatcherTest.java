@@ -47,6 +47,17 @@ class MatcherTest {
     }
 
     @Test
+    void shouldGiveAThousandPairsWithOneEntryTheirTurnsBeforeAnyResultIsConsumed() {
+        for (int pairId = 1; pairId <= 1_000; pairId++) {
+            new RecordingPair(pairId).submitEntries(createEntries(1));
+        }
+
+        runUntilStopped();
+
+        assertThat(matcher.results).hasSize(1_000);
+    }
+
+    @Test
     void shouldStopOnlyThePairWhoseEntryThrows() {
         UnsafeBuffer entries = createEntries(3);
         new ConfigurationEntryEncoder()
