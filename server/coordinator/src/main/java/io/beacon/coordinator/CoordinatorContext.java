@@ -4,6 +4,7 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.coordinator.catalog.CatalogCopies;
+import io.beacon.coordinator.detection.CommitStalls;
 import io.beacon.coordinator.detection.FailureDetector;
 import io.beacon.coordinator.loss.JournalLosses;
 import io.beacon.coordinator.migration.MigrationLog;
@@ -39,6 +40,7 @@ public final class CoordinatorContext {
     public final CatalogCopies copies;
     public final FailureDetector failures;
 
+    public final CommitStalls stalls;
     public final LoadReports loadReports;
     public final JournalLosses losses;
     public final MigrationLog migrations;
@@ -80,6 +82,7 @@ public final class CoordinatorContext {
         copies = new CatalogCopies(view);
         failures = new FailureDetector(view, clock, settings);
 
+        stalls = new CommitStalls(this);
         losses = new JournalLosses(view);
         loadReports = new LoadReports(view, clock, losses);
         migrations = new MigrationLog(view, clock, settings.migrationHistoryCount());

@@ -141,6 +141,7 @@ public final class CoordinatorNode {
     private void runRound() {
         context.failures.updateTimeouts();
         verdicts.updateVerdicts();
+        context.stalls.updateQuorums();
         PartitionLosses.updateLosses(context.view, context.failures);
         // Without the catalog, an elected coordinator can still order takeovers as the acting leader.
         boolean blocksElection = election.isStartStalled()
@@ -148,7 +149,7 @@ public final class CoordinatorNode {
         String isolationCause = isolation.checkIsolation(isLeading() || blocksElection);
         if (isolationCause != null) {
             LOG.warn("resigning because {}: coordinator={}", isolationCause, context.member.getName());
-            store.resignLeadership();
+            election.resignLeadership();
             isolation.startTerm();
         }
         election.checkJournalContact();

@@ -92,6 +92,9 @@ public final class InMemoryEnsemble {
         private long contactNanos;
         private boolean leading;
 
+        /** Whether a resignation waits for a connection to the ensemble. */
+        private boolean resigning;
+
         Session(Environment environment) {
             this.environment = environment;
         }
@@ -118,7 +121,9 @@ public final class InMemoryEnsemble {
 
         @Override
         public void resignLeadership() {
-            if (leader == this && available && !disconnectedEnvironments.contains(environment)) {
+            resigning = leader == this;
+            if (resigning && available && !disconnectedEnvironments.contains(environment)) {
+                resigning = false;
                 expireLeaderSession();
             }
         }
@@ -131,6 +136,9 @@ public final class InMemoryEnsemble {
         }
 
         private void pollEnsemble(Listener listener) {
+            if (resigning) {
+                resignLeadership();
+            }
             long nowNanos = environment.getMonotonicNanos();
             if (leader != null && nowNanos - leader.contactNanos > sessionTimeoutNanos) {
                 leader = null;

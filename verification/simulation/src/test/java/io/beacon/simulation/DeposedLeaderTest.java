@@ -33,6 +33,22 @@ class DeposedLeaderTest {
                 .isZero();
     }
 
+    /** The store's client reports the end of a session only once it reaches a server again. */
+    @Test
+    void shouldStopLeadingBeforeTheStoreConfirmsAResignation() {
+        run.world.runFor(3 * SECOND);
+        Member leader = run.cluster.findLeader();
+        run.cluster.ensemble.setAvailable(false);
+        run.injectFault(leader, NodeFault.CUT, 10 * SECOND, run.cluster.catalog.getMembers(Role.PARTITION));
+
+        run.world.runFor(SECOND);
+        assertThat(run.cluster.findLeader()).isNull();
+
+        run.cluster.ensemble.setAvailable(true);
+        run.world.runFor(3 * SECOND);
+        assertThat(run.cluster.findLeader()).isNotNull().isNotEqualTo(leader);
+    }
+
     private long countFencesAfterSplit(List<Member> minority, long durationNanos) {
         List<Member> majority = run.cluster.catalog.members().stream()
                 .filter(member -> !minority.contains(member))

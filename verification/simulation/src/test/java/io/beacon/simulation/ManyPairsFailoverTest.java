@@ -117,6 +117,20 @@ class ManyPairsFailoverTest {
                 .isEqualTo(PAIR_COUNT + 1);
     }
 
+    /** The links of one partition reconnect a second after the others. */
+    @Test
+    void shouldTakeOnlyABudgetOfPairsOverAfterAJournalOutageWithALeaderChange() {
+        run.world.runFor(3 * SECOND);
+        run.journals.subList(0, 2).forEach(journal -> run.injectFault(journal, NodeFault.PAUSE, 2 * SECOND));
+        run.injectFault(run.source, NodeFault.CUT, 3 * SECOND, run.journals);
+        run.world.runFor(2 * SECOND);
+        run.cluster.ensemble.expireLeaderSession();
+        run.world.runFor(4 * SECOND);
+
+        assertThat(countTakeovers()).isLessThanOrEqualTo(20);
+        assertThat(run.simulation.findClusterProblem()).isNull();
+    }
+
     private void setJournalDelay(Member partition, long delayNanos) {
         run.journals.forEach(
                 journal -> run.world.getNetwork().setLinkDelayNanos(partition.host(), journal.host(), delayNanos));

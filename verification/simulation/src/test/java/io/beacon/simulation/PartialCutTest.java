@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** L is the leader, and C1 and C2 follow it. Partition P0 owns the pair, P2 the session registry, and P1 nothing. */
 class PartialCutTest {
@@ -195,6 +197,26 @@ class PartialCutTest {
             run.world.runFor(SECOND);
             assertThat(run.cluster.findLeader()).isNotNull().isEqualTo(leader);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "neither side can learn that the other hears no more gateways",
+            withExceptions = BrokenPromiseException.class)
+    void shouldStopChangingTheLeaderWhileACutDividesTheCoordinatorsAndTheGateways() {
+        ScriptedRun run = startRunWithThreeGateways();
+        run.world.runFor(3 * SECOND);
+        List<Member> otherSide = parseSide(run, "C2 P1 G1");
+        parseSide(run, "L C1 P0 P2 G0")
+                .forEach(member -> run.injectFault(member, NodeFault.CUT, 60 * SECOND, otherSide));
+        run.injectFault(parseSide(run, "G2").get(0), NodeFault.PAUSE, 60 * SECOND);
+        run.world.runFor(6 * SECOND);
+        Member leader = run.cluster.findLeader();
+        assertThat(leader).isNotNull();
+
+        checkPromise(
+                !run.world.runUntil(() -> !leader.equals(run.cluster.findLeader()), 40 * SECOND),
+                "the leader has resigned: coordinator=" + leader.getName());
     }
 
     @Test

@@ -13,7 +13,6 @@ import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.MigrationPhase;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,7 +24,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Member i of each role is in zone i modulo 3. Pair 1 starts in zone 0, and migrates to zone 1. All times are simulated. */
 class ZoneFaultTest {
@@ -95,7 +93,6 @@ class ZoneFaultTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a new owner in a slow zone is not replaced", withExceptions = BrokenPromiseException.class)
     void shouldLeaveATargetWhoseZoneBecomesSlowInTheCutover() {
         failZoneInMigration(ZoneFault.SLOW, MigrationPhase.CUTOVER, 1, true);
 
@@ -103,7 +100,6 @@ class ZoneFaultTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the pair is still slow after 2 s", withExceptions = BrokenPromiseException.class)
     void shouldLeaveASourceWhoseZoneBecomesSlowInTheSnapshot() {
         failZoneInMigration(ZoneFault.SLOW, MigrationPhase.SNAPSHOT, 0, true);
 
@@ -132,7 +128,9 @@ class ZoneFaultTest {
         "PAUSE, true, 250",
         "POWER_LOSS, false, 250",
         "POWER_LOSS, true, 250",
-        "CUT, true, 250"
+        "CUT, true, 250",
+        "CUT_INCOMING, false, 700",
+        "CUT_INCOMING, true, 700"
     })
     void shouldTakeOverEveryPairOfAZoneOnceAndWithoutAnElection(
             ZoneFault fault, boolean leaderInside, int limitMillis) {

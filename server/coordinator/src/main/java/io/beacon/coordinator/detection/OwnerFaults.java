@@ -21,6 +21,8 @@ public final class OwnerFaults {
     /** A takeover would also abort the pair's migration, so its mistake costs this much more. */
     private static final long MIGRATION_MILLIS = 100;
 
+    private static final long MAX_MIGRATION_WAIT_NANOS = MILLISECONDS.toNanos(1_500);
+
     private final CoordinatorContext context;
     private final ControlState control;
     private final CommitStalls stalls;
@@ -113,7 +115,7 @@ public final class OwnerFaults {
         return 2 * successor.pingResponses.getMeanResponseTimeNanos() <= owner.process.getLastPauseNanos();
     }
 
-    /** Each step of a migration waits for the slow owner, so only an operator's, or one that transfers the book, comes first. */
+    /** Each step of a migration waits for the slow owner, so only an operator's recent one, or one that transfers the book, comes first. */
     private boolean isSlow(PairCopy owner) {
         return owner.partition.verdict == Verdict.SLOW
                 && control.policyEnabled
@@ -124,7 +126,9 @@ public final class OwnerFaults {
     private boolean hasRequiredMigration(PairView pair) {
         MigrationRecord migration = context.migrations.findActiveRecord(pair.getId());
         return migration != null
-                && (!migration.automatic()
+                && ((!migration.automatic()
+                                && context.clock.getEpochNanos() - migration.requestEpochNanos()
+                                        < MAX_MIGRATION_WAIT_NANOS)
                         || pair.copies.stream()
                                 .noneMatch(copy -> copy.partition.getId() == migration.targetPartitionId()
                                         && hasBook(copy)

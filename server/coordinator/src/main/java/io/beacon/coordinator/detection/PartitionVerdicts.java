@@ -82,6 +82,9 @@ public final class PartitionVerdicts {
             Column column = matrix.columns().get(index);
             partition.delayed = column.isDelayed();
             partition.stalled = column.isStalled();
+            if (column.isLate()) {
+                partition.lateNanos = clock.getNanos();
+            }
             if (column.isRunning() && column.isUnreachable()) {
                 partition.unreachableNanos = clock.getNanos();
             }
@@ -200,9 +203,11 @@ public final class PartitionVerdicts {
                         && clock.hasElapsed(partition.unreachableNanos, context.settings.reconnectGraceMillis()));
     }
 
-    /** Returns false if other partitions share it. */
+    /** Returns false if a partition of another zone, or any other in a cluster without zones, shares it. */
     private boolean recordSlowness(PartitionView partition) {
-        boolean alone = partition == slowPartition || clock.hasElapsed(slowNanos, SHARED_SLOWNESS_MILLIS);
+        boolean alone = partition == slowPartition
+                || (slowPartition != null && slowPartition.sharesZoneWith(partition))
+                || clock.hasElapsed(slowNanos, SHARED_SLOWNESS_MILLIS);
         slowPartition = alone ? partition : null;
         slowNanos = clock.getNanos();
         return alone;

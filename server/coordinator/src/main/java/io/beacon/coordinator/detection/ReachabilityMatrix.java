@@ -73,7 +73,11 @@ record ReachabilityMatrix(List<Column> columns) {
         }
 
         boolean isDelayed() {
-            return heartbeats == Heartbeats.OVERDUE || hasGatewayMajority(PeerStatus.LATE);
+            return heartbeats == Heartbeats.OVERDUE || isLate();
+        }
+
+        boolean isLate() {
+            return hasGatewayMajority(PeerStatus.LATE);
         }
     }
 
@@ -102,9 +106,7 @@ record ReachabilityMatrix(List<Column> columns) {
         if (column.isStalled() && column.execution() == Execution.PAUSED) {
             return Verdict.PAUSED;
         }
-        return column.hasGatewayMajority(PeerStatus.LATE) && column.execution() == Execution.THROTTLED
-                ? Verdict.SLOW
-                : Verdict.HEALTHY;
+        return column.isLate() && column.execution() == Execution.THROTTLED ? Verdict.SLOW : Verdict.HEALTHY;
     }
 
     private boolean hasReachablePartition() {

@@ -5,6 +5,7 @@ import io.beacon.cluster.Zones;
 import io.beacon.coordinator.view.ClusterView;
 import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PartitionView;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -43,12 +44,24 @@ final class ZoneSilences {
                 clusterSilenceNanos = Math.min(clusterSilenceNanos, zone.silenceNanos);
             }
         }
+        long maxSilenceNanos = computeMaxSilenceNanos(zonesByName.values(), clusterSilenceNanos);
         for (NodeView node : view.nodes) {
             Zone zone = zonesByName.get(node.zone);
             node.zoneSilent = zone != null
-                    && zone.silenceNanos - clusterSilenceNanos
+                    && (node.zoneSilent ? zone.silenceNanos : Math.min(zone.silenceNanos, maxSilenceNanos))
+                                    - clusterSilenceNanos
                             >= computeTimeoutNanos(zone, node.zoneSilent, pauseTimeoutNanos);
         }
+    }
+
+    /** If most zones are overdue, this coordinator is probably cut off. They then time out together, so that none looks failed alone. */
+    private static long computeMaxSilenceNanos(Collection<Zone> zones, long clusterSilenceNanos) {
+        long[] overdueNanos = zones.stream()
+                .mapToLong(zone -> zone.silenceNanos)
+                .filter(silenceNanos -> silenceNanos - clusterSilenceNanos >= MIN_TIMEOUT_NANOS / 2)
+                .sorted()
+                .toArray();
+        return 2 * overdueNanos.length > zones.size() ? overdueNanos[0] : Long.MAX_VALUE;
     }
 
     /** A silence that has been detected lasts until a member is heard, although the zone's connections close one by one. */

@@ -153,6 +153,7 @@ public final class LeaderElection implements CoordinatorStore.Listener, Document
         onTermStart.run();
     }
 
+    /** Ends the term at once, because the store may be unreachable for as long as the cause lasts. */
     public void resignLeadership() {
         endTerm();
         store.resignLeadership();

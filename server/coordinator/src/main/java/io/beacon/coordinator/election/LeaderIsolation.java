@@ -4,9 +4,11 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.detection.Verdict;
 import io.beacon.coordinator.view.NodeView;
+import io.beacon.coordinator.view.PartitionView;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.RunClock;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,8 @@ public final class LeaderIsolation {
     private static final int MAX_DOUBLING_COUNT = 5;
     /** Partitions start more slowly than coordinators. */
     private static final int STARTUP_DOUBLING_COUNT = 4;
+
+    private static final long SLOW_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final CoordinatorContext context;
     private final CoordinatorStore store;
@@ -40,8 +44,17 @@ public final class LeaderIsolation {
 
     /** Call in each round. Returns why this coordinator should resign, or null. */
     public @Nullable String checkIsolation(boolean leading) {
+        if (context.fileCatalog.getMembers(Role.COORDINATOR).size() == 1) {
+            return null;
+        }
+        if (leading
+                && 2 * streamNodes(Role.JOURNAL).filter(node -> node.zoneSilent).count()
+                        > streamNodes(Role.JOURNAL).count()) {
+            // Its heartbeats may still leave its zone, and would keep the others from acting.
+            return "the zones of most journal replicas are silent";
+        }
         if (checkPartitionIsolation(leading)) {
-            return "a required partition is not heard";
+            return isOwnZoneSlow() ? "its zone is slow" : "a required partition is not heard";
         }
         return checkGatewayIsolation(leading) ? "a partition and most gateways are not heard" : null;
     }
@@ -61,8 +74,7 @@ public final class LeaderIsolation {
         long timeoutMillis = (2 * context.settings.heartbeatTimeoutMillis()) << gatewayResignationCount;
         if (!leading
                 || (gatewayResignationCount > 0 && !hasSuccessor)
-                || !context.clock.hasElapsed(Math.max(gatewayContactNanos, termStartNanos), timeoutMillis)
-                || context.fileCatalog.getMembers(Role.COORDINATOR).size() == 1) {
+                || !context.clock.hasElapsed(Math.max(gatewayContactNanos, termStartNanos), timeoutMillis)) {
             return false;
         }
         gatewayResignationCount++;
@@ -117,7 +129,7 @@ public final class LeaderIsolation {
     }
 
     private boolean checkPartitionIsolation(boolean leading) {
-        if (!needsSilentPartition()) {
+        if (!needsSilentPartition() && !isOwnZoneSlow()) {
             contactNanos = context.failures.getContactNanos();
         }
         long timeoutMillis = 2 * context.settings.heartbeatTimeoutMillis();
@@ -126,12 +138,26 @@ public final class LeaderIsolation {
             return false;
         }
         if (!leading
-                || !context.clock.hasElapsed(Math.max(contactNanos, termStartNanos), timeoutMillis << doublingCount)
-                || context.fileCatalog.getMembers(Role.COORDINATOR).size() == 1) {
+                || !context.clock.hasElapsed(Math.max(contactNanos, termStartNanos), timeoutMillis << doublingCount)) {
             return false;
         }
         doublingCount = Math.min(doublingCount + 1, MAX_DOUBLING_COUNT);
         return true;
+    }
+
+    /** Inside a slow zone every successor looks slow, although the gateways' results are late only from this zone. */
+    private boolean isOwnZoneSlow() {
+        NodeView self = context.view.findNode(Role.COORDINATOR.getCode(), context.member.index());
+        boolean hasLatePartition = false;
+        for (PartitionView partition : context.view.partitions) {
+            boolean late = !context.clock.hasElapsed(partition.lateNanos, context.settings.heartbeatTimeoutMillis());
+            if (self != null && self.sharesZoneWith(partition)) {
+                hasLatePartition |= late;
+            } else if (late || partition.pingResponses.getMeanResponseTimeNanos() < SLOW_ROUND_TRIP_NANOS) {
+                return false;
+            }
+        }
+        return hasLatePartition;
     }
 
     private boolean needsSilentPartition() {

@@ -95,7 +95,7 @@ public final class OwnershipReconciler {
         failures = context.failures;
         clock = context.clock;
         dutyCycle = new DutyCycle(context.elapsedClock);
-        stalls = new CommitStalls(context);
+        stalls = context.stalls;
         suspectBatches = new SuspectBatches(clock);
         selector = new PairSelector(context);
         optionalTakeovers = new OptionalTakeovers(context);
@@ -111,7 +111,7 @@ public final class OwnershipReconciler {
     /** No ordered takeover appends to journal disks whose generation exceeds maxDiskGeneration. */
     public void reconcileOwners(Predicate<PairView> filter, long maxDiskGeneration) {
         this.maxDiskGeneration = maxDiskGeneration;
-        stalls.updateQuorums();
+
         optionalTakeovers.refundMovesOfFailedOwners();
         clusterStart.updateProgress();
         suspectBatches.expireOrders();

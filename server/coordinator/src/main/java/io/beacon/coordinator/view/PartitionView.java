@@ -80,6 +80,9 @@ public final class PartitionView extends NodeView {
     /** Whether its heartbeat is overdue, or most gateways report that it delays their commands. */
     public boolean delayed;
 
+    /** When most gateways last reported that it delays their commands. */
+    public long lateNanos = RunClock.NEVER;
+
     /** Whether the gateways get no response from it. */
     public boolean stalled;
 
