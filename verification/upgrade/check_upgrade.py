@@ -9,15 +9,18 @@ import os
 import re
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
 import textwrap
 from pathlib import Path
+from typing import Any
 
 from next_release import ROOT, build_next_release
 from steps import PLANS
 
 DIRECTORY = Path(__file__).resolve().parent
+SLOWEST_SECOND_COUNT = 15
 ZERO_KEYS = ("violation_count", "unresolved_command_count", "disconnect_cancel_count", "skipped_fault_count")
 
 
@@ -28,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--output", type=Path, default=ROOT / "output" / "upgrade", help="replaces an earlier run there"
     )
+    parser.add_argument("--scale", default="1", help="as in beacon bench")
     parser.add_argument("--old-launcher", type=Path, default=ROOT / "beacon")
     parser.add_argument("--new-launcher", type=Path, help="a result of next_release.py; by default it is built")
     return parser.parse_args()
@@ -44,8 +48,19 @@ def write_cluster_file(scenario: Path, cluster_directory: Path) -> Path:
     return cluster_file
 
 
+def print_slowest_seconds(time_series: list[dict[str, Any]]) -> None:
+    """The steps' output has the same times."""
+    p99_by_second = {
+        row["second"]: max(population["p99_ms"] or 0 for population in row["populations"].values())
+        for row in time_series
+    }
+    seconds = sorted(sorted(p99_by_second, key=lambda second: p99_by_second[second])[-SLOWEST_SECOND_COUNT:])
+    print("Slowest seconds (p99 in ms):", ", ".join(f"{second}: {p99_by_second[second]:.0f}" for second in seconds))
+
+
 def check_report(report_file: Path) -> bool:
     report = json.loads(report_file.read_text())
+    print_slowest_seconds(report["time_series"])
     populations = [population for population in report["populations"].values() if population["worst_window_p99_ms"]]
     worst = max(populations, key=lambda population: population["worst_window_p99_ms"])
     figures = {key: report[key] for key in ("accepted_command_count", "never_accepted_command_count", *ZERO_KEYS)}
@@ -65,6 +80,7 @@ def main() -> int:
     os.environ["BEACON_CLUSTER"] = str(cluster_file)
     steps = "exec " + shlex.join([str(DIRECTORY / "steps.py"), arguments.plan, old_launcher, new_launcher])
     bench_directory = output_directory / "bench"
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # The nodes would outlive this process.
     try:
         subprocess.run([old_launcher, "cluster", "start"], check=True)
         # Only the new build's reference matcher knows both rules versions.
@@ -73,6 +89,8 @@ def main() -> int:
                 new_launcher,
                 "bench",
                 arguments.scenario,
+                "--scale",
+                arguments.scale,
                 "--attach",
                 cluster_file,
                 "--output",

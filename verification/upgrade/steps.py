@@ -55,6 +55,11 @@ class Operator:
         self.upgrade_cluster(self.old_launcher)
         self.run_forward()
 
+    def run_interrupted(self) -> None:
+        self.interrupt_upgrade(self.new_launcher, "partition-1", "command")
+        self.upgrade_cluster(self.old_launcher)
+        self.run_forward()
+
     def run_kills(self) -> None:
         """Each fault happens while the upgrade drains or restarts a member."""
         for launcher, drained_name, victim in (
@@ -116,7 +121,12 @@ class Operator:
         return versions
 
 
-PLANS = {"forward": Operator.run_forward, "round-trip": Operator.run_round_trip, "kills": Operator.run_kills}
+PLANS = {
+    "forward": Operator.run_forward,
+    "round-trip": Operator.run_round_trip,
+    "interrupted": Operator.run_interrupted,
+    "kills": Operator.run_kills,
+}
 
 if __name__ == "__main__":
     PLANS[sys.argv[1]](Operator(sys.argv[2], sys.argv[3]))
