@@ -5,6 +5,7 @@ cluster:
   partitions: 3
   spares: 0
   gateways: 2
+  zones: 3
   settings: {partition: {warm_up_millis: 0}}
 
 duration_seconds: 5

@@ -60,6 +60,20 @@ class Operator:
         self.upgrade_cluster(self.old_launcher)
         self.run_forward()
 
+    def run_zones(self) -> None:
+        """Follows the runbook for systemd. The scenario has `zones: 3`, so zone N has zookeeper-N."""
+        for zone in read_json(self.new_launcher, "status")["zones"]:
+            members = [*zone["members"], f"zookeeper-{zone['name']}"]
+            run_command(self.new_launcher, "zone", "drain", zone["name"])
+            leader_name = read_json(self.new_launcher, "status")["coordinator"]
+            require_condition(leader_name not in members, f"{leader_name} leads in a drained zone")
+            run_command(self.new_launcher, "cluster", "stop", *members)
+            run_command(self.new_launcher, "cluster", "start", *members)
+            status = read_json(self.new_launcher, "status", "--wait-seconds", str(TIMEOUT_SECONDS))
+            require_condition(status["ready"], f"problems={status['problems']}")
+            run_command(self.new_launcher, "zone", "undrain", zone["name"])
+        self.finalize_upgrade()
+
     def run_kills(self) -> None:
         """Each fault happens while the upgrade drains or restarts a member."""
         for launcher, drained_name, victim in (
@@ -125,6 +139,7 @@ PLANS = {
     "forward": Operator.run_forward,
     "round-trip": Operator.run_round_trip,
     "interrupted": Operator.run_interrupted,
+    "zones": Operator.run_zones,
     "kills": Operator.run_kills,
 }
 
