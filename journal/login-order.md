@@ -40,7 +40,10 @@ readable before the fence. Only the last of these was built:
 | The registry | One more commit for each logon, with the same race. |
 | **The writer's name in the journal's promise** | Chosen (`LogonOrder`). A takeover already meets that promise before it fences, so there is no new message, format or race. |
 
-Two machines of a client have two clocks. A replacement with a slower one is refused once; its next `Logon` has the same age on the gateway's clock, which two delayed ones rarely have, and is accepted.
+Two machines of a client have two clocks. At first, a replacement with a slower one was refused once, and its next `Logon` was accepted if it had the same age on the
+gateway's clock. That was a wrong guess: a path with a constant delay gives every abandoned `Logon` the same age, and a model-run check ended a working login with the second one.
+The two cases send the same bytes at the same times, so the exception is gone. A replacement now waits until its clock has passed the last `Logon`'s `SendingTime`.
+That delays it only if the predecessor logged on more recently than the clocks differ.
 
 Two `Logon`s with equal `SendingTime` can be identical byte for byte, so nothing orders them. A binary or WebSocket login has no client time to compare with.
 

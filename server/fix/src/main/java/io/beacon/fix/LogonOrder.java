@@ -3,10 +3,8 @@ package io.beacon.fix;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
 import java.time.ZoneOffset;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import quickfix.FieldNotFound;
-import quickfix.SystemTime;
 import quickfix.field.SendingTime;
 
 /**
@@ -30,12 +28,6 @@ final class LogonOrder {
     private long sendingTimeMillis;
     private int resolutionMillis;
 
-    /** The gateway's clock less the SendingTime: the sum of the Logon's delay and the offset of the two clocks. */
-    private long ageMillis;
-
-    private OptionalLong refusedAgeMillis = OptionalLong.empty();
-    private boolean repeatsRefusedLogon;
-
     /** Returns the writerId of logon, which has passed {@link LogonChecks}. */
     int startLogon(InboundMessage logon) {
         try {
@@ -47,24 +39,14 @@ final class LogonOrder {
             throw new IllegalArgumentException("logon has no SendingTime", e);
         }
         resolutionMillis = logon.getHeaderValue(SendingTime.FIELD).contains(".") ? 1 : COARSE_RESOLUTION_MILLIS;
-        ageMillis = SystemTime.currentTimeMillis() - sendingTimeMillis;
-        // A second Logon of the same age shows a live client with a slower clock than its predecessor's.
-        repeatsRefusedLogon = refusedAgeMillis.isPresent()
-                && Math.abs(ageMillis - refusedAgeMillis.getAsLong()) < COARSE_RESOLUTION_MILLIS;
-        refusedAgeMillis = OptionalLong.empty();
         return MAX_WRITER_ID - Math.floorMod(sendingTimeMillis, PERIOD_MILLIS);
     }
 
     /** Returns false if the current Logon must be refused, because it was sent before the one with otherWriterId. */
-    boolean tryReplaceWriter(int otherWriterId) {
+    boolean canReplaceWriter(int otherWriterId) {
         int inversionMillis = Math.floorMod((long) MAX_WRITER_ID - otherWriterId - sendingTimeMillis, PERIOD_MILLIS);
-        if (repeatsRefusedLogon
-                || otherWriterId > MAX_WRITER_ID
+        return otherWriterId > MAX_WRITER_ID
                 || inversionMillis < resolutionMillis
-                || inversionMillis > MAX_INVERSION_MILLIS) {
-            return true;
-        }
-        refusedAgeMillis = OptionalLong.of(ageMillis);
-        return false;
+                || inversionMillis > MAX_INVERSION_MILLIS;
     }
 }

@@ -285,7 +285,7 @@ final class StoredSession implements SessionLog.Owner {
 
     @Override
     public void onConflict(int otherWriterId) {
-        if (session != null && !logonOrder.tryReplaceWriter(otherWriterId)) {
+        if (session != null && !logonOrder.canReplaceWriter(otherWriterId)) {
             log.closeWriter();
             session.getConnection()
                     .abortConnection("UNAVAILABLE retryable=true: the session has a Logon with a later SendingTime");

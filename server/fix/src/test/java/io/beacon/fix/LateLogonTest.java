@@ -58,23 +58,41 @@ class LateLogonTest extends VenueTest {
     }
 
     @Test
-    void shouldAcceptTheSecondLogonOfAReplacementWithASlowerClock() {
+    void shouldKeepALogonIfTwoEarlierOnesArriveWithTheSameDelay() {
+        String apiKey = venue.createKey(1, 1);
+        RawClient working = sendLogon(1, apiKey, 1, "|141=Y|8013=Y");
+        working.expectMessage("35=A");
+        placeOrder(working, "bid", BUY + "|44=1|38=1");
+
+        for (int count = 0; count < 2; count++) {
+            sendLogonWithAge(apiKey, 3).expectClose("SendingTime");
+            venue.runForMillis(1000);
+        }
+
+        working.sendMessage("F", "11=cancel|41=bid|" + BUY);
+        working.expectMessage("150=4|11=cancel");
+    }
+
+    @Test
+    void shouldAcceptAReplacementWithASlowerClockOnceThatHasPassedTheLastLogon() {
         String apiKey = venue.createKey(1, 1);
         RawClient predecessor = sendLogon(1, apiKey, 1, "|141=Y");
         predecessor.expectMessage("35=A");
+        venue.runForMillis(8_000);
+        sendLogonWithAge(apiKey, 10).expectClose("SendingTime");
 
-        sendLogonWithSlowClock(apiKey).expectClose();
-        RawClient replacement = sendLogonWithSlowClock(apiKey);
+        venue.runForMillis(2_000);
+        RawClient replacement = sendLogonWithAge(apiKey, 10);
 
         replacement.expectMessage("35=A");
         placeOrder(replacement, "bid", BUY + "|44=1|38=1");
     }
 
-    private RawClient sendLogonWithSlowClock(String apiKey) {
+    private RawClient sendLogonWithAge(String apiKey, int ageSeconds) {
         RawClient client = connectClient(0);
         client.nextNumber = 2;
-        client.sendText(RawClient.completeMessage(
-                "8=FIX.4.4|35=A|34=1|49=CLIENT|52=<TIME-60>|56=BEACON|98=0|108=30|141=Y|554=" + apiKey + "|"));
+        client.sendText(RawClient.completeMessage("8=FIX.4.4|35=A|34=1|49=CLIENT|52=<TIME-" + ageSeconds
+                + ">|56=BEACON|98=0|108=30|141=Y|554=" + apiKey + "|"));
         return client;
     }
 }
