@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -164,6 +165,13 @@ public final class LocalCluster implements AutoCloseable {
         children.remove(member);
     }
 
+    /** As {@link #restartMember}, but the new process is detached, and starts without waiting for init to reap the old one. */
+    public synchronized void restartDetached(Member member) throws IOException {
+        findProcess(member).ifPresent(process -> killProcesses(List.of(process), LocalCluster::isZombie));
+        children.remove(member);
+        startDetached(List.of(member));
+    }
+
     /** Kills the member if it is running, and starts it with the same data directory. */
     public synchronized void restartMember(Member member) {
         killMember(member);
@@ -258,7 +266,21 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Returns whether every thread has exited, so that the process holds no socket or lock. */
+    private static boolean isZombie(ProcessHandle process) {
+        try {
+            String status = Files.readString(Path.of("/proc", Long.toString(process.pid()), "status"));
+            return status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
     private static void killProcesses(List<ProcessHandle> processes) {
+        killProcesses(processes, process -> false);
+    }
+
+    private static void killProcesses(List<ProcessHandle> processes, Predicate<ProcessHandle> skipsReaping) {
         processes.forEach(ProcessHandle::destroyForcibly);
         // An exiting process loses its command line first, then its sockets and locks. It counts as alive until it is
         // reaped, which never happens to an orphan in a container without an init process.
@@ -268,7 +290,7 @@ public final class LocalCluster implements AutoCloseable {
         if (!waitUntil(exiting, EXIT_TIMEOUT)) {
             throw new IllegalStateException("processes did not exit after SIGKILL: pids=" + processes);
         }
-        waitUntil(() -> processes.stream().noneMatch(ProcessHandle::isAlive), REAP_TIMEOUT);
+        waitUntil(() -> processes.stream().filter(ProcessHandle::isAlive).allMatch(skipsReaping), REAP_TIMEOUT);
     }
 
     private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {

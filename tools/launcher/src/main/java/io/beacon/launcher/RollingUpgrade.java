@@ -3,7 +3,6 @@ package io.beacon.launcher;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Release;
-import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.UpgradeClient;
@@ -81,8 +80,7 @@ public final class RollingUpgrade {
             connectionCount = upgrades.waitUntilDrained(member, stepTimeout);
         }
         waitUntil(() -> findRestartObstacle(member));
-        cluster.killMember(member);
-        cluster.startDetached(List.of(member));
+        cluster.restartDetached(member);
         // The status may still describe the killed process, but not for as long as the new one needs to answer.
         waitUntil(() -> Release.CURRENT.equals(upgrades.readRelease(member)) ? null : name + " does not answer");
         waitUntilReady();
@@ -109,11 +107,19 @@ public final class RollingUpgrade {
                 : status.getMember(member.getName()).restartObstacle();
     }
 
-    /** Without a coordinator, each member checks its own copy of the catalog when it starts. */
+    /** Without a leader, each member checks its own copy of the catalog when it starts. */
     private int findFeatureLevel() {
-        return file.getCatalog().getMembers(Role.COORDINATOR).stream().anyMatch(cluster::isRunning)
-                ? admin.getCatalogCopy().featureLevel()
-                : Release.CURRENT.oldestFeatureLevel();
+        try {
+            return admin.getUpgradeStatus().featureLevel();
+        } catch (AdminException e) {
+            return switch (e.getKind()) {
+                case UNAVAILABLE, TIMEOUT -> Release.CURRENT.oldestFeatureLevel();
+                case NOT_FOUND ->
+                    throw new IllegalStateException(
+                            "release 0.3.0 and earlier need a full stop; see the runbook \"Upgrade from 0.3.0\"", e);
+                default -> throw e;
+            };
+        }
     }
 
     private static void requireSupportedLevel(int featureLevel) {
