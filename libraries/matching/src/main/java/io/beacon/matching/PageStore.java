@@ -89,6 +89,10 @@ final class PageStore {
         return undoLog != null;
     }
 
+    boolean hasFrozenPages() {
+        return undoLog != null && undoLog.hasUncopiedPages();
+    }
+
     boolean isClosed() {
         return closed;
     }

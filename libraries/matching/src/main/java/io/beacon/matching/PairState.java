@@ -248,6 +248,11 @@ public final class PairState implements AutoCloseable {
         return store.hasOpenSnapshot();
     }
 
+    /** Returns whether a change may need copy-on-write. That ends when the open snapshot has copied its pages. */
+    public boolean hasFrozenPages() {
+        return store.hasFrozenPages();
+    }
+
     /** Returns the pages to the allocator. An open snapshot stays valid, and returns them when it is closed. */
     @Override
     public void close() {

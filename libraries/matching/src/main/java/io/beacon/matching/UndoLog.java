@@ -40,6 +40,7 @@ final class UndoLog {
     private static final int RECORD_LENGTH = RECORD_CONTENT + LINE_LENGTH;
 
     private final PageAllocator allocator;
+    private final int pageCount;
     private final LongArrayList ownedPages = new LongArrayList();
     private final AtomicLongArray directoryPages;
     private long nextRecord;
@@ -56,6 +57,7 @@ final class UndoLog {
     /** The pages of the snapshot have the numbers from 0 to pageCount - 1, in the order of their encoding. */
     UndoLog(PageAllocator allocator, int pageCount) {
         this.allocator = allocator;
+        this.pageCount = pageCount;
         directoryPages = new AtomicLongArray((pageCount >>> DIRECTORY_SHIFT) + 1);
         reader = new Reader();
     }
@@ -98,6 +100,10 @@ final class UndoLog {
     /** Returns the number of leading pages whose lines need not be preserved any more. */
     int getCopiedPageCount() {
         return reader.copiedPageCount;
+    }
+
+    boolean hasUncopiedPages() {
+        return getCopiedPageCount() < pageCount;
     }
 
     /** Encoder thread: writes the snapshot's next page, which is at the address page, at the same offsets of copy. */

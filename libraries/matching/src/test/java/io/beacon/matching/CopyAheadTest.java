@@ -37,7 +37,9 @@ class CopyAheadTest {
         Journals.applyUntil(state, JOURNAL, 10_000);
         allocator.reserveBytes(2 * state.getSizeBytes());
         try (Snapshot snapshot = state.freeze()) {
+            assertThat(state.hasFrozenPages()).isTrue();
             snapshot.copyPagesAhead(0);
+            assertThat(state.hasFrozenPages()).isFalse();
             long overheadBytes = allocator.getUsedBytes() - state.getSizeBytes();
             Journals.applyUntil(state, JOURNAL, 30_000);
             assertThat(allocator.getUsedBytes() - state.getSizeBytes()).isEqualTo(overheadBytes);

@@ -118,7 +118,7 @@ final class MatchedPair {
         if (hasEntries()) {
             try {
                 applySlice(
-                        state.hasOpenSnapshot() ? Math.min(workUnits, SNAPSHOT_SLICE_WORK_UNITS) : workUnits,
+                        state.hasFrozenPages() ? Math.min(workUnits, SNAPSHOT_SLICE_WORK_UNITS) : workUnits,
                         scratchOutcomes,
                         result);
                 result.handlers.add(entriesHandler);
