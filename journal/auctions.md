@@ -15,3 +15,18 @@ The [rules](../docs/matching-rules.md#auctions) were written first, and the refe
 | The indicative price | The feed computes it from its levels, with the matcher's class | In the matcher, it would cost each order time |
 
 Random journals showed one difference from the reference: the text did not say whether pending reports precede a `CANCEL_ALL_AFTER`.
+
+## Speed
+
+An uncross of 2M orders has about 1.9M steps and 3.7M outcomes. A sweep takes about 0.25 µs per order, so the matcher's limit is about 0.5 s. With one entry in flight, 1,900 commits of over 1 ms would
+take 2 s by themselves, so the owner keeps eight in flight.
+
+Gateways give no credits for outcomes, so a timer that limits the entries was tried, to protect the other pairs. It gained nothing, and was removed. These are single runs of `scenarios/uncross.yaml`
+on a 32-core machine with other work, in ms:
+
+| Entries | Uncross | Other pairs' worst p99 during it | The same before it |
+|---|---|---|---|
+| Eight in flight | 1,436 | 17 | 7 |
+| Also at most one per ms | 2,338 | 29 | 15 |
+
+The work meter first counted an `UNCROSS` entry as one very expensive command, from which it sizes the pair's credits. It now ignores these periods, as it does scans.

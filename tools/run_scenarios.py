@@ -81,6 +81,8 @@ def format_report(report: dict[str, Any]) -> str:
         "cores": [statistics.median(core_counts or [0])],
         "steal%": [round(100 * (report["machine"].get("steal_fraction") or 0))],
     }
+    if uncross := report.get("longest_uncross"):
+        figures["uncross/stream"] = [uncross["duration_ms"], uncross["stream_ms"]]
     if migrations or report["takeovers"]:
         figures |= {
             "cutover": [report["cutover_bound"]["worst_cutover_p99_ms"]],

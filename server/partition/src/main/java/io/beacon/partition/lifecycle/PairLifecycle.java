@@ -215,7 +215,7 @@ public final class PairLifecycle {
                             replica.getAppliedSequence(),
                             replica.getCommittedSequence(),
                             totalWork,
-                            replica.hasQueuedScans());
+                            replica.hasQueuedScans() || replica.isUncrossing());
         }
         services.admission().recordPairRound(admission);
         long appliedSequence = replica == null ? 0 : replica.getAppliedSequence();

@@ -35,7 +35,7 @@ public final class LoadCounters {
     public Report.@Nullable Uncross longestUncross;
 
     void recordUncross(Report.@Nullable Uncross uncross) {
-        if (uncross != null && (longestUncross == null || uncross.durationMs() > longestUncross.durationMs())) {
+        if (uncross != null && (longestUncross == null || uncross.durationMs() >= longestUncross.durationMs())) {
             longestUncross = uncross;
         }
     }

@@ -130,8 +130,11 @@ final class StreamRecorder {
             requiredEpoch = Math.max(requiredEpoch, epoch);
             OutcomeType type = outcome.outcomeType();
             if (outcome.reason() == OutcomeReason.AUCTION) {
-                counters.recordUncross(
-                        new Report.Uncross(pairId, ++auctionFillCount, (getEpochNanos() - statusEpochNanos) / 1e6));
+                counters.recordUncross(new Report.Uncross(
+                        pairId,
+                        ++auctionFillCount,
+                        (outcome.timestampNanos() - statusEpochNanos) / 1e6,
+                        (getEpochNanos() - statusEpochNanos) / 1e6));
             } else if (type == OutcomeType.CONTROL && outcome.entryType() == EntryType.TRADING_STATUS) {
                 statusEpochNanos = outcome.timestampNanos();
                 auctionFillCount = 0;

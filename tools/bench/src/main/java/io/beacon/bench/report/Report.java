@@ -54,8 +54,8 @@ public record Report(
         List<StageLatency> stageLatencies,
         List<Second> timeSeries) {
 
-    /** durationMs lasts from the entry that opens the pair until the subscriber has the last fill. */
-    public record Uncross(int pairId, long fillCount, double durationMs) {}
+    /** From the entry that opens the pair, durationMs lasts until that of the last fill, and streamMs until the subscriber has it. */
+    public record Uncross(int pairId, long fillCount, double durationMs, double streamMs) {}
 
     /** partitionCount excludes the spares. */
     public record Topology(

@@ -16,8 +16,8 @@ public final class ReportText {
         Report.Uncross uncross = report.longestUncross();
         if (uncross != null) {
             formatter.appendLine(
-                    "Longest uncross: %,d fills on pair %d in %.0f ms",
-                    uncross.fillCount(), uncross.pairId(), uncross.durationMs());
+                    "Longest uncross: %,d fills on pair %d in %.0f ms; the subscriber had them after %.0f ms",
+                    uncross.fillCount(), uncross.pairId(), uncross.durationMs(), uncross.streamMs());
         }
         formatter.appendFaults(report);
         formatter.appendLatencies(report);
