@@ -60,7 +60,7 @@ def main() -> None:
     parser.add_argument("end_seconds", type=float)
     arguments = parser.parse_args()
     (report_path,) = arguments.results_directory.glob("*/report.json.xz")
-    origin_epoch_seconds = json.loads("".join(read_lines(report_path)))["origin_epoch_seconds"]
+    origin_epoch_seconds = json.loads("".join(read_lines(report_path)))["origin_epoch_millis"] / 1e3
     interval = (origin_epoch_seconds + arguments.start_seconds, origin_epoch_seconds + arguments.end_seconds)
     rows: dict[str, dict[str, list[tuple[float, str]]]] = defaultdict(lambda: defaultdict(list))
     for samples_path in sorted(arguments.results_directory.glob("*/sampler.log.xz")):

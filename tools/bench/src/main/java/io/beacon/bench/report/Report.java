@@ -27,7 +27,7 @@ public record Report(
         boolean reduced,
         double durationSeconds,
         double surgeStartSeconds,
-        double originEpochSeconds,
+        long originEpochMillis,
         long violationCount,
         long unresolvedCommandCount,
         int skippedFaultCount,

@@ -73,7 +73,7 @@ public final class ReportBuilder {
                 plan.getScenario().getLoadScale() < 1,
                 durationSeconds,
                 periods.getSurgeStartSeconds(),
-                run.originEpochNanos() / 1e9,
+                run.originEpochNanos() / 1_000_000,
                 verification.violationCount()
                         + (attached
                                 ? 0
