@@ -121,6 +121,12 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         return network.getAcceptBacklogCount();
     }
 
+    /** Makes later listeners get connections only while the other threads on their address are busy. See journal/gateway-failover.md. */
+    public void listenAsReserve() {
+        loop.requireOwnThread();
+        network.reserve = true;
+    }
+
     /** Replaces the clock of the time slices, so that a test of them does not depend on scheduling. Call on the thread. */
     public void setSliceClock(LongSupplier busyNanos) {
         network.setSliceClock(busyNanos);

@@ -72,6 +72,10 @@ final class GatewayRole implements NodeRole {
     private void startShard(NodeContext context, Gateway gateway, int shardIndex) {
         context.startEnvironment("gateway-shard-" + shardIndex, environment -> {
             environment.shortenBulkReads();
+            if (shardIndex
+                    >= GatewayShards.chooseRegularShardCount(file, context.getMember(), Machine.detectMachine())) {
+                environment.listenAsReserve();
+            }
             GatewayShard node =
                     new GatewayShard(environment, context.getCatalog(), gateway, context.createApiKeys(), shardIndex);
 

@@ -1,5 +1,6 @@
 package io.beacon.runtime.loop;
 
+import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -11,16 +12,34 @@ public final class ThreadLoad {
     /** Below this utilization only connections count, since idle ones become active later. */
     private static final double IGNORED_UTILIZATION = 0.5;
 
+    private static final double RESERVE_UTILIZATION = 0.35;
+
     /** Longer than a burst of logins, which is no lasting load. */
     private static final long SMOOTHING_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     public final AtomicInteger connectionCount = new AtomicInteger();
+    private final boolean reserve;
     private volatile double utilization;
     private long lastSampleNanos;
     private long lastBusyNanos;
 
-    public ThreadLoad(long nowNanos) {
+    public ThreadLoad(long nowNanos, boolean reserve) {
         lastSampleNanos = nowNanos;
+        this.reserve = reserve;
+    }
+
+    /** Returns whether the threads that are no reserve could not take twice their load, or there is none. */
+    public static boolean isReserveNeeded(Collection<ThreadLoad> loads) {
+        return loads.stream()
+                        .filter(load -> !load.reserve)
+                        .mapToDouble(load -> load.utilization)
+                        .average()
+                        .orElse(1)
+                > RESERVE_UTILIZATION;
+    }
+
+    public boolean isReserve() {
+        return reserve;
     }
 
     /** Called on the thread itself, with its total busy time. */

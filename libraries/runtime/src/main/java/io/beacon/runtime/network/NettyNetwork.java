@@ -75,6 +75,7 @@ public final class NettyNetwork {
     private final ReadAllocator clientReadAllocator;
 
     volatile NetworkSecurity security = NetworkSecurity.NONE;
+    public boolean reserve;
     private ReadAllocator internalReadAllocator;
 
     private @Nullable ConnectionBudget budget;

@@ -16,7 +16,6 @@ import io.netty.util.UncheckedBooleanSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -65,7 +64,7 @@ public final class SharedListener extends ChannelInboundHandlerAdapter {
     public static void addShare(Address address, Share share) {
         share.network().getBudget(); // Its first use loads classes, which would delay the first connection.
         EventLoop loop = share.network().loop;
-        ThreadLoad load = new ThreadLoad(System.nanoTime());
+        ThreadLoad load = new ThreadLoad(System.nanoTime(), share.network().reserve);
         loop.scheduleRepeating(LOAD_SAMPLE_NANOS, () -> load.recordBusyTime(System.nanoTime(), loop.getBusyNanos()));
         Optional<Throwable> failure =
                 ACCEPTOR.call(() -> tryAddShare(address, share, load)).join();
@@ -95,9 +94,7 @@ public final class SharedListener extends ChannelInboundHandlerAdapter {
             ((Channel) accepted).unsafe().closeForcibly();
             return;
         }
-        Map.Entry<Share, ThreadLoad> leastLoaded =
-                Collections.min(loadsByShare.entrySet(), Comparator.comparingDouble(entry -> entry.getValue()
-                        .computeLoad()));
+        Map.Entry<Share, ThreadLoad> leastLoaded = selectShare();
         AtomicInteger connectionCount = leastLoaded.getValue().connectionCount;
         connectionCount.incrementAndGet();
         ((Channel) accepted).closeFuture().addListener(closed -> connectionCount.decrementAndGet());
@@ -111,6 +108,14 @@ public final class SharedListener extends ChannelInboundHandlerAdapter {
         LOG.warn("cannot accept a connection: address={}, cause={}", address, cause.toString());
         context.channel().config().setAutoRead(false);
         ACCEPTOR.schedule(ACCEPT_RETRY_NANOS, () -> context.channel().config().setAutoRead(true));
+    }
+
+    private Map.Entry<Share, ThreadLoad> selectShare() {
+        boolean reserveNeeded = ThreadLoad.isReserveNeeded(loadsByShare.values());
+        return loadsByShare.entrySet().stream()
+                .filter(entry -> reserveNeeded || !entry.getValue().isReserve())
+                .min(Comparator.comparingDouble(entry -> entry.getValue().computeLoad()))
+                .orElseThrow();
     }
 
     /** Returns why the address cannot be bound. */

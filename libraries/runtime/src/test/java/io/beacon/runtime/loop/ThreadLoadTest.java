@@ -25,8 +25,8 @@ class ThreadLoadTest {
 
     @Test
     void shouldCountOnlyLastingUtilization() {
-        ThreadLoad busy = new ThreadLoad(0);
-        ThreadLoad idle = new ThreadLoad(0);
+        ThreadLoad busy = new ThreadLoad(0, false);
+        ThreadLoad idle = new ThreadLoad(0, false);
         idle.connectionCount.set(100);
 
         busy.recordBusyTime(SECONDS.toNanos(1), SECONDS.toNanos(1));
@@ -35,6 +35,33 @@ class ThreadLoadTest {
             busy.recordBusyTime(SECONDS.toNanos(seconds), SECONDS.toNanos(seconds));
         }
         assertThat(busy.computeLoad()).isGreaterThan(idle.computeLoad());
+    }
+
+    @Test
+    void shouldNeedTheReserveOnlyUnderALastingLoad() {
+        ThreadLoad regular = new ThreadLoad(0, false);
+        List<ThreadLoad> loads = List.of(regular, new ThreadLoad(0, true));
+
+        regular.recordBusyTime(SECONDS.toNanos(1), SECONDS.toNanos(1));
+        assertThat(ThreadLoad.isReserveNeeded(loads)).isFalse();
+
+        regular.recordBusyTime(SECONDS.toNanos(30), SECONDS.toNanos(15));
+        assertThat(ThreadLoad.isReserveNeeded(loads)).isTrue();
+    }
+
+    @Test
+    void shouldGiveNoConnectionToTheReserveOfAnIdleProcess() throws IOException, InterruptedException {
+        Address address = new Address(FreePorts.LOOPBACK_HOST, FreePorts.findRange(1));
+        try (NettyEnvironment reserve = NettyEnvironment.start("reserve");
+                NettyEnvironment regular = NettyEnvironment.start("regular")) {
+            reserve.execute(reserve::listenAsReserve);
+            startListener(reserve, address);
+            startListener(regular, address);
+
+            new Socket(address.host(), address.port()).close();
+
+            assertThat(eventThreadNames.take()).isEqualTo("regular");
+        }
     }
 
     @Test
