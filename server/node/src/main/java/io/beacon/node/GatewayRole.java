@@ -11,6 +11,7 @@ import io.beacon.gateway.GatewayShard;
 import io.beacon.node.warmup.GatewayWarmUp;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.network.ConnectionLimit;
 import io.beacon.websocket.WebSocketAdapter;
 import io.beacon.websocket.WebSocketSettings;
 import java.io.IOException;
@@ -36,6 +37,7 @@ final class GatewayRole implements NodeRole {
     public void start(NodeContext context) throws IOException {
         settings = readMemberSettings(file, context.getBudgetScale(), context.getMember(), Machine.detectMachine());
         fixSettings = readFixSettings(file, context.getBudgetScale());
+        ConnectionLimit.PROCESS_LIMIT.growDescriptorTable();
         GatewayWarmUp.runWarmUp(
                 context.getMember(),
                 context.getSecurity(),

@@ -1,8 +1,14 @@
 package io.beacon.runtime.network;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import java.io.FileInputStream;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.agrona.CloseHelper;
+import org.slf4j.LoggerFactory;
 
 /** Counts the connections in all {@link ConnectionBudget}s of a process. Thread safe. */
 public final class ConnectionLimit {
@@ -28,6 +34,24 @@ public final class ConnectionLimit {
 
     public long getMaxCount() {
         return maxCount;
+    }
+
+    /**
+     * Enlarges the process's file descriptor table for maxCount connections. Linux otherwise doubles it during a burst of accepts, which
+     * blocks every new descriptor for tens of milliseconds. Call it before accepting connections.
+     */
+    public void growDescriptorTable() {
+        List<FileInputStream> files = new ArrayList<>();
+        try {
+            while (files.size() < maxCount) {
+                files.add(new FileInputStream("/dev/null"));
+            }
+        } catch (IOException e) {
+            LoggerFactory.getLogger(ConnectionLimit.class)
+                    .debug("descriptor table stays smaller: descriptorCount={}, cause={}", files.size(), e.toString());
+        } finally {
+            CloseHelper.quietCloseAll(files);
+        }
     }
 
     boolean isExceeded() {
