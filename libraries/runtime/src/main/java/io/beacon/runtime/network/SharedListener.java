@@ -47,8 +47,10 @@ public final class SharedListener extends ChannelInboundHandlerAdapter {
     private static final Map<Address, SharedListener> LISTENERS = new HashMap<>();
     private static final EventLoop ACCEPTOR = new EventLoop("acceptor");
 
+    private static boolean acceptedInRound;
+
     static {
-        ACCEPTOR.start(() -> false, () -> {});
+        ACCEPTOR.start(SharedListener::finishRound, () -> {});
     }
 
     private final Address address;
@@ -90,6 +92,7 @@ public final class SharedListener extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
+        acceptedInRound = true;
         if (!ConnectionLimit.PROCESS_LIMIT.tryAddPendingConnection()) {
             ((Channel) accepted).unsafe().closeForcibly();
             return;
@@ -108,6 +111,13 @@ public final class SharedListener extends ChannelInboundHandlerAdapter {
         LOG.warn("cannot accept a connection: address={}, cause={}", address, cause.toString());
         context.channel().config().setAutoRead(false);
         ACCEPTOR.schedule(ACCEPT_RETRY_NANOS, () -> context.channel().config().setAutoRead(true));
+    }
+
+    /** Requests the next round at once while connections arrive. The loop's sleep would limit their rate, and batch nothing. */
+    private static boolean finishRound() {
+        boolean accepted = acceptedInRound;
+        acceptedInRound = false;
+        return accepted;
     }
 
     private Map.Entry<Share, ThreadLoad> selectShare() {
