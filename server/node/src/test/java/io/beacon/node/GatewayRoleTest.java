@@ -3,6 +3,7 @@ package io.beacon.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.gateway.GatewaySettings;
 import java.nio.file.Path;
@@ -22,5 +23,22 @@ class GatewayRoleTest {
         GatewaySettings settings = GatewayRole.readMemberSettings(file, 1, file.getMember("gateway-0"), machine);
 
         assertThat(settings.computeOutputShareBytes(256 << 20)).isEqualTo(expectedMebibytes << 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 32, 4, 4", "2, 32, 4, 8", "2, 4, 1, 2", "3, 16, 2, 4", "5, 32, 3, 4", "14, 32, 1, 1"})
+    void shouldAddReserveShardsWithinTheCoresThatAFailedGatewayLeaves(
+            int gatewayCount,
+            int coreCount,
+            int expectedRegularCount,
+            int expectedTotalCount,
+            @TempDir Path directory) {
+        ClusterFile file = ClusterFile.createTemporary("gateways: " + gatewayCount, directory);
+        Machine machine = new Machine(coreCount, 24 << 10, 17);
+        Member gateway = file.getMember("gateway-0");
+
+        assertThat(GatewayShards.chooseRegularShardCount(file, gateway, machine))
+                .isEqualTo(expectedRegularCount);
+        assertThat(GatewayShards.chooseShardCount(file, gateway, machine)).isEqualTo(expectedTotalCount);
     }
 }
