@@ -60,19 +60,21 @@ def check_login_ends(name, pair_id, chain, login_end_times, order_login_indexes,
 def iterate_order_lifetimes(name, pair_id, chain, findings):
     """Yields each order's ack and last outcome.
 
-    Reports an order that is open at the end, or that a command changes or fills after a later login's command. A scan may
-    still yield the order's pending reports then.
+    Reports an order that is open at the end, or that a command changes or fills after a later login's command or its own
+    login's first DISCONNECTED report. A scan may still yield the order's pending reports then.
     """
     open_orders, generation = {}, 0
     for outcome in chain:
         if outcome.outcome_type in p.ACK_TYPES:
-            generation = outcome.request_sequence >> p.GENERATION_SHIFT
+            generation = max(generation, outcome.request_sequence >> p.GENERATION_SHIFT)
         if outcome.outcome_type == p.ACCEPTED and outcome.entry_type == p.NEW_ORDER:
             open_orders[outcome.order_id] = outcome
         elif ack := open_orders.get(outcome.order_id):
             is_changed = outcome.entry_type in (p.NEW_ORDER, p.CANCEL, p.REPLACE)
             if is_changed and ack.request_sequence >> p.GENERATION_SHIFT < generation:
                 findings.report_violation("not_cancelled", f"{name} {pair_id=} {outcome}")
+            if outcome.reason == DISCONNECTED:
+                generation = max(generation, (ack.request_sequence >> p.GENERATION_SHIFT) + 1)
             if not outcome.remaining_quantity:
                 yield open_orders.pop(outcome.order_id), outcome
     for ack in open_orders.values():

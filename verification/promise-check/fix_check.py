@@ -27,7 +27,7 @@ class FixSessionCheck(SessionCheck):
         self.order_ids, self.last_reports, self.notionals = {}, {}, Counter()  # By ClOrdID, OrderID and OrderID.
         self.alias_order_ids = {}  # The ClOrdID of a failed replace may still identify its order.
         self.due_sequence_number = 0  # The highest MsgSeqNum that arrived before exemption_time.
-        self.last_sequence_number = 0
+        self.released_id_count, self.closing_id_counts = 0, {}  # An upper bound, and its value before each OrderID closed.
         self.all_pairs_keys = set()  # The ClOrdID of each mass cancel for all pairs.
         self.mass_statuses = {}  # MassStatusReqID: its time, the OrderIDs that were open then, and those listed.
         self.report_times = {}  # Of last_reports.
@@ -72,7 +72,6 @@ class FixSessionCheck(SessionCheck):
 
     def add_received_message(self, data):
         message = fix.decode_message(data)
-        self.last_sequence_number = int(message[fix.MSG_SEQ_NUM])
         if message[fix.MSG_TYPE] == fix.LOGON:
             self.accept_login()
         elif message[fix.MSG_TYPE] == fix.LOGOUT:
@@ -146,6 +145,7 @@ class FixSessionCheck(SessionCheck):
             self.resolve_command(key)
             if not request:
                 return
+            self.released_id_count += message.get(fix.EXEC_TYPE) not in ("0", "I")
         pair = self.pairs[(request or message)[fix.SYMBOL]]
         if message.get(fix.EXEC_TYPE) == "I":
             self.check_status(message)
@@ -202,9 +202,9 @@ class FixSessionCheck(SessionCheck):
                 self.report_violation("fix_order_forgotten", f"{message} after {report}")
 
     def may_be_forgotten(self, report: dict[int, str]) -> bool:
-        """Each later message of the session releases at most the two ClOrdIDs of an order and that of a request."""
-        later_message_count = self.last_sequence_number - int(report[fix.MSG_SEQ_NUM])
-        return not Decimal(report[fix.LEAVES_QTY]) and 3 * later_message_count >= RETAINED_ID_COUNT
+        """An answered request releases at most one ClOrdID, and an order that closes its first and its current one."""
+        closing_id_count = self.closing_id_counts.get(report[fix.ORDER_ID], self.released_id_count)
+        return self.released_id_count - closing_id_count >= RETAINED_ID_COUNT
 
     def check_status(self, message):
         if report := self.last_reports.get(self.order_ids.get(message[fix.CL_ORD_ID])):
@@ -237,6 +237,9 @@ class FixSessionCheck(SessionCheck):
         if differing_tags or self.order_ids.get(message[fix.CL_ORD_ID]) != order_id:
             self.report_violation("different_content", f"{differing_tags=} {message} {outcome}")
         self.last_reports[order_id], self.report_times[order_id] = message, self.current_time
+        if not outcome.remaining_quantity:
+            self.closing_id_counts[order_id] = self.released_id_count
+            self.released_id_count += 2
 
 
 def qualify_request_key(message):

@@ -37,6 +37,12 @@ class DisconnectCheckTest(HistoryTestCase):
         self.cancel_orders(10, STREAM[3:4])
         self.assert_no_violation()
 
+    def test_order_trades_between_two_reports_of_a_cancellation(self):
+        self.cancel_orders(1.1, STREAM[3:4])
+        self.append_outcome(STREAM[5], 9)
+        self.cancel_orders(10, STREAM[2:3])
+        self.assert_violation("not_cancelled")
+
     def test_order_stays_open(self):
         self.cancel_orders(1.1, STREAM[2:3])
         self.assert_violation("not_cancelled")

@@ -1,4 +1,6 @@
 """The checks of FIX sessions. Messages are written as in docs/fix.md."""
+from unittest import mock
+
 import fix_protocol as fix
 import protocol as p
 from example_history import FIRST_REQUEST, OTHER_PAIR, STREAM, HistoryTestCase
@@ -174,8 +176,17 @@ class FixCheckTest(HistoryTestCase):
         self.cancel_second_order()
         self.lines += ["> 35=H|11=c|790=s|55=BTC-USD|54=2", "< 35=8|34=6|11=c|37=NONE|790=s|150=I|39=8|151=0|14=0|6=0"]
         self.assert_violation("fix_status_differs")
-        self.lines[-1] = self.lines[-1].replace("34=6", "34=50000")
-        self.assertNotIn("fix_status_differs", self.find_violations())
+        with mock.patch("fix_check.RETAINED_ID_COUNT", 3):
+            self.assert_violation("fix_status_differs")
+            self.lines[-2:-2] = ["> 35=F|11=d|41=b|55=BTC-USD|54=2", "< 35=9|34=6|11=d|41=b|58=UNKNOWN_ORDER retryable=false"]
+            self.lines[-1] = self.lines[-1].replace("34=6", "34=7")
+            self.assert_no_violation()
+
+    def test_heartbeats_release_no_id(self):
+        self.cancel_second_order()
+        self.lines += [f"< 35=0|34={number}" for number in range(6, 4000)]
+        self.lines += ["> 35=H|11=c|790=s|55=BTC-USD|54=2", "< 35=8|34=4000|11=c|37=NONE|790=s|150=I|39=8|151=0|14=0|6=0"]
+        self.assert_violation("fix_status_differs")
 
     def test_status_omits_fill(self):
         self.lines += [STATUS_REQUEST, STATUS.replace("14=0.4", "14=0")]

@@ -36,6 +36,14 @@ class TickerCheckTest(HistoryTestCase):
         self.candles["candles"] = [CANDLE | {"high": "51"}]
         self.assert_violation("market_data_candles")
 
+    def test_candle_is_missing(self):
+        self.candles["candles"] = []
+        self.assert_violation("market_data_stale")
+
+    def test_day_without_trades_has_a_volume(self):
+        self.tickers["tickers"].insert(0, {"symbol": PAIR.symbol, "day": {"start_nanos": "1", "volume": "0.4", "trade_count": 0}})
+        self.assert_violation("market_data_tickers")
+
     def test_depth_has_another_sequence(self):
         self.depth["sequence"] = 7
         self.assert_violation("market_data_top_levels")

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import json
 from bisect import bisect_left, bisect_right
+from collections import Counter
 from collections.abc import Iterable
 from decimal import Decimal
 from itertools import accumulate, islice
@@ -30,6 +31,7 @@ class TickerCheck:
         # By the start and length of a period: the summary of its first trade, of its first two, and so on.
         self.summaries: dict[tuple[int, int], list[tuple[int, ...]]] = {}
         self.last_trade_sequences: dict[str, int] = {}  # By message type.
+        self.candle_trade_counts: dict[int, int] = {}  # By start_nanos, of the last version of each candle.
 
     def compare_values(self, kind: str, actual: object, expected: object) -> None:
         self.findings.counts[f"market_data.compared_{kind}"] += 1
@@ -47,12 +49,20 @@ class TickerCheck:
                     self.check_ticker(message["type"], ticker)
             for candle in message.get("candles", ()):
                 self.check_candle("candles", candle, CANDLE_NANOS)
+                self.candle_trade_counts[int(candle["start_nanos"])] = candle["trade_count"]
         self.check_top_levels(book_messages)
+        self.check_candles_complete()
         due_sequence = max((trade.sequence for trade in self.trades if trade.timestamp_nanos < self.deadline_nanos), default=0)
         for kind in ("ticker", "tickers"):
             if (sequence := self.last_trade_sequences.get(kind, -1)) < due_sequence:
                 detail = f"{self.name} pair_id={self.pair.pair_id} {kind} ends at {sequence=}, {due_sequence=}"
                 self.findings.report_violation("market_data_stale", detail)
+
+    def check_candles_complete(self) -> None:
+        due_counts = Counter(trade.timestamp_nanos // CANDLE_NANOS * CANDLE_NANOS
+                             for trade in self.trades if trade.timestamp_nanos < self.deadline_nanos)
+        if missing_counts := due_counts - Counter(self.candle_trade_counts):
+            self.findings.report_violation("market_data_stale", f"{self.name} pair_id={self.pair.pair_id} candles {missing_counts=}")
 
     def check_ticker(self, kind: str, ticker: Message) -> None:
         """Assumes that the cluster is less than a day old."""
@@ -66,6 +76,9 @@ class TickerCheck:
             self.compare_values("tickers", [actual], [(trade.price, trade.quantity) for trade in trades])
         if ticker.get("day", {}).get("trade_count"):
             self.check_candle("tickers", ticker["day"], 1 << 63)
+        else:
+            nonzero_keys = [key for key, value in ticker.get("day", {}).items() if key != "start_nanos" and Decimal(value)]
+            self.compare_values("tickers", nonzero_keys, [])
 
     def check_candle(self, kind: str, candle: Message, length_nanos: int) -> None:
         pair, trade_count = self.pair, candle["trade_count"]
