@@ -12,9 +12,11 @@ from workload import MID_PRICE
 MAX_QUOTE_AMOUNT = 200 * MID_PRICE
 
 
-def encode_login(cancel_on_disconnect, generation, unresolved, cursors, complete_cursors=False):
+def encode_login(cancel_on_disconnect, generation, unresolved, cursors, complete_cursors=False, grace_millis=0):
     block = struct.pack("<Biqi", cancel_on_disconnect, generation, next(iter(unresolved), 0), len(unresolved))
-    if complete_cursors:
+    if grace_millis:
+        block += struct.pack("<iiBBi", 0, 0, complete_cursors, False, grace_millis)
+    elif complete_cursors:
         block += struct.pack("<iiB", 0, 0, True)
     return p.encode_frame(p.LOGIN, block, p.encode_group(12, [struct.pack("<iq", *cursor) for cursor in cursors.items()]))
 
@@ -47,7 +49,8 @@ class BinaryTrader(Trader):
             self.connection.send_frame(p.encode_frame(p.REPLAY_SINCE, struct.pack("<q", self.replay_nanos)))
             login = encode_login(False, 0, (), {})
         else:
-            login = encode_login(self.cancel_on_disconnect, self.generation, self.unresolved, self.cursors, self.complete_cursors)
+            login = encode_login(self.cancel_on_disconnect, self.generation, self.unresolved, self.cursors, self.complete_cursors,
+                                 self.grace_millis)
         self.connection.send_frame(login, self.api_key)
 
     def create_command(self) -> p.Command:

@@ -45,7 +45,7 @@ def check_sessions(directory, manifest, streams, findings):
         check = SESSION_CHECK_CLASSES[session.protocol](session, manifest, streams, findings)
         check.check_records(read_records(directory / f"{session.name}.rec"))
         cancellation_seconds = max(cancellation_seconds, check_cancel_on_disconnect(
-            session, check.login_end_times, check.order_login_indexes, streams, findings))
+            session, check.login_end_times, check.order_login_indexes, streams, findings, check.absences))
         check_revocation(session, streams, findings)
         check_disabled_account(session, streams, findings)
         stalls += [(*stall, session.name) for stall in check.stalls]

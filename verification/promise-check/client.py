@@ -91,8 +91,9 @@ class Trader(Client):
     """A subclass also defines send_command, and calls start_trading, add_unresolved and resolve_command."""
     poll_seconds = 0.002
 
-    def __init__(self, environment, api_key, cancel_on_disconnect, options):
+    def __init__(self, environment, api_key, cancel_on_disconnect, options, grace_millis=0):
         super().__init__(environment)
+        self.grace_millis = grace_millis
         self.api_key, self.cancel_on_disconnect, self.options = api_key, cancel_on_disconnect, options
         self.workload = Workload(list(self.pairs), self.random)
         self.pairs = {pair.pair_id: pair for pair in environment.all_pairs}

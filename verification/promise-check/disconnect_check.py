@@ -11,7 +11,7 @@ CANCELLATION_TIMEOUT_SECONDS = 5
 LOGIN_END_TIMEOUT_SECONDS = 5
 
 
-def check_cancel_on_disconnect(session, login_end_times, order_login_indexes, streams, findings):
+def check_cancel_on_disconnect(session, login_end_times, order_login_indexes, streams, findings, absences=()):
     """Returns the longest time from the end of a login to the end of one of its orders, in the same kind of seconds."""
     max_delay_seconds = 0
     for pair_id, chain in streams.chains[session.session_id].items():
@@ -24,14 +24,17 @@ def check_cancel_on_disconnect(session, login_end_times, order_login_indexes, st
             continue
         check_login_ends(session.name, pair_id, chain, login_end_times, order_login_indexes, findings)
         cancellation_nanos = {}  # By generation. One entry cancels all orders of a login, and a scan may report them later.
-        for ack, last_outcome in iterate_order_lifetimes(session.name, pair_id, chain, findings):
+        for ack, last_outcome in iterate_order_lifetimes(session, pair_id, chain, findings):
             end_nanos = last_outcome.timestamp_nanos
             if last_outcome.reason == DISCONNECTED:
                 end_nanos = cancellation_nanos.setdefault(ack.request_sequence >> p.GENERATION_SHIFT, end_nanos)
             login_index = bisect_left(login_end_times, ack.timestamp_nanos / 1e9)
             if login_index == len(login_end_times):
                 continue
-            delay_seconds = streams.compute_trading_seconds(pair_id, login_end_times[login_index], end_nanos / 1e9)
+            # With a grace period, a later login may keep the order, so only the time until its first attempt counts.
+            intervals = absences[login_index:] if session.grace_millis else [(login_end_times[login_index], math.inf)]
+            delay_seconds = max((streams.compute_trading_seconds(pair_id, start + session.grace_millis / 1e3, min(end, end_nanos / 1e9))
+                                 for start, end in intervals), default=0)
             max_delay_seconds = max(max_delay_seconds, delay_seconds)
             if delay_seconds > CANCELLATION_TIMEOUT_SECONDS:
                 findings.report_violation("late_cancellation", f"{session.name} {pair_id=} {delay_seconds=} {last_outcome}")
@@ -57,15 +60,15 @@ def check_login_ends(name, pair_id, chain, login_end_times, order_login_indexes,
                 order_generations[outcome.order_id] = generation
 
 
-def iterate_order_lifetimes(name, pair_id, chain, findings):
+def iterate_order_lifetimes(session, pair_id, chain, findings):
     """Yields each order's ack and last outcome.
 
     Reports an order that is open at the end, or that a command changes or fills after a later login's command or its own
     login's first DISCONNECTED report. A scan may still yield the order's pending reports then.
     """
-    open_orders, generation = {}, 0
+    name, open_orders, generation = session.name, {}, 0
     for outcome in chain:
-        if outcome.outcome_type in p.ACK_TYPES:
+        if outcome.outcome_type in p.ACK_TYPES and not session.grace_millis:
             generation = max(generation, outcome.request_sequence >> p.GENERATION_SHIFT)
         if outcome.outcome_type == p.ACCEPTED and outcome.entry_type == p.NEW_ORDER:
             open_orders[outcome.order_id] = outcome

@@ -93,17 +93,20 @@ class Funds:
             return math.inf
         return budget // price // quantity_increment * quantity_increment
 
-    def settle_trade(self, maker: Order, taker: Order, quantity: int) -> None:
-        taker.quote_amount -= maker.price * quantity
+    def settle_trade(self, maker: Order, taker: Order, price: int, quantity: int) -> Counter[int]:
+        """Returns the fees by orderId."""
+        taker.quote_amount -= price * quantity
+        fees: Counter[int] = Counter()
         if not self.is_enabled:
-            return
+            return fees
         self.update_reservation(maker, maker.remaining_quantity)
         for payer, payee, fee_ppm in ((maker, taker, self.taker_fee_ppm), (taker, maker, self.maker_fee_ppm)):
-            amount = compute_cost(payer.side, maker.price, quantity)
-            fee = amount * fee_ppm // MILLION if 0 <= fee_ppm <= MILLION else 0
+            amount = compute_cost(payer.side, price, quantity)
+            fee = fees[payee.order_id] = amount * fee_ppm // MILLION if 0 <= fee_ppm <= MILLION else 0
             self.totals[payer.account_id, payer.side] -= amount
             self.totals[payee.account_id, payer.side] += amount - fee
             self.totals[FEE_ACCOUNT_ID, payer.side] += fee
+        return fees
 
     def apply_command(self, entry: p.Outcome, issuer_id: int, is_open: bool, is_delisted: bool) -> dict[str, int]:
         """Returns the fields that the ack adds or replaces."""

@@ -4,6 +4,8 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 import protocol as p
+from auction import AUCTION_FILL
+from deadlines import Deadlines
 from matcher import DELISTED
 from recording import RECEIVED, SENT
 from session_check import DELIVERY_TIMEOUT_SECONDS
@@ -26,8 +28,9 @@ class StreamBook:
     def __init__(self):
         self.orders, self.levels, self.changed_levels = {}, Counter(), []
         self.account_orders = defaultdict(dict)  # accountId: {orderId: sessionId}
-        self.session_heads = {}  # sessionId: the head outcome of its last applied entry
+        self.session_heads = defaultdict(p.Outcome)  # sessionId: the head outcome of its last applied entry
         self.cancelled_order_ids = set()  # Those whose CANCELLED is pending.
+        self.deadlines = Deadlines()
 
     def change_level(self, level, quantity):
         self.levels[level] += quantity
@@ -43,7 +46,7 @@ class StreamBook:
 
     def apply_cancellation(self, outcome):
         """Removes the orders that the entry of `outcome` cancels at once, whenever their reports follow."""
-        kind, previous_head = (outcome.outcome_type, outcome.entry_type), self.session_heads.get(outcome.session_id)
+        kind, previous_head = (outcome.outcome_type, outcome.entry_type), self.session_heads[outcome.session_id]
         if kind == (p.ACCEPTED, p.MASS_CANCEL):
             self.cancel_orders(outcome.account_id, outcome.side)
         elif kind == (p.CONTROL, p.CANCEL_ACCOUNT):
@@ -51,16 +54,30 @@ class StreamBook:
         elif kind == (p.CONTROL, p.TRADING_STATUS) and outcome.side == DELISTED:
             for account_id in self.account_orders:
                 self.cancel_orders(account_id)
-        elif previous_head and (kind in ((p.CONTROL, p.REVOKE_SESSION), (p.SESSION_SUPERSEDED, p.GATEWAY_LOST))
-                                or kind == (p.CONTROL, p.SESSION_FENCE) and previous_head.cancel_on_disconnect == 1
-                                or kind == (p.CONTROL, p.SESSION_END) and outcome.cancel_on_disconnect == 1):
+        elif kind == (p.CONTROL, p.SESSION_TIMEOUT):
+            for account_id, session_id in self.deadlines.expire_deadlines(outcome.price):
+                self.cancel_orders(account_id, session_id=session_id)
+        elif self.apply_login_change(outcome, previous_head):
             self.cancel_orders(previous_head.account_id, session_id=outcome.session_id)
         if kind[0] in (p.ACCEPTED, p.REJECTED) or kind in ((p.CONTROL, p.SESSION_FENCE), (p.CONTROL, p.SESSION_END)):
             self.session_heads[outcome.session_id] = outcome
+            self.deadlines.add_session(outcome.session_id, outcome.account_id)
+        if kind == (p.ACCEPTED, p.CANCEL_ALL_AFTER):
+            self.deadlines.set_cancel_deadline(outcome)
+
+    def apply_login_change(self, outcome: p.Outcome, previous_head: p.Outcome) -> bool:
+        """Returns whether the entry of `outcome` cancels the orders of its session."""
+        kind = outcome.outcome_type, outcome.entry_type
+        if kind == (p.CONTROL, p.SESSION_FENCE):
+            return self.deadlines.apply_fence(outcome, previous_head.request_sequence, previous_head.cancel_on_disconnect == 1)
+        if kind == (p.SESSION_SUPERSEDED, p.GATEWAY_LOST) or kind == (p.CONTROL, p.SESSION_END) and outcome.cancel_on_disconnect == 1:
+            return self.deadlines.end_login(outcome.session_id, outcome.request_sequence, outcome)
+        return kind == (p.CONTROL, p.REVOKE_SESSION)
 
     def apply_outcome(self, outcome):
         self.apply_cancellation(outcome)
-        if not outcome.order_id or outcome.outcome_type in (p.OPEN_ORDER, p.REPLACED) or outcome.entry_type in p.FUNDS_COMMAND_TYPES:
+        repeats_state = outcome.outcome_type in (p.OPEN_ORDER, p.REPLACED) and not outcome.reason
+        if not outcome.order_id or repeats_state or outcome.entry_type in p.FUNDS_COMMAND_TYPES:
             return
         if outcome.order_id in self.cancelled_order_ids:
             self.cancelled_order_ids.remove(outcome.order_id)
@@ -68,8 +85,10 @@ class StreamBook:
         session_id = self.account_orders[outcome.account_id].pop(outcome.order_id, outcome.session_id)
         if previous := self.orders.pop(outcome.order_id, None):
             self.change_level(previous[0], -previous[1])
-        if outcome.placement and outcome.remaining_quantity:
-            level = outcome.side, outcome.price
+        # Both orders of an uncross's trade stay at their own prices.
+        is_auction_fill = outcome.reason == AUCTION_FILL
+        if (outcome.placement or is_auction_fill) and outcome.remaining_quantity:
+            level = previous[0] if is_auction_fill else (outcome.side, outcome.price)
             self.orders[outcome.order_id] = level, outcome.remaining_quantity
             self.account_orders[outcome.account_id][outcome.order_id] = session_id
             self.change_level(level, outcome.remaining_quantity)

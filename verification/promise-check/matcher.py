@@ -4,6 +4,8 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 import protocol as p
+from auction import Uncross
+from deadlines import Deadlines
 from funds import INSUFFICIENT_FUNDS, FUNDS_NOT_RECONCILED, Funds
 from price_band import BandReference
 from protocol import Outcome
@@ -16,11 +18,16 @@ from scans import MAX_STEP_COUNT, ScanScheduler
  POST_ONLY_WOULD_TRADE, ACCOUNT_MISMATCH, REQUESTED, UNFILLED, SELF_TRADE, MASS_CANCEL, DISCONNECTED,
  OPERATOR, KEY_REVOKED, PAIR_DELISTED, PRICE_BAND, PRICE_INCREMENT, QUANTITY_INCREMENT, REPORTS_PENDING,
  ACCOUNT_DISABLED) = range(1, 32)
-OPEN, CANCEL_ONLY, HALTED, DELISTED = range(4)
+PAIR_AUCTION, PAIR_UNCROSSING, INVALID_TIMEOUT, CANCEL_ALL_AFTER = range(45, 49)
+OPEN, CANCEL_ONLY, HALTED, DELISTED, AUCTION = range(5)
+LAST_STATUSES_BY_VERSION = {1: HALTED, 2: DELISTED, 3: DELISTED, 4: AUCTION}
+MAX_CANCEL_TIMEOUT_MILLIS = 3_600_000
 MAX_CHECKED_ORDER_COUNT = 4096
-LAST_ENTRY_TYPES_BY_VERSION = {1: p.CANCEL_ACCOUNT, 2: p.TRADING_RULES, 3: p.ACCESS_REVISION, 4: p.FUNDS_RULES}
-SESSION_ENTRY_TYPES = {*range(p.NEW_ORDER, p.LIST_ORDERS + 1), *p.FUNDS_COMMAND_TYPES, p.SESSION_FENCE, p.SESSION_END}
-DISABLED_SESSION_TYPES = (p.CANCEL, p.MASS_CANCEL, p.LIST_ORDERS, p.QUERY_FUNDS)  # What a disabled session may send.
+LAST_ENTRY_TYPES_BY_VERSION = {1: p.CANCEL_ACCOUNT, 2: p.TRADING_RULES, 3: p.ACCESS_REVISION, 4: p.HISTORY_BREAK}
+SESSION_ENTRY_TYPES = {*range(p.NEW_ORDER, p.LIST_ORDERS + 1), *p.FUNDS_COMMAND_TYPES, p.SESSION_FENCE, p.SESSION_END,
+                       p.CANCEL_ALL_AFTER}
+# What a disabled session may send.
+DISABLED_SESSION_TYPES = (p.CANCEL, p.MASS_CANCEL, p.LIST_ORDERS, p.QUERY_FUNDS, p.CANCEL_ALL_AFTER)
 RESTING_TYPES = (p.GOOD_TILL_CANCELLED, p.POST_ONLY)
 FIELD_INDEXES = {name: index for index, name in enumerate(Outcome._fields)}
 
@@ -81,6 +88,7 @@ class Matcher:
             self.account_orders.__getitem__,
             lambda account_id, order_id: self.emit_pending_reports(self.account_orders[account_id][order_id]))
         self.funds = Funds(lambda account_id: self.scans.run_scan_while(account_id, lambda: True, lambda: True))
+        self.deadlines, self.uncross, self.auction_end_nanos = Deadlines(), Uncross(self), 0
 
     def apply_entry(self, entry, entry_sequence):
         """Returns the entry's outcomes."""
@@ -132,8 +140,17 @@ class Matcher:
                 max_account_order_count=entry.quantity & 0xFFFFFFFF, max_resting_order_count=entry.quantity >> 32)
             self.update_band_reference()
         elif entry.entry_type == p.TRADING_STATUS and self.status != DELISTED:
-            if entry.side <= (DELISTED if self.rules_version >= 2 else HALTED):
-                self.status = entry.side
+            if entry.side <= LAST_STATUSES_BY_VERSION[max(1, self.rules_version)]:
+                self.auction_end_nanos = entry.client_order_id
+                self.set_status(entry.side)
+        elif entry.entry_type == p.UNCROSS:
+            self.uncross.take_steps()
+        elif entry.entry_type == p.SESSION_TIMEOUT and is_known:
+            for account_id, session_id in self.deadlines.expire_deadlines(entry.price):
+                if session_id is None:
+                    self.cancel_orders(account_id, CANCEL_ALL_AFTER, lambda order: True)
+                else:
+                    self.cancel_session_orders(session_id)
         elif entry.entry_type == p.TRADING_RULES and is_known:
             self.price_increment, self.quantity_increment = max(1, entry.request_sequence), max(1, entry.client_order_id)
             self.band_basis_points = entry.price & 0xFFFFFFFF
@@ -143,8 +160,10 @@ class Matcher:
             self.trading_rules_revision = entry.price >> 32
         elif entry.entry_type == p.FUNDS_RULES and is_known:
             self.funds.apply_rules(entry, {order.order_id for order in self.client_orders.values()})
-        elif entry.entry_type == p.EPOCH_START:
+            self.uncross.is_running &= not self.funds.unfunded_order_ids
+        elif entry.entry_type in (p.EPOCH_START, p.HISTORY_BREAK) and is_known:
             self.funds.apply_epoch_start(entry)
+            self.uncross.is_running &= self.funds.is_reconciled
         elif entry.entry_type == p.CANCEL_ACCOUNT:
             self.cancel_orders(entry.account_id, OPERATOR, lambda order: True)
         elif entry.entry_type == p.GATEWAY_LOST:
@@ -154,13 +173,14 @@ class Matcher:
                         session.request_sequence |= p.MAX_COUNTER
                         self.emit_login_end(session_id)
                     session.cancel_on_disconnect = False
-                    self.cancel_session_orders(session_id)
+                    if self.deadlines.end_login(session_id, session.request_sequence, entry):
+                        self.cancel_session_orders(session_id)
         elif entry.entry_type == p.REVOKE_SESSION and is_known:
-            session = self.sessions.setdefault(entry.session_id, SessionState(entry.account_id))
+            session = self.get_or_add_session(entry)
             session.is_revoked, session.cancel_on_disconnect = True, False
             self.cancel_session_orders(entry.session_id, KEY_REVOKED)
         elif entry.entry_type in (p.DISABLE_SESSION, p.ENABLE_SESSION) and is_known:
-            session = self.sessions.setdefault(entry.session_id, SessionState(entry.account_id))
+            session = self.get_or_add_session(entry)
             session.is_disabled = entry.entry_type == p.DISABLE_SESSION
         elif entry.entry_type == p.CONTINUE_SCANS and is_known:
             while self.is_emptying_book() and self.scans.remaining_step_count:
@@ -170,6 +190,21 @@ class Matcher:
                     order.pending_cancellation = PAIR_DELISTED if self.status == DELISTED else INSUFFICIENT_FUNDS, p.CONTINUE_SCANS
                 self.emit_pending_reports(order)
             self.scans.continue_scans()
+
+    def get_or_add_session(self, entry: Outcome) -> SessionState:
+        self.deadlines.add_session(entry.session_id, entry.account_id)
+        return self.sessions.setdefault(entry.session_id, SessionState(entry.account_id))
+
+    def set_status(self, status: int) -> None:
+        self.status = status
+        if status == OPEN:
+            self.uncross.open_pair()
+            self.uncross.take_steps()
+        else:
+            self.uncross.is_running = False
+
+    def has_auction_ended(self, nanos: int) -> bool:
+        return self.status == AUCTION and 1 <= self.auction_end_nanos <= nanos
 
     def is_emptying_book(self) -> bool:
         return bool(self.client_orders if self.status == DELISTED else self.funds.unfunded_order_ids)
@@ -183,7 +218,7 @@ class Matcher:
                           gateway_id=self.entry.gateway_id, request_sequence=self.sessions[session_id].request_sequence)
 
     def apply_session_entry(self, entry):
-        session = self.sessions.setdefault(entry.session_id, SessionState(entry.account_id))
+        session = self.get_or_add_session(entry)
         generation = session.request_sequence >> p.GENERATION_SHIFT
         if entry.request_sequence >> p.GENERATION_SHIFT < generation:
             self.emit_outcome(Outcome(), False, outcome_type=p.SESSION_SUPERSEDED, session_id=entry.session_id,
@@ -193,7 +228,7 @@ class Matcher:
             if session.request_sequence & p.MAX_COUNTER == p.MAX_COUNTER and self.rules_version >= 2:
                 self.emit_login_end(entry.session_id)
             return
-        had_cancel_on_disconnect = session.cancel_on_disconnect
+        previous_login = session.request_sequence, session.cancel_on_disconnect
         session.request_sequence, session.gateway_id = entry.request_sequence, entry.gateway_id
         session.cancel_on_disconnect = entry.cancel_on_disconnect == 1
         if entry.entry_type == p.SESSION_FENCE:
@@ -203,11 +238,11 @@ class Matcher:
                               quantity=int(bool(self.account_orders[session.account_id])))
             self.emit_outcome(entry, False, outcome_type=p.CONTROL, previous_session_sequence=session.chain_end,
                               **(fence_data if self.rules_version >= 3 else {}))
-            if had_cancel_on_disconnect:
+            if self.deadlines.apply_fence(entry if self.rules_version >= 4 else entry._replace(related_id=0), *previous_login):
                 self.cancel_session_orders(entry.session_id)
         elif entry.entry_type == p.SESSION_END:
             self.emit_outcome(entry, False, outcome_type=p.CONTROL)
-            if session.cancel_on_disconnect:
+            if session.cancel_on_disconnect and self.deadlines.end_login(entry.session_id, entry.request_sequence, entry):
                 self.cancel_session_orders(entry.session_id)
             session.cancel_on_disconnect = False
         else:
@@ -216,7 +251,12 @@ class Matcher:
                 require_condition(not session.is_disabled or entry.entry_type in DISABLED_SESSION_TYPES, ACCOUNT_DISABLED)
                 if entry.entry_type in p.FUNDS_COMMAND_TYPES:
                     self.emit_ack(**self.funds.apply_command(entry._replace(entry_sequence=self.entry_sequence), session.account_id,
-                                                             self.status == OPEN, self.status == DELISTED))
+                                                             self.status in (OPEN, AUCTION), self.status == DELISTED))
+                elif entry.entry_type == p.CANCEL_ALL_AFTER:
+                    require_condition(self.rules_version >= 4, PAIR_NOT_CONFIGURED)
+                    require_condition(0 <= entry.quantity <= MAX_CANCEL_TIMEOUT_MILLIS, INVALID_TIMEOUT)
+                    self.deadlines.set_cancel_deadline(entry)
+                    self.emit_ack()
                 else:
                     self.emit_preceding_reports(entry, session.account_id)
                     self.apply_command(entry, session.account_id)
@@ -263,8 +303,9 @@ class Matcher:
         require_condition(self.configuration, PAIR_NOT_CONFIGURED)
         require_condition(self.status != DELISTED or entry.entry_type == p.LIST_ORDERS, PAIR_DELISTED)
         require_condition(self.status != HALTED or entry.entry_type == p.LIST_ORDERS, PAIR_HALTED)
+        require_condition(not self.uncross.is_running or entry.entry_type == p.LIST_ORDERS, PAIR_UNCROSSING)
         if entry.entry_type in (p.NEW_ORDER, p.REPLACE):
-            require_condition(self.status == OPEN and not self.funds.unfunded_order_ids, PAIR_CANCEL_ONLY)
+            require_condition(self.status in (OPEN, AUCTION) and not self.funds.unfunded_order_ids, PAIR_CANCEL_ONLY)
             require_condition(self.funds.is_reconciled, FUNDS_NOT_RECONCILED)
         handlers = self.place_order, self.cancel_order, self.replace_order, self.cancel_all_orders, self.list_orders
         handlers[entry.entry_type - p.NEW_ORDER](entry, account_id)
@@ -335,6 +376,15 @@ class Matcher:
             require_condition(maker.price in band, PRICE_BAND)
         return band
 
+    def check_crossing(self, side: int, price: int, order_type: int) -> tuple[bool, range]:
+        """Returns whether the order is applied as one that crosses, and the prices at which it may trade."""
+        crosses = self.find_maker(side, price) is not None
+        require_condition(not (crosses and order_type == p.POST_ONLY), POST_ONLY_WOULD_TRADE)
+        if self.status == AUCTION:
+            require_condition(order_type in RESTING_TYPES, PAIR_AUCTION)
+            return False, range(0)
+        return crosses, self.compute_band(side, price)
+
     def insert_order(self, order):
         order.priority = (order.price if order.side == p.BUY else -order.price, -self.entry_sequence)
         insort(self.books[order.side], (order.priority, order))
@@ -375,9 +425,7 @@ class Matcher:
         if can_rest:
             require_condition(not self.is_account_full(account_id), ACCOUNT_ORDER_LIMIT)
             require_condition(not self.is_book_full(), BOOK_FULL)
-        crosses = self.find_maker(entry.side, entry.price) is not None
-        require_condition(not (crosses and entry.order_type == p.POST_ONLY), POST_ONLY_WOULD_TRADE)
-        band = self.compute_band(entry.side, entry.price)
+        crosses, band = self.check_crossing(entry.side, entry.price, entry.order_type)
         order = Order(self.entry_sequence, entry.session_id, account_id, entry.client_order_id, entry.side,
                       entry.order_type, entry.self_trade_prevention, entry.price, entry.quantity, quote_amount=entry.related_id)
         rests = can_rest and not crosses
@@ -425,20 +473,25 @@ class Matcher:
                 reason = INSUFFICIENT_FUNDS if taker.order_type == p.MARKET else UNFILLED
                 self.emit_report(p.CANCELLED, taker, 0, reason=reason, remaining_quantity=0)
                 return
-            self.last_trade_price = maker.price
             if self.band_reference:
                 self.band_reference.add_trade(maker.price, quantity, self.entry.timestamp_nanos)
-            for order, other, placement in ((maker, taker, 1), (taker, maker, 0)):
-                order.filled_quantity += quantity
-                self.emit_report(p.FILL, order, placement, price=maker.price, quantity=quantity, related_id=other.order_id)
-            self.funds.settle_trade(maker, taker, quantity)
-            if not maker.remaining_quantity:
-                self.remove_order(maker)
+            self.execute_trade(maker, taker, maker.price, quantity)
         if taker.remaining_quantity and taker.order_type == p.GOOD_TILL_CANCELLED:
             self.insert_order(taker)
             self.emit_report(p.RESTED, taker, 1)
         elif taker.remaining_quantity:
             self.emit_report(p.CANCELLED, taker, 0, reason=UNFILLED, remaining_quantity=0)
+
+    def execute_trade(self, maker: Order, taker: Order, price: int, quantity: int, reason: int = 0) -> None:
+        self.last_trade_price = price
+        maker.filled_quantity += quantity
+        taker.filled_quantity += quantity
+        fees = self.funds.settle_trade(maker, taker, price, quantity)
+        for order, other, placement in ((maker, taker, 1), (taker, maker, 0)):
+            self.emit_report(p.FILL, order, placement, price=price, quantity=quantity, related_id=other.order_id, reason=reason,
+                             request_sequence=fees[order.order_id])
+        if not maker.remaining_quantity:
+            self.remove_order(maker)
 
     def cancel_order(self, entry, account_id):
         order = self.find_order_to_change(entry, account_id)
@@ -457,9 +510,7 @@ class Matcher:
         require_condition(entry.quantity > order.filled_quantity, QUANTITY_NOT_ABOVE_FILLED)
         require_condition(self.client_orders.get((account_id, new_id), order) is order, DUPLICATE_CLIENT_ORDER_ID)
         self.funds.check_replace(entry, order)
-        crosses = self.find_maker(order.side, entry.price) is not None
-        require_condition(not (crosses and order.order_type == p.POST_ONLY), POST_ONLY_WOULD_TRADE)
-        band = self.compute_band(order.side, entry.price)
+        crosses, band = self.check_crossing(order.side, entry.price, order.order_type)
         keeps_priority = entry.price == order.price and entry.quantity <= order.quantity
         if keeps_priority:
             self.client_orders[account_id, new_id] = self.client_orders.pop((account_id, order.client_order_id))

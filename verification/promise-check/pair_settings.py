@@ -17,7 +17,7 @@ from stream_check import Streams
 from workload import MID_PRICE
 
 FILE_NAME = "setting-changes.jsonl"
-STATUS_NAMES = ("OPEN", "CANCEL_ONLY", "HALTED", "DELISTED")
+STATUS_NAMES = ("OPEN", "CANCEL_ONLY", "HALTED", "DELISTED", "AUCTION")
 REQUEST_INTERVAL_SECONDS = 0.5
 MAX_FEE_PPM = 50_000
 
@@ -70,6 +70,8 @@ def check_setting_changes(changes: list[SettingChange], streams: Streams, findin
 def draw_settings(draw: random.Random) -> dict[str, int | str]:
     if draw.random() < 0.2:
         return {"trading_status": draw.choice(("CANCEL_ONLY", "HALTED"))}
+    if draw.random() < 0.2:
+        return {"trading_status": "AUCTION"}
     if draw.random() < 0.1:
         return {"price_band_basis_points": draw.choice((1, 2)), "reference_price_ticks": MID_PRICE + draw.randint(-15, 15)}
     return {
@@ -99,6 +101,7 @@ def main() -> None:
     arguments = parser.parse_args()
     admin, draw, pair_ids = create_admin_client(arguments), random.Random(arguments.seed), arguments.pairs
     delisting_time = time.monotonic() + arguments.delisting_seconds
+    auction_pair_ids: set[int] = set()
 
     def apply_settings(pair_id: int, settings: dict[str, int | str]) -> None:
         resource, method = ("trading-status", "PUT") if "trading_status" in settings else ("settings", "POST")
@@ -118,7 +121,11 @@ def main() -> None:
         if pair_id in arguments.funds_pairs and draw.random() < 0.3:
             settings = draw_funds_settings(draw)
         apply_settings(pair_id, settings)
-        if "trading_status" in settings:
+        # An auction lasts until after the pair's next change.
+        if settings.get("trading_status") == "AUCTION":
+            auction_pair_ids.add(pair_id)
+        elif "trading_status" in settings or pair_id in auction_pair_ids:
+            auction_pair_ids.discard(pair_id)
             apply_settings(pair_id, {"trading_status": "OPEN"})
 
 

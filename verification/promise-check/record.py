@@ -25,6 +25,7 @@ TRADER_CLASSES = dict(binary=BinaryTrader, websocket=WebSocketTrader, fix=FixTra
 SUBSCRIBER_DRAIN_SECONDS = 3
 # A revoked key cannot resume, so the checker exempts its session's last stall, up to this length plus one absence.
 MAX_EXEMPT_STALL_SECONDS = 45
+GRACE_MILLIS = 1500
 PROCESS_CONTEXT = multiprocessing.get_context("fork")
 
 
@@ -94,9 +95,12 @@ class Recorder:
         round_index, protocol_index = divmod(index, len(self.arguments.protocols))
         protocol, (session_id, account_id) = self.arguments.protocols[protocol_index], map(int, api_key.split(".")[1:3])
         session = SessionDescription(f"{protocol}-{index}", protocol, session_id, account_id, round_index % 3 == 1)
+        if round_index % 6 == 2 and protocol != "fix":
+            session = session._replace(cancel_on_disconnect=True, grace_millis=GRACE_MILLIS)
         pairs = sorted({self.pairs[0], self.traded_pairs[index % len(self.traded_pairs)]})
         environment = self.create_environment(self.arguments.gateways, pairs, self.traders_end)
-        trader = TRADER_CLASSES[protocol](environment, api_key, session.cancel_on_disconnect, self.trader_options)
+        trader = TRADER_CLASSES[protocol](environment, api_key, session.cancel_on_disconnect, self.trader_options,
+                                          session.grace_millis)
         self.traders.append(trader)
         self.start_client(session.name, trader, index)
         return session

@@ -16,8 +16,8 @@ SENT, RECEIVED, CONNECTED, CLOSED, RETURNED = range(5)
 # `revocation` is None, or the fields of the Revocation of the session's key. `disabled_intervals` has the fields of
 # each DisabledInterval of its account.
 SessionDescription = namedtuple(
-    "SessionDescription", "name protocol session_id account_id cancel_on_disconnect revocation disabled_intervals",
-    defaults=[None, ()])
+    "SessionDescription", "name protocol session_id account_id cancel_on_disconnect revocation disabled_intervals grace_millis",
+    defaults=[None, (), 0])
 Manifest = namedtuple("Manifest", "pairs sessions end_time")
 # Sessions trade this many of the first pairs, and as many of the last.
 TRADED_PAIR_COUNT = 6

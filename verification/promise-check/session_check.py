@@ -33,6 +33,7 @@ class SessionCheck:
         self.current_time = self.progress_time = self.login_time = self.resolved_send_time = self.abandoned_login_count = 0
         self.is_login_pending = self.is_logged_in = False
         self.login_end_times, self.stalls, self.latencies = [], [], []
+        self.absences = []  # The Unix times of the end of each login, and of the next attempt.
         # The index of the login that last sent a command, by its key, and that placed an order, by (pairId, orderId).
         self.command_login_indexes, self.order_login_indexes = {}, {}
 
@@ -65,6 +66,8 @@ class SessionCheck:
 
     def start_login(self):
         self.is_login_pending, self.login_time = True, self.current_time
+        if len(self.absences) < len(self.login_end_times):
+            self.absences.append((self.login_end_times[-1], self.current_time))
 
     def is_expected_revocation(self, code):
         return (code in (p.DISCONNECT_KEY_REVOKED, "key_revoked", "KEY_REVOKED") and self.session.revocation

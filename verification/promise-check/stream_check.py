@@ -6,6 +6,7 @@ from itertools import groupby, zip_longest
 from operator import attrgetter
 
 import protocol as p
+from findings import Findings
 from matcher import DELISTED, Matcher
 from recording import RECEIVED
 
@@ -13,8 +14,8 @@ UNCHAINED_TYPES = (p.CONTROL, p.SESSION_SUPERSEDED)
 SETTING_TYPES = (p.PAIR_CONFIGURATION, p.TRADING_STATUS, p.TRADING_RULES, p.FUNDS_RULES)
 SEQUENCE_OFFSET = 68
 TICK_NANOS = 100_000_000
-# The trading time for which a pair may have queued scans and no CONTINUE_SCANS.
-SCAN_TIMEOUT_SECONDS = 2
+# The trading time for which a CONTINUE_SCANS, SESSION_TIMEOUT or UNCROSS may be due.
+DUE_ENTRY_TIMEOUT_SECONDS = 2
 
 
 class Streams:
@@ -179,10 +180,32 @@ def recover_entry(head):
     return entry
 
 
+class DueEntryCheck:
+    """Reports an owner that goes on trading while it should append an entry of `entry_type`."""
+
+    def __init__(self, streams: Streams, pair_id: int, findings: Findings, entry_type: int, violation_kind: str) -> None:
+        self.streams, self.pair_id, self.findings = streams, pair_id, findings
+        self.entry_type, self.violation_kind = entry_type, violation_kind
+        self.delivery_time, self.stalled_ticks = None, set()
+
+    def add_entry(self, head: p.Outcome, is_due: bool) -> None:
+        if not is_due:
+            self.delivery_time = None
+        elif self.delivery_time is None or head.entry_type == self.entry_type:
+            # An owner without a journal quorum still sequences entries, so only a delivery shows that it knows what is due.
+            self.delivery_time, self.stalled_ticks = self.streams.find_delivery_time(self.pair_id, head.sequence), set()
+        elif head.timestamp_nanos / 1e9 > self.delivery_time:
+            self.stalled_ticks.add(head.timestamp_nanos // TICK_NANOS)
+            if len(self.stalled_ticks) * TICK_NANOS > DUE_ENTRY_TIMEOUT_SECONDS * 1e9:
+                self.findings.report_violation(self.violation_kind, f"pair_id={self.pair_id} {head}")
+                self.stalled_ticks.clear()
+
+
 def check_matching(streams, pair_id, findings):
     """Recovers each entry from its head outcome, and stops at the first outcome that the matcher contradicts."""
     matcher, last_sequence = Matcher(), streams.get_length(pair_id)
-    scan_delivery_time, stalled_ticks = None, set()
+    scan_check, timeout_check, uncross_check = (DueEntryCheck(streams, pair_id, findings, *kind) for kind in (
+        (p.CONTINUE_SCANS, "stalled_scan"), (p.SESSION_TIMEOUT, "late_timeout"), (p.UNCROSS, "stalled_uncross")))
     for entry_sequence, group in groupby(streams.iterate_outcomes(pair_id), attrgetter("entry_sequence")):
         outcomes = list(group)
         head = next((outcome for outcome in outcomes if outcome.outcome_type in p.HEAD_TYPES), None)
@@ -201,13 +224,8 @@ def check_matching(streams, pair_id, findings):
             findings.counts.update(scan_entries=1, scan_entry_reports=len(outcomes) - 1)
         elif head is not outcomes[0]:
             findings.counts["reports_before_ack"] += head.sequence - outcomes[0].sequence
-        if not matcher.scans.queued_account_ids and not matcher.is_emptying_book():
-            scan_delivery_time = None
-        elif scan_delivery_time is None or head.entry_type == p.CONTINUE_SCANS:
-            # An owner without a journal quorum still sequences entries, so only a delivery shows that it knows of the scan.
-            scan_delivery_time, stalled_ticks = streams.find_delivery_time(pair_id, head.sequence), set()
-        elif head.timestamp_nanos / 1e9 > scan_delivery_time:
-            stalled_ticks.add(head.timestamp_nanos // TICK_NANOS)
-            if len(stalled_ticks) * TICK_NANOS > SCAN_TIMEOUT_SECONDS * 1e9:
-                findings.report_violation("stalled_scan", f"{pair_id=} account_ids={matcher.scans.queued_account_ids} {head}")
-                stalled_ticks.clear()
+        if head.entry_type == p.SESSION_TIMEOUT and head.price > head.timestamp_nanos:
+            findings.report_violation("early_timeout", f"{pair_id=} {head}")
+        scan_check.add_entry(head, bool(matcher.scans.queued_account_ids) or matcher.is_emptying_book())
+        timeout_check.add_entry(head, bool(matcher.deadlines.find_due_keys(head.timestamp_nanos)))
+        uncross_check.add_entry(head, matcher.uncross.is_running or matcher.has_auction_ended(head.timestamp_nanos))

@@ -9,6 +9,7 @@ class DisconnectCheckTest(HistoryTestCase):
     def setUp(self):
         super().setUp()
         self.cancel_on_disconnect, self.login_end_times = True, [1]
+        self.grace_millis, self.absences = 0, []
 
     def append_outcome(self, outcome, seconds):
         self.stream.append(outcome._replace(sequence=len(self.stream) + 1, timestamp_nanos=round(seconds * 1e9)))
@@ -23,8 +24,8 @@ class DisconnectCheckTest(HistoryTestCase):
 
     def check_clients(self, streams, findings):
         findings.violation_counts.clear()  # The appended outcomes have only the fields that this check reads.
-        check_cancel_on_disconnect(describe_session(1, self.cancel_on_disconnect), self.login_end_times,
-                                   {(1, 3): 0, (1, 4): 0}, streams, findings)
+        session = describe_session(1, self.cancel_on_disconnect)._replace(grace_millis=self.grace_millis)
+        check_cancel_on_disconnect(session, self.login_end_times, {(1, 3): 0, (1, 4): 0}, streams, findings, self.absences)
 
     def test_cancellation_after_outage_is_correct(self):
         self.cancel_orders(30)
@@ -42,6 +43,15 @@ class DisconnectCheckTest(HistoryTestCase):
         self.append_outcome(STREAM[5], 9)
         self.cancel_orders(10, STREAM[2:3])
         self.assert_violation("not_cancelled")
+
+    def test_grace_period_covers_only_the_start_of_an_absence(self):
+        self.grace_millis, self.absences = 1500, [(1, 7)]
+        for tick in range(12, 100):
+            self.append_outcome(STREAM[1], tick * TICK_NANOS / 1e9)
+        self.cancel_orders(10)
+        self.assert_no_violation()
+        self.absences = [(1, 8)]
+        self.assert_violation("late_cancellation")
 
     def test_order_stays_open(self):
         self.cancel_orders(1.1, STREAM[2:3])

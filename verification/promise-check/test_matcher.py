@@ -28,10 +28,12 @@ def get_outcome_types(outcomes):
     return [outcome.outcome_type for outcome in outcomes]
 
 
-class MatcherTest(unittest.TestCase):
+class MatcherTestCase(unittest.TestCase):
+    rules_version = 2
+
     def setUp(self):
         self.matcher, self.stream = Matcher(), []
-        self.apply_entry(**recover_entry(STREAM[1])._replace(side=2, quantity=9999 << 32 | 9999)._asdict())
+        self.apply_entry(**recover_entry(STREAM[1])._replace(side=self.rules_version, quantity=9999 << 32 | 9999)._asdict())
 
     def apply_entry(self, entry_type, **fields):
         outcomes = self.matcher.apply_entry(p.Outcome(entry_type, **fields), self.matcher.entry_sequence + 1)
@@ -59,6 +61,8 @@ class MatcherTest(unittest.TestCase):
         check_setting_changes(setting_changes, streams, streams.findings)
         self.assertEqual(set(kinds), set(streams.findings.violation_counts))
 
+
+class MatcherTest(MatcherTestCase):
     def test_revocation_cancels_orders_and_rejects_commands(self):
         self.place_order(MAKER, p.SELL, 100)
         outcomes = self.apply_entry(p.REVOKE_SESSION, session_id=MAKER)[1:] + self.place_order(MAKER, p.SELL, 100)

@@ -18,6 +18,8 @@ class WebSocketTrader(Trader):
 
     def start_connection(self):
         login = dict(type="login", cancel_on_disconnect=self.cancel_on_disconnect)
+        if self.grace_millis:
+            login.update(cancel_grace_millis=self.grace_millis)
         if self.generation:
             login.update(previous_generation=self.generation, cursors=self.cursors)
         if self.unresolved:

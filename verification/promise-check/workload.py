@@ -11,6 +11,7 @@ SCAN_COMMAND_COUNT = 60
 VISIT_COMMAND_COUNTS = range(1, 5)
 # A few orders have distant prices and large quantities, so that takers reach the limit of a price band of 100 ticks.
 OUTLIER_FRACTION, OUTLIER_PRICE_OFFSETS, MAX_OUTLIER_QUANTITY = 0.02, range(-400, 401), 1_000_000
+CANCEL_TIMEOUTS_MILLIS = (0, 1, 50, 300, 1000, 3000, 8000)
 KnownOrder = namedtuple("KnownOrder", "client_order_id side order_type")
 
 
@@ -81,6 +82,8 @@ class Workload:
             command = p.REPLACE, dict(self.draw_amounts(target.side), client_order_id=target.client_order_id, related_id=new_id)
         elif kind < 0.985:
             command = p.MASS_CANCEL, dict(side=draw.randrange(3))
+        elif kind < 0.989 and not needs_new_ids:
+            command = p.CANCEL_ALL_AFTER, dict(quantity=draw.choice(CANCEL_TIMEOUTS_MILLIS))
         else:
             command = p.LIST_ORDERS, dict(client_order_id=target.client_order_id if needs_new_ids or draw.random() < 0.9 else 0)
         return p.Command(pair_id, *command), target

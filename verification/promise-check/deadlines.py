@@ -1,0 +1,67 @@
+"""The sections "Grace periods" and "CANCEL_ALL_AFTER" of docs/matching-rules.md."""
+
+from __future__ import annotations
+
+import protocol as p
+
+MAX_GRACE_MILLIS = 60_000
+NANOS_PER_MILLI = 1_000_000
+# At equal times, the deadlines of sessions expire first.
+SESSION, ACCOUNT = range(2)
+
+
+class Deadlines:
+    def __init__(self) -> None:
+        # These three have the key (SESSION, sessionId) or (ACCOUNT, accountId).
+        self.first_seen_indexes: dict[tuple[int, int], int] = {}
+        self.deadline_nanos: dict[tuple[int, int], int] = {}
+        self.running_keys: set[tuple[int, int]] = set()
+        self.account_ids: dict[int, int] = {}  # By sessionId.
+        self.grace_nanos: dict[tuple[int, int], int] = {}  # By sessionId and generation.
+
+    def add_session(self, session_id: int, account_id: int) -> None:
+        if session_id not in self.account_ids:
+            self.account_ids[session_id] = account_id
+            for key in (SESSION, session_id), (ACCOUNT, account_id):
+                self.first_seen_indexes.setdefault(key, len(self.first_seen_indexes))
+
+    def get_grace_nanos(self, session_id: int, request_sequence: int) -> int:
+        return self.grace_nanos.get((session_id, request_sequence >> p.GENERATION_SHIFT), 0)
+
+    def apply_fence(self, entry: p.Outcome, previous_request_sequence: int, had_cancel_on_disconnect: bool) -> bool:
+        """Returns whether the SESSION_FENCE `entry` cancels the session's orders."""
+        key = SESSION, entry.session_id
+        was_running = key in self.running_keys
+        self.running_keys.discard(key)
+        if entry.cancel_on_disconnect != 1 or not 1 <= entry.related_id <= MAX_GRACE_MILLIS:
+            return was_running or had_cancel_on_disconnect
+        lacked_grace = had_cancel_on_disconnect and not self.get_grace_nanos(entry.session_id, previous_request_sequence)
+        grace_nanos = entry.related_id * NANOS_PER_MILLI
+        self.grace_nanos[entry.session_id, entry.request_sequence >> p.GENERATION_SHIFT] = grace_nanos
+        if not was_running:
+            self.deadline_nanos[key] = entry.timestamp_nanos + grace_nanos
+        return lacked_grace or self.deadline_nanos[key] <= entry.timestamp_nanos
+
+    def end_login(self, session_id: int, request_sequence: int, entry: p.Outcome) -> bool:
+        """Returns whether `entry`, which ends a login with cancel-on-disconnect, cancels the session's orders."""
+        if grace_nanos := self.get_grace_nanos(session_id, request_sequence):
+            self.running_keys.add((SESSION, session_id))
+            if entry.entry_type == p.GATEWAY_LOST or not entry.related_id:
+                self.deadline_nanos[SESSION, session_id] = entry.timestamp_nanos + grace_nanos
+        return not grace_nanos
+
+    def set_cancel_deadline(self, entry: p.Outcome) -> None:
+        key = ACCOUNT, self.account_ids[entry.session_id]
+        self.running_keys.discard(key)
+        if entry.quantity:
+            self.running_keys.add(key)
+            self.deadline_nanos[key] = entry.timestamp_nanos + entry.quantity * NANOS_PER_MILLI
+
+    def find_due_keys(self, nanos: int) -> list[tuple[int, int]]:
+        return [key for key in self.running_keys if self.deadline_nanos[key] <= nanos]
+
+    def expire_deadlines(self, nanos: int) -> list[tuple[int, int | None]]:
+        """Returns the accountId and sessionId of each, in order. The sessionId of an account's deadline is None."""
+        keys = sorted(self.find_due_keys(nanos), key=lambda key: (self.deadline_nanos[key], key[0], self.first_seen_indexes[key]))
+        self.running_keys.difference_update(keys)
+        return [(self.account_ids[identifier], identifier) if kind == SESSION else (identifier, None) for kind, identifier in keys]
