@@ -268,6 +268,8 @@ def create_expected_fields(outcome, is_answer, notional, pair):
         fields[price_tag] = outcome.price * tick_size
     if exec_type == "F":
         fields[fix.LAST_LIQUIDITY_IND] = "1" if outcome.placement else "2"
-    elif outcome.outcome_type == p.CANCELLED:
+        if outcome.request_sequence:
+            fields[fix.COMMISSION] = outcome.request_sequence * lot_size * (1 if outcome.side == p.BUY else tick_size)
+    if outcome.reason:
         fields[fix.TEXT] = p.REASON_NAMES[outcome.reason]
     return fields

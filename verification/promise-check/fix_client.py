@@ -43,7 +43,8 @@ class FixTrader(Trader):
     def start_connection(self):
         self.has_requested_resend = False
         self.connection.silence_timeout_seconds = LOGON_TIMEOUT_SECONDS
-        self.send_message(fix.LOGON, {fix.ENCRYPT_METHOD: 0, fix.HEART_BT_INT: 1,
+        grace_fields = {fix.CANCEL_GRACE_MILLIS: self.grace_millis} if self.grace_millis else {}
+        self.send_message(fix.LOGON, {fix.ENCRYPT_METHOD: 0, fix.HEART_BT_INT: 1, **grace_fields,
                                       fix.CANCEL_ON_DISCONNECT: "NY"[self.cancel_on_disconnect]}, self.api_key)
 
     def is_recovering(self):

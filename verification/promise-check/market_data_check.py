@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import protocol as p
 from auction import AUCTION_FILL
 from deadlines import Deadlines
-from matcher import DELISTED
+from matcher import DELISTED, OPEN
 from recording import RECEIVED, SENT
 from session_check import DELIVERY_TIMEOUT_SECONDS
 
@@ -30,7 +30,7 @@ class StreamBook:
         self.account_orders = defaultdict(dict)  # accountId: {orderId: sessionId}
         self.session_heads = defaultdict(p.Outcome)  # sessionId: the head outcome of its last applied entry
         self.cancelled_order_ids = set()  # Those whose CANCELLED is pending.
-        self.deadlines = Deadlines()
+        self.deadlines, self.status = Deadlines(), OPEN
 
     def change_level(self, level, quantity):
         self.levels[level] += quantity
@@ -51,8 +51,9 @@ class StreamBook:
             self.cancel_orders(outcome.account_id, outcome.side)
         elif kind == (p.CONTROL, p.CANCEL_ACCOUNT):
             self.cancel_orders(outcome.account_id)
-        elif kind == (p.CONTROL, p.TRADING_STATUS) and outcome.side == DELISTED:
-            for account_id in self.account_orders:
+        elif kind == (p.CONTROL, p.TRADING_STATUS):
+            self.status = outcome.side
+            for account_id in self.account_orders if self.status == DELISTED else ():
                 self.cancel_orders(account_id)
         elif kind == (p.CONTROL, p.SESSION_TIMEOUT):
             for account_id, session_id in self.deadlines.expire_deadlines(outcome.price):

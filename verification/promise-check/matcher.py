@@ -23,7 +23,7 @@ OPEN, CANCEL_ONLY, HALTED, DELISTED, AUCTION = range(5)
 LAST_STATUSES_BY_VERSION = {1: HALTED, 2: DELISTED, 3: DELISTED, 4: AUCTION}
 MAX_CANCEL_TIMEOUT_MILLIS = 3_600_000
 MAX_CHECKED_ORDER_COUNT = 4096
-LAST_ENTRY_TYPES_BY_VERSION = {1: p.CANCEL_ACCOUNT, 2: p.TRADING_RULES, 3: p.ACCESS_REVISION, 4: p.HISTORY_BREAK}
+LAST_ENTRY_TYPES_BY_VERSION = {1: p.CANCEL_ACCOUNT, 2: p.TRADING_RULES, 3: p.ACCESS_REVISION, 4: p.CANCEL_ALL_AFTER}
 SESSION_ENTRY_TYPES = {*range(p.NEW_ORDER, p.LIST_ORDERS + 1), *p.FUNDS_COMMAND_TYPES, p.SESSION_FENCE, p.SESSION_END,
                        p.CANCEL_ALL_AFTER}
 # What a disabled session may send.
@@ -161,7 +161,7 @@ class Matcher:
         elif entry.entry_type == p.FUNDS_RULES and is_known:
             self.funds.apply_rules(entry, {order.order_id for order in self.client_orders.values()})
             self.uncross.is_running &= not self.funds.unfunded_order_ids
-        elif entry.entry_type in (p.EPOCH_START, p.HISTORY_BREAK) and is_known:
+        elif entry.entry_type == p.EPOCH_START:
             self.funds.apply_epoch_start(entry)
             self.uncross.is_running &= self.funds.is_reconciled
         elif entry.entry_type == p.CANCEL_ACCOUNT:

@@ -95,7 +95,7 @@ class Recorder:
         round_index, protocol_index = divmod(index, len(self.arguments.protocols))
         protocol, (session_id, account_id) = self.arguments.protocols[protocol_index], map(int, api_key.split(".")[1:3])
         session = SessionDescription(f"{protocol}-{index}", protocol, session_id, account_id, round_index % 3 == 1)
-        if round_index % 6 == 2 and protocol != "fix":
+        if round_index % 6 == 2:
             session = session._replace(cancel_on_disconnect=True, grace_millis=GRACE_MILLIS)
         pairs = sorted({self.pairs[0], self.traded_pairs[index % len(self.traded_pairs)]})
         environment = self.create_environment(self.arguments.gateways, pairs, self.traders_end)

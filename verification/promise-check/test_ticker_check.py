@@ -44,6 +44,12 @@ class TickerCheckTest(HistoryTestCase):
         self.tickers["tickers"].insert(0, {"symbol": PAIR.symbol, "day": {"start_nanos": "1", "volume": "0.4", "trade_count": 0}})
         self.assert_violation("market_data_tickers")
 
+    def test_open_pair_is_published_as_an_auction(self):
+        self.depth = {"type": "auction", "symbol": PAIR.symbol, "sequence": 4, "phase": "none"}
+        self.assert_no_violation()
+        self.depth["phase"] = "collecting"
+        self.assert_violation("market_data_auctions")
+
     def test_depth_has_another_sequence(self):
         self.depth["sequence"] = 7
         self.assert_violation("market_data_top_levels")

@@ -11,8 +11,10 @@ from itertools import accumulate, islice
 from typing import Any
 
 import protocol as p
+from auction import compute_price_range
 from findings import Findings
 from market_data_check import StreamBook
+from matcher import AUCTION
 from recording import RECEIVED
 from session_check import DELIVERY_TIMEOUT_SECONDS
 from stream_check import Streams
@@ -42,7 +44,7 @@ class TickerCheck:
     def check_records(self, records: Iterable[tuple[int, float, bytes]]) -> None:
         symbol, book_messages = json.dumps(self.pair.symbol).encode(), []
         for message in (json.loads(text) for direction, _, text in records if direction == RECEIVED and symbol in text):
-            if message["type"] in ("ticker", "depth"):
+            if message["type"] in ("ticker", "depth", "auction"):
                 book_messages.append(message)
             for ticker in [message] if message["type"] == "ticker" else message.get("tickers", ()):
                 if ticker["symbol"] == self.pair.symbol and not ticker.get("unavailable"):
@@ -94,12 +96,26 @@ class TickerCheck:
                  for trade in self.trades if 0 <= trade.timestamp_nanos - start_nanos < length_nanos), merge_summaries))
         return self.summaries[start_nanos, length_nanos]
 
+    def check_indicative_price(self, message: Message, book: StreamBook) -> None:
+        """The price may be anywhere from low to high, because `book` has no band reference."""
+        self.compare_values("auctions", message["phase"] == "collecting", book.status == AUCTION)
+        if book.status == AUCTION:
+            low, high, volume = compute_price_range(*(
+                Counter({price: total for (level_side, price), total in book.levels.items() if total and level_side == side})
+                for side in (p.BUY, p.SELL)))
+            price = self.pair.parse_price(message.get("price", 0))
+            self.compare_values("auctions", (message["sequence"], price, self.pair.parse_quantity(message.get("volume", 0))),
+                                (message["sequence"], volume and min(high, max(low, price)), volume))
+
     def check_top_levels(self, messages: list[Message]) -> None:
         book, outcomes, sequence = StreamBook(), self.streams.iterate_outcomes(self.pair.pair_id), 0
         for message in sorted(messages, key=lambda message: message["sequence"]):
             for outcome in islice(outcomes, message["sequence"] - sequence):
                 book.apply_outcome(outcome)
             sequence = message["sequence"]
+            if message["type"] == "auction":
+                self.check_indicative_price(message, book)
+                continue
             for side, key in ((p.BUY, "bid"), (p.SELL, "ask")):
                 best_levels = [(message[key]["price"], message[key]["quantity"])] if key in message else []
                 actual = [(self.pair.parse_price(price), self.pair.parse_quantity(total))

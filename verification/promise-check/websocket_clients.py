@@ -93,14 +93,15 @@ class MarketDataSubscriber(Client):
 
 
 class TickerSubscriber(Client):
-    """Follows the ticker, the top levels and the candles of each pair, and the ticker of all pairs."""
+    """Follows the ticker, the top levels, the candles and the auctions of each pair, and the ticker of all pairs."""
     connection_class = WebSocketConnection
 
     def start_connection(self) -> None:
         self.connection.upgrade_protocol()
         self.connection.send_json(dict(type="subscribe", channel="ticker"))
         for pair in self.pairs.values():
-            for fields in (dict(channel="ticker"), dict(channel="book", depth=DEPTH), dict(channel="candles", interval="1m")):
+            for fields in (dict(channel="ticker"), dict(channel="book", depth=DEPTH), dict(channel="candles", interval="1m"),
+                           dict(channel="auction")):
                 self.connection.send_json(dict(fields, type="subscribe", symbol=pair.symbol))
 
     def handle_message(self, text: bytes) -> None:

@@ -10,7 +10,7 @@ ENTRY_NAMES = (None, "new_order", "cancel", "replace", "mass_cancel", "list_orde
                "session_end", "gateway_lost", "epoch_start", "seal", "pair_configuration", "trading_status", "cancel_account",
                "revoke_session", "continue_scans", "trading_rules", "disable_session", "enable_session", "access_revision",
                "session_use", "grant_funds", "recall_funds", "query_funds", "reconcile_funds", "funds_rules", "session_timeout",
-               "uncross", "cancel_all_after", "history_break")
+               "uncross", "cancel_all_after")
 COMMAND_NAMES = [ENTRY_NAMES[entry_type] for entry_type in p.COMMAND_TEMPLATE_IDS]
 OUTCOME_TYPES = dict(accepted=p.ACCEPTED, rejected=p.REJECTED, fill=p.FILL, cancelled=p.CANCELLED, rested=p.RESTED,
                      replaced=p.REPLACED, open_order=p.OPEN_ORDER)

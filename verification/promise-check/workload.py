@@ -8,6 +8,8 @@ MID_PRICE = 1_000_000
 LADDER_ORDER_COUNTS = range(1100, 5000)
 LADDER_PRICE_OFFSETS = range(1, 40)
 SCAN_COMMAND_COUNT = 60
+# During an auction, a crossing ladder causes an uncross of several entries.
+CROSSING_LADDER_FRACTION, CROSSING_PRICE_OFFSETS = 0.25, range(-30, 5)
 VISIT_COMMAND_COUNTS = range(1, 5)
 # A few orders have distant prices and large quantities, so that takers reach the limit of a price band of 100 ticks.
 OUTLIER_FRACTION, OUTLIER_PRICE_OFFSETS, MAX_OUTLIER_QUANTITY = 0.02, range(-400, 401), 1_000_000
@@ -21,10 +23,12 @@ class Workload:
         self.known_orders = defaultdict(lambda: deque([KnownOrder(1, p.BUY, p.GOOD_TILL_CANCELLED)], maxlen=200))
         self.visited_pair_ids = deque()  # The pair of each next command, before the session returns to `pair_ids`.
         self.ladder_pair_id = self.ladder_command_count = 0  # The count is that of the remaining commands.
+        self.ladder_offsets = LADDER_PRICE_OFFSETS
 
     def start_ladder(self):
         self.ladder_pair_id = self.random.choice(self.pair_ids)
         self.ladder_command_count = self.random.choice(LADDER_ORDER_COUNTS) + SCAN_COMMAND_COUNT
+        self.ladder_offsets = CROSSING_PRICE_OFFSETS if self.random.random() < CROSSING_LADDER_FRACTION else LADDER_PRICE_OFFSETS
 
     def visit_pair(self, pair_id: int) -> None:
         self.visited_pair_ids.extend([pair_id] * self.random.choice(VISIT_COMMAND_COUNTS))
@@ -47,7 +51,7 @@ class Workload:
         if self.ladder_command_count >= SCAN_COMMAND_COUNT:
             order = KnownOrder(self.draw_id(), draw.choice((p.BUY, p.SELL)), p.GOOD_TILL_CANCELLED)
             self.known_orders[pair_id].append(order)
-            fields = dict(order._asdict(), self_trade_prevention=0, **self.draw_amounts(order.side, LADDER_PRICE_OFFSETS))
+            fields = dict(order._asdict(), self_trade_prevention=0, **self.draw_amounts(order.side, self.ladder_offsets))
             return p.Command(pair_id, p.NEW_ORDER, fields), order
         kind = draw.random()
         if kind < 0.03:
@@ -82,7 +86,7 @@ class Workload:
             command = p.REPLACE, dict(self.draw_amounts(target.side), client_order_id=target.client_order_id, related_id=new_id)
         elif kind < 0.985:
             command = p.MASS_CANCEL, dict(side=draw.randrange(3))
-        elif kind < 0.989 and not needs_new_ids:
+        elif kind < 0.986 and not needs_new_ids:
             command = p.CANCEL_ALL_AFTER, dict(quantity=draw.choice(CANCEL_TIMEOUTS_MILLIS))
         else:
             command = p.LIST_ORDERS, dict(client_order_id=target.client_order_id if needs_new_ids or draw.random() < 0.9 else 0)
