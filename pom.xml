@@ -31,6 +31,7 @@
     <module>tools/launcher</module>
     <module>tools/release</module>
     <module>tools/sink</module>
+    <module>tools/api</module>
     <module>verification/history</module>
     <module>verification/microbenchmarks</module>
     <module>verification/reference</module>
@@ -246,6 +247,11 @@
       <dependency>
         <groupId>io.beacon</groupId>
         <artifactId>beacon-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.beacon</groupId>
+        <artifactId>beacon-api</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

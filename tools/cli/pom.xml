@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>io.beacon</groupId>
+      <artifactId>beacon-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
       <artifactId>beacon-sink</artifactId>
     </dependency>
     <dependency>

@@ -528,6 +528,18 @@
     <field name="previousTimestampNanos" id="3" type="int64"/>
   </sbe:message>
 
+  <!-- For a privileged key. -->
+  <sbe:message name="CheckKey" id="35">
+    <field name="requestId" id="1" type="int64"/>
+    <data name="apiKey" id="2" type="varString"/>
+  </sbe:message>
+
+  <sbe:message name="KeyStatus" id="36">
+    <field name="requestId" id="1" type="int64"/>
+    <!-- 0 if the key is invalid or revoked. -->
+    <field name="accountId" id="2" type="int32"/>
+  </sbe:message>
+
   <!-- Never sent. SBE generates codecs only for the types that a message uses. -->
   <sbe:message name="RecordViews" id="99">
     <field name="entry" id="1" type="Entry"/>

@@ -79,6 +79,12 @@ public final class ApiKeys {
         loadSecrets();
     }
 
+    /** Returns whether key claims to be read-only. It does not check the signature. */
+    public static boolean isReadOnly(String key) {
+        Matcher matcher = KEY.matcher(key);
+        return matcher.matches() && matcher.group(3).equals("r");
+    }
+
     /** Returns 16 hexadecimal digits that identify the newest cluster secret without revealing it. */
     public synchronized String computeClusterFingerprint() {
         loadSecrets();

@@ -10,9 +10,11 @@ import io.beacon.runtime.NetworkSecurity;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,8 @@ import org.slf4j.LoggerFactory;
 public final class FeedClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FeedClient.class);
 
+    private static final Pattern API_KEY = Pattern.compile("[\\w.-]{1,256}");
+
     private final List<Address> feeds;
     private final String apiKey;
 
@@ -32,6 +36,7 @@ public final class FeedClient implements AutoCloseable {
 
     private final NettyEnvironment environment;
     private final ClientContext context;
+    private final KeyChecker keyChecker;
 
     /** Uses {@link ClientTls#createDefault}. */
     public FeedClient(List<Address> feeds, String apiKey) {
@@ -52,6 +57,7 @@ public final class FeedClient implements AutoCloseable {
         environment = NettyEnvironment.start("beacon-feed-client");
         environment.setSecurity(new NetworkSecurity(null, null, tls, false));
         context = new ClientContext(environment, ClientSettings.createDefault());
+        keyChecker = new KeyChecker(context, this.feeds, apiKey);
     }
 
     /**
@@ -82,6 +88,19 @@ public final class FeedClient implements AutoCloseable {
     public CompletableFuture<Void> subscribeToDropCopy(
             int pairId, long firstSequence, long previousTimestampNanos, Consumer<Report> listener) {
         return subscribe(pairId, firstSequence, previousTimestampNanos, true, listener);
+    }
+
+    /**
+     * Finds the account of checkedKey, or none if that key is invalid or revoked. The client's own key must be privileged. The future
+     * waits for as long as no feed can tell, so give it a timeout.
+     */
+    public CompletableFuture<OptionalInt> checkKey(String checkedKey) {
+        if (!API_KEY.matcher(checkedKey).matches()) {
+            return CompletableFuture.completedFuture(OptionalInt.empty());
+        }
+        CompletableFuture<OptionalInt> accountId = new CompletableFuture<>();
+        environment.execute(() -> keyChecker.checkKey(checkedKey, accountId));
+        return accountId;
     }
 
     /** Reads all pairs of the cluster. The future fails with ClientException if the key is refused or the client closes. */
@@ -153,7 +172,7 @@ public final class FeedClient implements AutoCloseable {
         @Override
         public void onTerminated(DisconnectReason reason, String text) {
             subscription.completeExceptionally(
-                    new ClientException("the feed ended the subscription: reason=" + reason + ": " + text));
+                    new ClientException("the feed ended the subscription: reason=" + reason + ": " + text, reason));
         }
     }
 }

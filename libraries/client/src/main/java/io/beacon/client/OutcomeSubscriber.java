@@ -22,6 +22,9 @@ public final class OutcomeSubscriber {
         /** Receives the next outcome with the partition and epoch that emitted it. outcome is valid during the call. */
         void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome);
 
+        /** A drop copy has delivered every report up to the outcome with this sequence. timestampNanos is 0 if unknown. */
+        default void onPosition(long sequence, long timestampNanos) {}
+
         /** The connection has ended. The subscriber continues by itself. */
         default void onConnectionLost(String cause) {}
 
@@ -68,7 +71,7 @@ public final class OutcomeSubscriber {
     }
 
     /** A drop copy has only the outcomes of the read-only key's account, and can start at the stream's end with 0. */
-    OutcomeSubscriber(
+    public OutcomeSubscriber(
             ClientContext context,
             List<Address> feeds,
             String apiKey,
@@ -202,6 +205,7 @@ public final class OutcomeSubscriber {
                 DropCopyPositionDecoder position = Messages.wrapMessage(new DropCopyPositionDecoder(), buffer, offset);
                 nextSequence = position.nextSequence();
                 previousTimestampNanos = position.previousTimestampNanos();
+                listener.onPosition(nextSequence - 1, previousTimestampNanos);
             }
         }
 

@@ -9,11 +9,13 @@ import io.beacon.cluster.Catalog;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.CheckKeyDecoder;
 import io.beacon.protocol.codec.DisconnectEncoder;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.FeedLoginDecoder;
 import io.beacon.protocol.codec.HeartbeatDecoder;
 import io.beacon.protocol.codec.HeartbeatEncoder;
+import io.beacon.protocol.codec.KeyStatusEncoder;
 import io.beacon.protocol.codec.ListPairsDecoder;
 import io.beacon.protocol.codec.MessageHeaderDecoder;
 import io.beacon.protocol.codec.StreamOutcomesEncoder;
@@ -24,6 +26,7 @@ import io.beacon.runtime.ConnectionHandler;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ final class SubscriberConnection implements ConnectionHandler {
 
     private static final int MAX_SUBSCRIPTION_COUNT = Catalog.MAX_PAIR_COUNT;
     private static final int MAX_PENDING_LIST_COUNT = 100;
+    private static final int MAX_PENDING_CHECK_COUNT = 10_000;
     private static final int MAX_API_KEY_LENGTH = 256;
     private static final int LOGIN_TIMEOUT_SECONDS = 5;
     private static final int SILENCE_TIMEOUT_SECONDS = 30;
@@ -50,6 +54,7 @@ final class SubscriberConnection implements ConnectionHandler {
     private ApiKeys.@Nullable Identity identity;
 
     private int pendingListCount;
+    private int pendingCheckCount;
 
     /** One pair list may be queued in addition to MAX_QUEUED_BYTES, which it can almost fill. */
     private int pairListBytes;
@@ -95,7 +100,7 @@ final class SubscriberConnection implements ConnectionHandler {
             message.beginMessage(new HeartbeatEncoder());
             connection.send(message.getBuffer(), message.getLength());
         } else if (header.templateId() == FeedLoginDecoder.TEMPLATE_ID && identity == null) {
-            authenticateKey(buffer, Messages.getPayloadOffset(buffer, offset), offset + length);
+            readKey(buffer, offset, length, this::authenticateKey);
         } else if (header.templateId() == SubscribeOutcomesDecoder.TEMPLATE_ID
                 && header.blockLength() >= SubscribeOutcomesDecoder.previousTimestampNanosEncodingOffset()
                 && identity != null
@@ -116,6 +121,13 @@ final class SubscriberConnection implements ConnectionHandler {
             addSubscription(request.pairId(), request.firstSequence(), ageMillis, timestampNanos);
         } else if (header.templateId() == ListPairsDecoder.TEMPLATE_ID && identity != null) {
             requestPairList();
+        } else if (header.templateId() == CheckKeyDecoder.TEMPLATE_ID
+                && header.blockLength() >= CheckKeyDecoder.BLOCK_LENGTH
+                && identity != null
+                && identity.privileged()) {
+            long requestId =
+                    Messages.wrapMessage(new CheckKeyDecoder(), buffer, offset).requestId();
+            readKey(buffer, offset, length, apiKey -> checkKey(requestId, apiKey));
         } else {
             disconnect(
                     DisconnectReason.PROTOCOL_ERROR,
@@ -193,14 +205,47 @@ final class SubscriberConnection implements ConnectionHandler {
         });
     }
 
-    private void authenticateKey(DirectBuffer buffer, int fieldOffset, int endOffset) {
+    /** The registry's owner sends its revoked keys before its confirmation, so the response reflects every earlier revocation. */
+    private void checkKey(long requestId, String apiKey) {
+        if (++pendingCheckCount > MAX_PENDING_CHECK_COUNT) {
+            disconnect(
+                    DisconnectReason.SLOW_CONSUMER,
+                    true,
+                    "unanswered CheckKey requests exceed maxCount=" + MAX_PENDING_CHECK_COUNT);
+            return;
+        }
+        server.streams.getLinks().confirmPairs(server.streams.getCatalog(), confirmed -> {
+            pendingCheckCount--;
+            AccessLists lists = server.streams.getLinks().getAccessLists();
+            ApiKeys.Identity checked = server.apiKeys.authenticateKey(apiKey);
+            if (!confirmed
+                    || lists.loginsSuspended()
+                    || (checked == null
+                            && !server.apiKeys.matchesSecret(
+                                    server.streams.getCatalog().keys()))) {
+                disconnect(DisconnectReason.UNAVAILABLE, true, "the feed cannot confirm which keys are valid");
+                return;
+            }
+            message.beginMessage(new KeyStatusEncoder())
+                    .requestId(requestId)
+                    .accountId(checked == null || lists.isRevoked(checked.sessionId()) ? 0 : checked.accountId());
+            getConnection().send(message.getBuffer(), message.getLength());
+        });
+    }
+
+    private void readKey(DirectBuffer buffer, int offset, int length, Consumer<String> keyHandler) {
+        int fieldOffset = Messages.getPayloadOffset(buffer, offset);
+        int endOffset = offset + length;
         int keyOffset = fieldOffset + Integer.BYTES;
         int keyLength = keyOffset <= endOffset ? buffer.getInt(fieldOffset, LITTLE_ENDIAN) : -1;
         if (keyLength < 0 || keyLength > Math.min(endOffset - keyOffset, MAX_API_KEY_LENGTH)) {
-            disconnect(DisconnectReason.PROTOCOL_ERROR, false, "invalid FeedLogin: apiKeyLength=" + keyLength);
+            disconnect(DisconnectReason.PROTOCOL_ERROR, false, "invalid key field: apiKeyLength=" + keyLength);
             return;
         }
-        String apiKey = buffer.getStringWithoutLengthUtf8(keyOffset, keyLength);
+        keyHandler.accept(buffer.getStringWithoutLengthUtf8(keyOffset, keyLength));
+    }
+
+    private void authenticateKey(String apiKey) {
         ApiKeys.Identity claimed = server.apiKeys.authenticateKey(apiKey);
         if (claimed == null && server.apiKeys.lacksSigningSecret(apiKey)) {
             disconnect(DisconnectReason.UNAVAILABLE, true, "the feed lacks the staged secret");

@@ -23,15 +23,15 @@ import org.jspecify.annotations.Nullable;
  * Writes acks, order reports and refusals. A report has all of its outcome except the recipient's own session and
  * account, so the load generator can restore the outcome's bytes, and the history checker verifies this protocol too.
  */
-final class ReportEncoder {
+public final class ReportEncoder {
     private final JsonOutput output;
     private final OutcomeDecoder outcome = new OutcomeDecoder();
 
-    ReportEncoder(JsonOutput output) {
+    public ReportEncoder(JsonOutput output) {
         this.output = output;
     }
 
-    JsonOutput writeReport(DecimalPair pair, int partitionId, long epoch, DirectBuffer buffer, int offset) {
+    public JsonOutput writeReport(DecimalPair pair, int partitionId, long epoch, DirectBuffer buffer, int offset) {
         OutcomeType type = outcome.wrap(buffer, offset).outcomeType();
         boolean ack = type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED;
         output.beginMessage(Labels.OUTCOME_TYPES.getLabel(type.value()).getValue());

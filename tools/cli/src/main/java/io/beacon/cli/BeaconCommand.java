@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
             AccessCommand.class,
             ExportCommand.class,
             SinkCommand.class,
+            ApiCommand.class,
             VerifyCommand.class,
             ReplayCommand.class,
             SimulateCommand.class,

@@ -1,6 +1,6 @@
 package io.beacon.cli;
 
-import io.beacon.client.FeedClient;
+import io.beacon.api.FeedAccess;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,9 +36,9 @@ final class FeedOptions {
     @Nullable
     Path caFile;
 
-    Supplier<FeedClient> createClientFactory() throws IOException {
+    FeedAccess readAccess() throws IOException {
         if (addresses.isEmpty()) {
-            return createClusterClientFactory();
+            return readClusterAccess();
         }
         String apiKey =
                 Objects.requireNonNullElse(System.getenv("BEACON_API_KEY"), "").strip();
@@ -48,10 +47,10 @@ final class FeedOptions {
                     "--feed needs a privileged key in the environment variable BEACON_API_KEY");
         }
         ClientTls tls = caFile == null ? ClientTls.createDefault() : ClientTls.trustAuthorities(caFile);
-        return () -> new FeedClient(addresses, apiKey, tls);
+        return new FeedAccess(addresses, apiKey, tls);
     }
 
-    private Supplier<FeedClient> createClusterClientFactory() throws IOException {
+    private FeedAccess readClusterAccess() throws IOException {
         if (caFile != null) {
             throw new IllegalArgumentException("--ca-file needs --feed");
         }
@@ -64,6 +63,6 @@ final class FeedOptions {
         ListenerOwners owners = file.getPlaintextOwners();
         ClientTls tls =
                 owners == null ? file.createClientSecurity(catalog).clientTls() : ClientTls.createDefault(owners);
-        return () -> new FeedClient(feeds, apiKey, tls);
+        return new FeedAccess(feeds, apiKey, tls);
     }
 }

@@ -1,6 +1,5 @@
 package io.beacon.cli;
 
-import io.beacon.sink.Database;
 import io.beacon.sink.PostgresSink;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -12,15 +11,7 @@ final class SinkCommand {
     @Command(name = "postgres", description = "Copy into PostgreSQL, exactly once, until the process is stopped.")
     void runPostgresSink(
             @Mixin FeedOptions feeds,
-            @Option(
-                            names = "--url",
-                            required = true,
-                            paramLabel = "URL",
-                            defaultValue = "${env:BEACON_POSTGRES_URL}",
-                            description =
-                                    "postgresql://USER@HOST:PORT/DATABASE, or a JDBC URL. Default: BEACON_POSTGRES_URL"
-                                            + " from the environment. Put the password in PGPASSWORD.")
-                    String url,
+            @Mixin DatabaseOption database,
             @Option(
                             names = "--shard-count",
                             paramLabel = "N",
@@ -45,7 +36,6 @@ final class SinkCommand {
                     boolean keepsUnfilledOrders)
             throws IOException, InterruptedException {
         var settings = new PostgresSink.Settings(shardIndex, shardCount, connectionCount, keepsUnfilledOrders);
-        PostgresSink.copyOutcomes(
-                new Database(url, System.getenv("PGPASSWORD")), feeds.createClientFactory(), settings);
+        PostgresSink.copyOutcomes(database.createDatabase(), feeds.readAccess()::createClient, settings);
     }
 }

@@ -3,11 +3,13 @@ package io.beacon.sink;
 import io.beacon.client.Report;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /** The changes of one transaction. An order has one change however many outcomes it had. */
 final class Batch {
@@ -21,7 +23,7 @@ final class Batch {
      */
     record OrderChange(Report lastOutcome, long price, long firstTimestampNanos, boolean inserted) {
         boolean isCancelled() {
-            return lastOutcome.outcomeType() == OutcomeType.CANCELLED || isAckOf(EntryType.CANCEL);
+            return isCancellation(lastOutcome);
         }
 
         long getClientOrderId() {
@@ -44,31 +46,78 @@ final class Batch {
     /** storedSequence is the value that the database must have before this batch. */
     record CursorChange(int pairId, long storedSequence, Cursor cursor) {}
 
+    /** start precedes the account's first outcome in this batch. The amounts are lots and quote units. */
+    static final class AccountChange {
+        final int pairId;
+        final int accountId;
+        final Cursor start;
+        long baseChange;
+        long quoteChange;
+
+        AccountChange(int pairId, int accountId, Cursor start) {
+            this.pairId = pairId;
+            this.accountId = accountId;
+            this.start = start;
+        }
+
+        void addFunds(long base, long quote) {
+            baseChange += base;
+            quoteChange += quote;
+        }
+    }
+
+    final Long2ObjectHashMap<AccountChange> accounts = new Long2ObjectHashMap<>();
     final List<Trade> trades = new ArrayList<>();
     final List<Report> transfers = new ArrayList<>();
     final Map<OrderKey, OrderChange> orders = new HashMap<>();
     final List<OrderKey> deletedOrders = new ArrayList<>();
     final Int2ObjectHashMap<CursorChange> cursorsByPairId = new Int2ObjectHashMap<>();
 
-    private final boolean keepsUnfilledOrders;
+    static boolean isCancellation(Report outcome) {
+        return outcome.outcomeType() == OutcomeType.CANCELLED
+                || (outcome.isAccepted() && outcome.entryType() == EntryType.CANCEL);
+    }
 
-    Batch(boolean keepsUnfilledOrders) {
-        this.keepsUnfilledOrders = keepsUnfilledOrders;
+    AccountChange addAccount(int pairId, int accountId, Cursor cursor) {
+        return accounts.computeIfAbsent(
+                (long) pairId << Integer.SIZE | accountId, (long key) -> new AccountChange(pairId, accountId, cursor));
     }
 
     int getRowCount() {
-        return trades.size() + transfers.size() + orders.size() + deletedOrders.size();
+        return trades.size() + transfers.size() + orders.size() + deletedOrders.size() + accounts.size();
     }
 
     void addTrade(Cursor cursor, Report maker, Report taker) {
         trades.add(new Trade(maker, cursor.computeFee(maker), taker, cursor.computeFee(taker)));
-        changeOrder(maker, false);
-        changeOrder(taker, false);
+        addFill(cursor, maker);
+        addFill(cursor, taker);
+    }
+
+    private void addFill(Cursor cursor, Report fill) {
+        changeOrder(fill, false);
+        if (cursor.fundsCheck()) {
+            AccountChange account = addAccount(fill.pairId(), fill.accountId(), cursor);
+            long cost = Math.multiplyExact(fill.price(), fill.quantity());
+            if (fill.side() == Side.BUY) {
+                account.addFunds(fill.quantity() - cursor.computeFee(fill), -cost);
+            } else {
+                account.addFunds(-fill.quantity(), cost - cursor.computeFee(fill));
+            }
+        }
+    }
+
+    /** Leaves no row for the order that outcome has ended. */
+    void removeOrder(Report outcome) {
+        OrderKey key = new OrderKey(outcome.pairId(), outcome.orderId());
+        OrderChange previous = orders.remove(key);
+        if (previous == null || !previous.inserted()) {
+            deletedOrders.add(key);
+        }
     }
 
     /** Takes any outcome except a fill. */
-    void addOutcome(Report outcome) {
-        if (outcome.outcomeType() == OutcomeType.CANCELLED) {
+    void addOutcome(Cursor cursor, Report outcome) {
+        if (outcome.outcomeType() == OutcomeType.CANCELLED || outcome.outcomeType() == OutcomeType.REPLACED) {
             changeOrder(outcome, false);
         } else if (outcome.outcomeType() == OutcomeType.ACCEPTED) {
             switch (outcome.entryType()) {
@@ -78,6 +127,9 @@ final class Batch {
                     // The ack of a repeated transfer names the entry of the first one.
                     if (outcome.orderId() == outcome.entrySequence()) {
                         transfers.add(outcome);
+                        int sign = outcome.entryType() == EntryType.GRANT_FUNDS ? 1 : -1;
+                        addAccount(outcome.pairId(), (int) outcome.relatedId(), cursor)
+                                .addFunds(sign * outcome.filledQuantity(), sign * outcome.remainingQuantity());
                     }
                 }
                 default -> {}
@@ -93,7 +145,7 @@ final class Batch {
 
     private void changeOrder(Report outcome, boolean placed) {
         OrderKey key = new OrderKey(outcome.pairId(), outcome.orderId());
-        OrderChange previous = orders.remove(key);
+        OrderChange previous = orders.get(key);
         long price = outcome.outcomeType() == OutcomeType.FILL ? 0 : outcome.price();
         OrderChange change = previous == null
                 ? new OrderChange(outcome, price, outcome.timestampNanos(), placed)
@@ -102,10 +154,6 @@ final class Batch {
                         price == 0 ? previous.price() : price,
                         previous.firstTimestampNanos(),
                         previous.inserted());
-        if (keepsUnfilledOrders || !change.isCancelled() || outcome.filledQuantity() > 0) {
-            orders.put(key, change);
-        } else if (!change.inserted()) {
-            deletedOrders.add(key);
-        }
+        orders.put(key, change);
     }
 }

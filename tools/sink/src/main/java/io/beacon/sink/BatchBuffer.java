@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the next batch on a feed client's thread while another thread writes the previous one. A full batch blocks the client. */
@@ -21,7 +22,7 @@ final class BatchBuffer implements AutoCloseable {
 
     BatchBuffer(boolean keepsUnfilledOrders) {
         this.keepsUnfilledOrders = keepsUnfilledOrders;
-        batch = new Batch(keepsUnfilledOrders);
+        batch = new Batch();
     }
 
     /** Returns the listener for one pair's outcomes after storedCursor. */
@@ -33,7 +34,7 @@ final class BatchBuffer implements AutoCloseable {
         lock.lock();
         try {
             Batch taken = batch;
-            batch = new Batch(keepsUnfilledOrders);
+            batch = new Batch();
             batchTaken.signalAll();
             return taken;
         } finally {
@@ -54,6 +55,7 @@ final class BatchBuffer implements AutoCloseable {
     }
 
     private final class PairListener implements Consumer<Report> {
+        private final Int2ObjectHashMap<AccountActivity> activityByAccountId = new Int2ObjectHashMap<>();
         private Cursor cursor;
         private @Nullable Report makerFill;
 
@@ -76,13 +78,33 @@ final class BatchBuffer implements AutoCloseable {
                 if (fill) {
                     batch.addTrade(cursor, Objects.requireNonNull(makerFill), outcome);
                 } else {
-                    batch.addOutcome(outcome);
+                    addOutcome(outcome);
                 }
                 Cursor next = cursor.advanceTo(outcome);
                 batch.moveCursor(outcome.pairId(), cursor, next);
                 cursor = next;
             } finally {
                 lock.unlock();
+            }
+        }
+
+        private void addOutcome(Report outcome) {
+            if (outcome.outcomeType() == OutcomeType.CONTROL || outcome.accountId() == 0) {
+                return;
+            }
+            AccountActivity activity = activityByAccountId.get(outcome.accountId());
+            if (activity == null) {
+                activity = new AccountActivity();
+                activityByAccountId.put(outcome.accountId(), activity);
+                batch.addAccount(outcome.pairId(), outcome.accountId(), cursor);
+            }
+            if (!keepsUnfilledOrders
+                    && Batch.isCancellation(outcome)
+                    && outcome.filledQuantity() == 0
+                    && activity.recordUnfilledOrder(outcome.timestampNanos())) {
+                batch.removeOrder(outcome);
+            } else {
+                batch.addOutcome(cursor, outcome);
             }
         }
     }

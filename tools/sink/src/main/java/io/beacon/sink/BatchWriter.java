@@ -8,6 +8,7 @@ import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Side;
+import io.beacon.sink.Batch.AccountChange;
 import io.beacon.sink.Batch.CursorChange;
 import io.beacon.sink.Batch.OrderChange;
 import io.beacon.sink.Batch.OrderKey;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
 final class BatchWriter {
     private static final BulkStatement<CursorChange> MOVE_CURSORS = new BulkStatement<CursorChange>("""
                     UPDATE beacon.pairs SET (last_sequence, last_timestamp_nanos, funds_check, maker_fee_ppm, taker_fee_ppm)
-                        = (sequence, timestamp_nanos, input.funds_check = 1, input.maker_fee_ppm, input.taker_fee_ppm)
+                        = (sequence, timestamp_nanos, input.funds_check = 1, input.maker_fee_ppm, input.taker_fee_ppm),
+                history_discarded = false
                     FROM input WHERE pairs.pair_id = input.pair_id AND last_sequence = stored_sequence
                     """)
             .addColumn("pair_id", CursorChange::pairId)
@@ -113,6 +115,40 @@ final class BatchWriter {
             .addColumn("base", Report::filledQuantity)
             .addColumn("quote", Report::remainingQuantity);
 
+    private static final BulkStatement<Trade> UPSERT_CANDLES = new BulkStatement<Trade>("""
+            INSERT INTO beacon.candles
+            SELECT pair_id, duration, date_bin(duration, to_timestamp(minute * 60), 'epoch'), (min(first))[1], (max(last))[1],
+                (min(first))[2] * tick_size, max(high) * tick_size, min(low) * tick_size, (max(last))[2] * tick_size, sum(volume) * lot_size
+            FROM (
+                SELECT pair_id, timestamp_nanos / 60000000000 AS minute, min(ARRAY[sequence, price]) AS first,
+                    max(ARRAY[sequence, price]) AS last, max(price) AS high, min(price) AS low, sum(quantity) AS volume
+                FROM input GROUP BY 1, 2
+            ) minutes JOIN beacon.pairs USING (pair_id), unnest('{1 minute, 1 hour}'::interval[]) duration
+            GROUP BY 1, 2, 3, tick_size, lot_size
+            ON CONFLICT (pair_id, duration, start_time) DO UPDATE SET (last_sequence, high, low, close, volume)
+                = (excluded.last_sequence, greatest(candles.high, excluded.high), least(candles.low, excluded.low), excluded.close,
+                    candles.volume + excluded.volume)
+            """)
+            .addColumn("pair_id", trade -> trade.maker().pairId())
+            .addColumn("sequence", trade -> trade.maker().sequence())
+            .addColumn("timestamp_nanos", trade -> trade.maker().timestampNanos())
+            .addColumn("price", trade -> trade.maker().price())
+            .addColumn("quantity", trade -> trade.maker().quantity());
+
+    private static final BulkStatement<AccountChange> UPSERT_ACCOUNTS = new BulkStatement<AccountChange>("""
+            INSERT INTO beacon.account_pairs
+            SELECT account_id, pair_id, sequence, timestamp_nanos, base * lot_size, quote * lot_size * tick_size
+            FROM input JOIN beacon.pairs USING (pair_id)
+            ON CONFLICT (account_id, pair_id) DO UPDATE SET (base, quote)
+                = (account_pairs.base + excluded.base, account_pairs.quote + excluded.quote)
+            """)
+            .addColumn("account_id", account -> account.accountId)
+            .addColumn("pair_id", account -> account.pairId)
+            .addColumn("sequence", account -> account.start.sequence())
+            .addColumn("timestamp_nanos", account -> account.start.timestampNanos())
+            .addColumn("base", account -> account.baseChange)
+            .addColumn("quote", account -> account.quoteChange);
+
     private BatchWriter() {}
 
     /** The cursors come first, so a second writer of a pair waits for their row locks and then stores nothing. */
@@ -128,6 +164,8 @@ final class BatchWriter {
                 Comparator.comparingInt(Report::pairId).thenComparingLong(Report::orderId)));
         batch.deletedOrders.sort(Comparator.comparingInt(OrderKey::pairId).thenComparingLong(OrderKey::orderId));
         INSERT_TRADES.executeUpdate(connection, batch.trades);
+        UPSERT_CANDLES.executeUpdate(connection, batch.trades);
+        UPSERT_ACCOUNTS.executeUpdate(connection, List.copyOf(batch.accounts.values()));
         UPSERT_ORDERS.executeUpdate(connection, orders);
         DELETE_ORDERS.executeUpdate(connection, batch.deletedOrders);
         INSERT_TRANSFERS.executeUpdate(connection, batch.transfers);

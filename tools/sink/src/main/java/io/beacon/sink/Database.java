@@ -45,6 +45,14 @@ public final class Database {
         }
     }
 
+    public String getJdbcUrl() {
+        return jdbcUrl;
+    }
+
+    public Properties copyProperties() {
+        return (Properties) properties.clone();
+    }
+
     /** The connection does not commit automatically. */
     public Connection openConnection() throws SQLException {
         Connection connection = Objects.requireNonNull(new Driver().connect(jdbcUrl, properties));

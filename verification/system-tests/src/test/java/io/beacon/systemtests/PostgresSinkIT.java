@@ -12,6 +12,7 @@ import io.beacon.client.Report;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.Side;
+import io.beacon.sink.Database;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -97,6 +98,8 @@ class PostgresSinkIT {
             verifyPair("BTC-USD");
             verifyPair("ETH-USD");
             verifyAllowances();
+            verifyRequotesHaveNoRows();
+            verifyMigrationFromSchema1();
             verifyStopAtADiscardedHistory();
         }
     }
@@ -117,7 +120,7 @@ class PostgresSinkIT {
                 .isNotEmpty()
                 .containsExactlyInAnyOrderElementsOf(exportRows("book", symbol, "--sequence", sequence));
         assertThat(database.queryRows("SELECT order_id, filled_quantity FROM beacon.orders" + pairFilter
-                        + " AND (status <> 'OPEN' OR filled_quantity > 0) ORDER BY 1"))
+                        + " AND (status = 'FILLED' OR filled_quantity > 0) ORDER BY 1"))
                 .isEqualTo(database.queryRows(
                         "SELECT order_id, sum(quantity) FROM beacon.fills" + pairFilter + " GROUP BY 1 ORDER BY 1"));
     }
@@ -137,6 +140,35 @@ class PostgresSinkIT {
             assertThat(new BigDecimal(totals[0])).isEqualByComparingTo(sumFunds(account, "base"));
             assertThat(new BigDecimal(totals[1])).isEqualByComparingTo(sumFunds(account, "quote"));
         }
+    }
+
+    /** Each account can keep 10 for each of its three runs of commands, and for each restart of a worker within them. */
+    private void verifyRequotesHaveNoRows() throws Exception {
+        assertThat(
+                        database.queryRows(
+                                "SELECT 1 FROM beacon.orders WHERE pair_id = 1 AND status = 'CANCELLED' AND filled_quantity = 0"))
+                .hasSizeBetween(20, 200);
+    }
+
+    private void verifyMigrationFromSchema1() throws Exception {
+        killSinks();
+        String query = """
+        SELECT candles::text FROM beacon.candles UNION ALL
+        SELECT (account_id, pair_id, trim_scale(base), trim_scale(quote))::text FROM beacon.account_pairs WHERE account_id < 3 ORDER BY 1""";
+        List<String> expected = database.queryRows(query);
+        try (var connection = new Database(database.url, null).openConnection();
+                var statement = connection.createStatement()) {
+            statement.execute("""
+        DROP TABLE beacon.candles, beacon.account_pairs;
+        ALTER TABLE beacon.pairs DROP history_discarded;
+        DROP INDEX beacon.orders_account_id_created_time_idx;
+        CREATE INDEX ON beacon.orders (account_id) WHERE status = 'OPEN';
+        DELETE FROM beacon.schema_versions WHERE version = 2""");
+            connection.commit();
+        }
+        startSink();
+        waitUntilStored("BTC-USD");
+        assertThat(database.queryRows(query)).hasSizeGreaterThanOrEqualTo(8).isEqualTo(expected);
     }
 
     /** A cursor of another history has another timestamp. */

@@ -1,0 +1,47 @@
+package io.beacon.api;
+
+import io.beacon.client.FeedClient;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Request;
+
+/** Limits each client's requests, and checks keys. Thread safe. */
+final class AccessControl {
+    private final FeedClient client;
+    private final ApiServer.Settings settings;
+    private final Map<String, Integer> requestCountsByAddress = new ConcurrentHashMap<>();
+
+    AccessControl(FeedClient client, ApiServer.Settings settings) {
+        this.client = client;
+        this.settings = settings;
+    }
+
+    void admitRequest(Request request) {
+        List<String> forwardedAddresses =
+                settings.behindProxy() ? request.getHeaders().getValuesList(HttpHeader.X_FORWARDED_FOR) : List.of();
+        // Only the last address comes from the proxy. The client can invent the others.
+        String addresses =
+                forwardedAddresses.isEmpty() ? Request.getRemoteAddr(request) : String.join(",", forwardedAddresses);
+        String address = addresses.substring(addresses.lastIndexOf(',') + 1).strip();
+        if (requestCountsByAddress.merge(address, 1, Integer::sum) > settings.maxRequestsPerSecond()) {
+            throw new ApiException(
+                    429,
+                    "rate_limit",
+                    "the address has sent more than " + settings.maxRequestsPerSecond() + " requests in this second");
+        }
+    }
+
+    /** Call it once a second. */
+    void resetRequestCounts() {
+        requestCountsByAddress.clear();
+    }
+
+    /** Returns the key's account. No result is cached, so a revocation applies to the next request. */
+    int authenticateKey(String apiKey) {
+        return ApiException.awaitFeedResponse(client.checkKey(apiKey))
+                .orElseThrow(() -> new ApiException(
+                        401, "authentication_failed", "the key is not a key of this venue, or is revoked"));
+    }
+}

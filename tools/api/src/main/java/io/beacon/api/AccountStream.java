@@ -1,0 +1,276 @@
+package io.beacon.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.beacon.api.StreamServices.Position;
+import io.beacon.client.OutcomeSubscriber;
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.DecimalPair;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.websocketprotocol.ErrorCode;
+import io.beacon.websocketprotocol.Field;
+import io.beacon.websocketprotocol.JsonInput;
+import io.beacon.websocketprotocol.JsonOutput;
+import io.beacon.websocketprotocol.Labels;
+import io.beacon.websocketprotocol.MessageException;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.websocket.api.Callback;
+import org.eclipse.jetty.websocket.api.Session;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One WebSocket with the reports of an account. It reads a drop copy of each pair that the account has used, with the client's own key, so
+ * the feeds enforce its access. Jetty needs the class to be public.
+ */
+public final class AccountStream implements Session.Listener {
+    private record Login(int accountId, List<Position> positions) {}
+
+    private static final long LOGIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long FEED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final int MAX_QUEUED_BYTES = 256 << 10;
+
+    private final StreamServices services;
+    private final Map<Integer, OutcomeSubscriber> subscribersByPairId = new HashMap<>();
+    private @Nullable Session session;
+    private @Nullable String apiKey;
+    private long queuedBytes;
+    private boolean paused;
+    private boolean closed;
+
+    AccountStream(StreamServices services) {
+        this.services = services;
+    }
+
+    @Override
+    public void onWebSocketOpen(Session opened) {
+        services.environment.execute(() -> {
+            session = opened;
+            services.environment.schedule(LOGIN_TIMEOUT_NANOS, () -> {
+                if (apiKey == null) {
+                    disconnect(new ApiException(503, "login_timeout", "no login within 10 seconds"));
+                }
+            });
+            opened.demand();
+        });
+    }
+
+    /** The next message is read only after this one, which bounds the environment's queue. */
+    @Override
+    public void onWebSocketText(String text) {
+        services.environment.execute(() -> {
+            try {
+                handleMessage(text.getBytes(UTF_8));
+            } catch (MessageException e) {
+                disconnect(new ApiException(400, Labels.formatLabel(e.code), e.getDescription()));
+            }
+            Objects.requireNonNull(session).demand();
+        });
+    }
+
+    @Override
+    public void onWebSocketClose(int statusCode, String reason, Callback callback) {
+        services.environment.execute(this::closeSubscribers);
+        callback.succeed();
+    }
+
+    @Override
+    public void onWebSocketError(Throwable cause) {
+        services.environment.execute(this::closeSubscribers);
+    }
+
+    private void handleMessage(byte[] bytes) throws MessageException {
+        JsonInput input = services.input;
+        input.parseMessage(bytes, 0, bytes.length);
+        if (input.getString(Field.TYPE).equals("heartbeat")) {
+            return;
+        }
+        if (apiKey != null || !input.getString(Field.TYPE).equals("login")) {
+            throw MessageException.createForField(
+                    ErrorCode.PROTOCOL_ERROR, Field.TYPE, "must be login, once, or heartbeat");
+        }
+        input.requireOnlyFields(EnumSet.of(Field.TYPE, Field.API_KEY, Field.CURSORS, Field.CURSOR_TIMESTAMPS));
+        String key = input.getString(Field.API_KEY);
+        boolean resumes = input.hasField(Field.CURSORS);
+        Map<String, Long> cursors = Map.copyOf(input.getCursors());
+        Map<String, Long> timestamps = Map.copyOf(input.getCursorTimestamps());
+        apiKey = key;
+        services.runBlocking(
+                () -> {
+                    int accountId = services.access.authenticateKey(key);
+                    if (!ApiKeys.isReadOnly(key)) {
+                        throw new ApiException(401, "authentication_failed", "api_key must be a read-only key");
+                    }
+                    return new Login(
+                            accountId,
+                            resumes
+                                    ? cursors.entrySet().stream()
+                                            .map(cursor -> services.createPosition(
+                                                    cursor.getKey(),
+                                                    cursor.getValue(),
+                                                    timestamps.getOrDefault(cursor.getKey(), 0L)))
+                                            .toList()
+                                    : services.listPositions(accountId, new int[0], false));
+                },
+                this::acceptLogin,
+                this::disconnect);
+    }
+
+    private void acceptLogin(Login login) {
+        JsonOutput output = services.output
+                .beginMessage("login_accepted")
+                .writeInteger(Field.ACCOUNT_ID, login.accountId)
+                .beginObject(Field.CURSORS);
+        login.positions.forEach(position -> output.writeCursor(position.pair().getSymbol(), position.sequence()));
+        output.endObject().beginObject(Field.CURSOR_TIMESTAMPS);
+        login.positions.forEach(
+                position -> output.writeCursorTimestamp(position.pair().getSymbol(), position.timestampNanos()));
+        sendMessage(output.endObject());
+        login.positions.forEach(this::subscribeToPair);
+        refreshPairs();
+    }
+
+    /** A pair without a cursor was first used after the first login, so all of its reports are due. */
+    private void refreshPairs() {
+        if (closed) {
+            return;
+        }
+        String key = Objects.requireNonNull(apiKey);
+        int[] knownPairIds = subscribersByPairId.keySet().stream()
+                .mapToInt(Integer::intValue)
+                .toArray();
+        services.runBlocking(
+                () -> services.listPositions(services.access.authenticateKey(key), knownPairIds, true),
+                positions -> {
+                    positions.forEach(this::subscribeToPair);
+                    if (queuedBytes == 0) {
+                        sendMessage(services.output.beginMessage("heartbeat"));
+                    }
+                    services.environment.schedule(REFRESH_INTERVAL_NANOS, this::refreshPairs);
+                },
+                this::disconnect);
+    }
+
+    private void subscribeToPair(Position position) {
+        if (closed) {
+            return;
+        }
+        int pairId = position.pair().getPairId();
+        var subscriber = new OutcomeSubscriber(
+                services.context,
+                services.feeds.addresses(),
+                Objects.requireNonNull(apiKey),
+                pairId,
+                position.sequence() + 1,
+                true,
+                new PairListener(position.pair()));
+        subscriber.setPreviousTimestampNanos(position.timestampNanos());
+        subscribersByPairId.put(pairId, subscriber);
+        subscriber.start();
+    }
+
+    private void sendMessage(JsonOutput message) {
+        byte[] bytes = message.copyMessage();
+        int length = bytes.length;
+        if (!closed) {
+            queuedBytes += length;
+            Objects.requireNonNull(session)
+                    .sendText(
+                            new String(bytes, UTF_8),
+                            Callback.from(
+                                    () -> services.environment.execute(() -> onSent(length)), this::onWebSocketError));
+        }
+    }
+
+    private void onSent(int length) {
+        queuedBytes -= length;
+        if (paused && queuedBytes == 0) {
+            paused = false;
+            subscribersByPairId.values().forEach(subscriber -> subscriber.setReadPaused(false));
+        }
+    }
+
+    private void disconnect(ApiException error) {
+        if (!closed) {
+            closeSubscribers();
+            Session open = Objects.requireNonNull(session);
+            open.sendText(
+                    error.createBody().put("type", "disconnect").toString(),
+                    Callback.from(open::close, failure -> open.disconnect()));
+        }
+    }
+
+    private void closeSubscribers() {
+        closed = true;
+        subscribersByPairId.values().forEach(OutcomeSubscriber::close);
+        subscribersByPairId.clear();
+    }
+
+    private final class PairListener implements OutcomeSubscriber.Listener {
+        private final DecimalPair pair;
+        private boolean failing;
+        private long firstFailureNanos;
+        private long lastFailureNanos;
+
+        PairListener(DecimalPair pair) {
+            this.pair = pair;
+        }
+
+        @Override
+        public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
+            failing = false;
+            sendMessage(services.encoder.writeReport(pair, partitionId, epoch, outcome.buffer(), outcome.offset()));
+            if (queuedBytes > MAX_QUEUED_BYTES) {
+                paused = true;
+                Objects.requireNonNull(subscribersByPairId.get(pairId)).setReadPaused(true);
+            }
+        }
+
+        @Override
+        public void onPosition(long sequence, long timestampNanos) {
+            if (timestampNanos != 0) {
+                sendMessage(services.output
+                        .beginMessage("position")
+                        .writeString(Field.SYMBOL, pair.getSymbol())
+                        .writeInteger(Field.SEQUENCE, sequence)
+                        .writeIdentifier(Field.TIMESTAMP_NANOS, timestampNanos));
+            }
+        }
+
+        /** The subscriber tries the feeds in turn. Failures that follow each other closely mean that none serves the pair. */
+        @Override
+        public void onConnectionLost(String cause) {
+            long nowNanos = services.environment.getMonotonicNanos();
+            if (!failing || nowNanos - lastFailureNanos > FEED_TIMEOUT_NANOS) {
+                firstFailureNanos = nowNanos;
+            }
+            failing = true;
+            lastFailureNanos = nowNanos;
+            if (nowNanos - firstFailureNanos > FEED_TIMEOUT_NANOS) {
+                disconnect(ApiException.createUnavailable("no feed serves " + pair.getSymbol()));
+            }
+        }
+
+        @Override
+        public void onTerminated(DisconnectReason reason, String text) {
+            disconnect(
+                    reason == DisconnectReason.UNAVAILABLE
+                            ? new ApiException(
+                                    409,
+                                    "history_discarded",
+                                    "the cursor of " + pair.getSymbol() + " is not of the pair's current history")
+                            : new ApiException(
+                                    401,
+                                    reason == DisconnectReason.KEY_REVOKED
+                                            ? "authentication_failed"
+                                            : Labels.formatLabel(reason),
+                                    text));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.beacon.api;
+
+import io.beacon.client.FeedClient;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.security.ServerTls;
+import io.beacon.sink.Database;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.websocket.server.WebSocketUpgradeHandler;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the REST API and the account stream (docs/rest-api.md). It is a client of the feeds and of the sink's database. */
+public final class ApiServer {
+    public record Settings(Address address, @Nullable ServerTls tls, boolean behindProxy, int maxRequestsPerSecond) {}
+
+    private static final int MAX_CONNECTION_COUNT = 4096;
+    /** Admits a login with the cursors of 4,000 pairs that have the longest symbols. */
+    private static final int MAX_MESSAGE_BYTES = 512 << 10;
+
+    private ApiServer() {}
+
+    /** Passes the server's origin to startListener, and then blocks. */
+    public static void serveRequests(
+            Database database, FeedAccess feeds, Settings settings, Consumer<String> startListener) throws Exception {
+        Server server = new Server();
+        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+        try (HistoryDatabase history = new HistoryDatabase(database);
+                FeedClient client = feeds.createClient()) {
+            PairDirectory pairs = new PairDirectory(client);
+            MarketStates states = new MarketStates(feeds);
+            AccessControl access = new AccessControl(client, settings);
+            var unused = timer.scheduleAtFixedRate(
+                    () -> {
+                        access.resetRequestCounts();
+                        states.removeClosedSubscriptions();
+                    },
+                    1,
+                    1,
+                    TimeUnit.SECONDS);
+            try (StreamServices services = new StreamServices(feeds, access, pairs, history)) {
+                WebSocketUpgradeHandler handler = createStreamHandler(server, services);
+                handler.setHandler(new RestHandler(
+                        access,
+                        new MarketEndpoints(pairs, states),
+                        new TradeEndpoints(pairs, history),
+                        new AccountEndpoints(pairs, history)));
+                server.setHandler(handler);
+                server.addConnector(createConnector(server, settings));
+                server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server));
+                server.start();
+                startListener.accept((settings.tls() == null ? "http://" : "https://") + settings.address());
+                server.join();
+            }
+        } finally {
+            timer.shutdownNow();
+            server.stop();
+        }
+    }
+
+    private static WebSocketUpgradeHandler createStreamHandler(Server server, StreamServices services) {
+        return WebSocketUpgradeHandler.from(server, container -> {
+            container.setMaxTextMessageSize(MAX_MESSAGE_BYTES);
+            container.setIdleTimeout(Duration.ofSeconds(30));
+            container.addMapping("/v1/stream", (request, response, callback) -> {
+                try {
+                    services.access.admitRequest(request);
+                } catch (ApiException e) {
+                    RestHandler.sendError(response, e, callback);
+                    return null;
+                }
+                response.setExtensions(List.of());
+                return new AccountStream(services);
+            });
+        });
+    }
+
+    private static ServerConnector createConnector(Server server, Settings settings) {
+        HttpConfiguration http = new HttpConfiguration();
+        http.setSendServerVersion(false);
+        SslContextFactory.Server tlsFactory = null;
+        ServerTls tls = settings.tls();
+        if (tls != null) {
+            tlsFactory = new SslContextFactory.Server();
+            tlsFactory.setSslContext(tls.getJdkContext());
+            tlsFactory.setIncludeProtocols(tls.getJdkParameters().getProtocols());
+            tlsFactory.setIncludeCipherSuites(tls.getJdkParameters().getCipherSuites());
+            http.addCustomizer(new SecureRequestCustomizer(false));
+        }
+        ServerConnector connector = new ServerConnector(server, tlsFactory, new HttpConnectionFactory(http));
+        connector.setHost(settings.address().host());
+        connector.setPort(settings.address().port());
+        return connector;
+    }
+}

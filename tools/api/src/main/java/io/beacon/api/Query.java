@@ -1,0 +1,38 @@
+package io.beacon.api;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An SQL statement with its arguments. */
+final class Query {
+    private final StringBuilder sql = new StringBuilder();
+    private final List<Object> arguments = new ArrayList<>();
+
+    Query append(String fragment, Object... values) {
+        sql.append(fragment).append(' ');
+        arguments.addAll(List.of(values));
+        return this;
+    }
+
+    Query appendIfPresent(String fragment, @Nullable Object value) {
+        return value == null ? this : append(fragment, value);
+    }
+
+    void readRows(Connection connection, HistoryDatabase.RowHandler handler) throws SQLException {
+        try (PreparedStatement statement = connection.prepareStatement(sql.toString())) {
+            for (int index = 0; index < arguments.size(); index++) {
+                statement.setObject(index + 1, arguments.get(index));
+            }
+            try (ResultSet row = statement.executeQuery()) {
+                while (row.next()) {
+                    handler.handleRow(row);
+                }
+            }
+        }
+    }
+}

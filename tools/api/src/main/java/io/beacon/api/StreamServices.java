@@ -1,0 +1,104 @@
+package io.beacon.api;
+
+import io.beacon.client.ClientContext;
+import io.beacon.client.ClientSettings;
+import io.beacon.client.Pair;
+import io.beacon.cluster.DecimalPair;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.NetworkSecurity;
+import io.beacon.websocket.ReportEncoder;
+import io.beacon.websocketprotocol.JsonInput;
+import io.beacon.websocketprotocol.JsonOutput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** What the account streams share. They run on the environment's thread, and make their blocking calls on the workers. */
+final class StreamServices implements AutoCloseable {
+    /** The outcome after which a stream continues on a pair. */
+    record Position(DecimalPair pair, long sequence, long timestampNanos) {}
+
+    private static final int WORKER_COUNT = 8;
+
+    final NettyEnvironment environment = NettyEnvironment.start("account-streams");
+    final ClientContext context = new ClientContext(environment, ClientSettings.createDefault());
+    final JsonInput input = new JsonInput();
+    final JsonOutput output = new JsonOutput();
+    final ReportEncoder encoder = new ReportEncoder(output);
+    final FeedAccess feeds;
+    final AccessControl access;
+    private final ExecutorService workers = Executors.newFixedThreadPool(WORKER_COUNT);
+    private final PairDirectory pairs;
+    private final HistoryDatabase database;
+
+    StreamServices(FeedAccess feeds, AccessControl access, PairDirectory pairs, HistoryDatabase database) {
+        this.feeds = feeds;
+        this.access = access;
+        this.pairs = pairs;
+        this.database = database;
+        environment.setSecurity(new NetworkSecurity(null, null, feeds.tls(), false));
+    }
+
+    /** Runs task on a worker, and then one of the handlers on the environment's thread. */
+    <T> void runBlocking(Supplier<T> task, Consumer<T> resultHandler, Consumer<ApiException> errorHandler) {
+        workers.execute(() -> {
+            try {
+                T result = task.get();
+                environment.execute(() -> resultHandler.accept(result));
+            } catch (ApiException e) {
+                environment.execute(() -> errorHandler.accept(e));
+            }
+        });
+    }
+
+    /**
+     * Lists the pairs that the account has used, except knownPairIds. Each position is the database's own, or with fromFirstReport
+     * precedes the account's first report. Blocks.
+     */
+    List<Position> listPositions(int accountId, int[] knownPairIds, boolean fromFirstReport) {
+        record Row(String symbol, long sequence, long timestampNanos) {}
+        List<Row> rows = new ArrayList<>();
+        Query query = new Query()
+                .append(
+                        fromFirstReport
+                                ? "SELECT symbol, start_sequence, start_timestamp_nanos"
+                                : "SELECT symbol, last_sequence, last_timestamp_nanos")
+                .append(
+                        "FROM beacon.account_pairs JOIN beacon.pairs USING (pair_id) WHERE account_id = ? AND pair_id <> ALL (?)",
+                        accountId,
+                        knownPairIds);
+        database.readRows(
+                query, null, accountId, row -> rows.add(new Row(row.getString(1), row.getLong(2), row.getLong(3))));
+        return rows.stream()
+                .map(row -> createPosition(row.symbol, row.sequence, row.timestampNanos))
+                .toList();
+    }
+
+    /** Blocks. A report needs only the pair's symbol and units. */
+    Position createPosition(String symbol, long sequence, long timestampNanos) {
+        Pair pair = pairs.getPair(symbol);
+        var definition = new PairDefinition(
+                pair.pairId(),
+                symbol,
+                0,
+                0,
+                pair.tickSize(),
+                pair.lotSize(),
+                pair.maxPrice(),
+                pair.minQuantity(),
+                pair.maxQuantity(),
+                1,
+                1);
+        return new Position(new DecimalPair(definition), sequence, timestampNanos);
+    }
+
+    @Override
+    public void close() {
+        workers.shutdownNow();
+        environment.close();
+    }
+}
