@@ -1,7 +1,7 @@
 // The messages of docs/websocket.md. Prices, quantities and 64-bit identifiers are decimal strings.
 
 export type Side = "buy" | "sell";
-export type OrderType = "good_till_cancelled" | "immediate_or_cancel" | "fill_or_kill" | "post_only" | "market";
+export type OrderType = "good_till_cancelled" | "immediate_or_cancel" | "fill_or_kill" | "post_only" | "market" | "quote_market";
 
 export interface OrderReference {
   symbol: string;
@@ -13,6 +13,8 @@ export interface NewOrder extends OrderReference {
   quantity: string;
   price?: string;
   order_type?: OrderType;
+  /** The most that a `quote_market` buy spends. */
+  quote_amount?: string;
   self_trade_prevention?: "cancel_taker" | "cancel_maker" | "cancel_both";
 }
 
@@ -34,6 +36,10 @@ export interface Pair {
   quantity_increment: string;
   price_band_basis_points: number;
   trading_status: string;
+  funds_check?: boolean;
+  maker_fee_ppm?: number;
+  taker_fee_ppm?: number;
+  min_notional?: string;
 }
 
 export interface ErrorFields {
@@ -63,6 +69,13 @@ export interface Outcome {
   resting?: boolean;
   reason?: string;
   order_count?: number;
+  /** A fill's fee: in the base asset for a buy, and in the quote asset for a sell. Absent if it is 0. */
+  fee?: string;
+  timeout_millis?: number;
+  free_base?: string;
+  reserved_base?: string;
+  free_quote?: string;
+  reserved_quote?: string;
 }
 
 export interface Report extends Outcome {

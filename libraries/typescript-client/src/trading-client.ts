@@ -6,6 +6,8 @@ import type { BeaconError, NewOrder, OrderReference, Outcome, Pair, Replacement,
 export interface TradingOptions extends ConnectionOptions {
   apiKey: string;
   cancelOnDisconnect?: boolean;
+  /** How long cancelOnDisconnect waits for the session to resume. */
+  cancelGraceMillis?: number;
   /** Allows ws:// to another machine, which exposes the key to the network. */
   allowPlaintext?: boolean;
 }
@@ -121,6 +123,15 @@ export class TradingClient extends EventEmitter<TradingEvents> {
     return this.#submitCommand("list_orders", filter);
   }
 
+  /** Cancels the account's orders on the pair unless this is repeated within the timeout. A timeout of 0 stops that. */
+  cancelAllAfter(deadline: { symbol: string; timeout_millis: number }): Promise<Result> {
+    return this.#submitCommand("cancel_all_after", deadline);
+  }
+
+  queryFunds(pair: { symbol: string }): Promise<Result> {
+    return this.#submitCommand("query_funds", pair);
+  }
+
   listPairs(): Promise<Pair[]> {
     return new Promise((resolve, reject) => this.#addPairListWaiter({ resolve, reject }));
   }
@@ -206,6 +217,7 @@ export class TradingClient extends EventEmitter<TradingEvents> {
       type: "login",
       api_key: this.#options.apiKey,
       cancel_on_disconnect: this.#options.cancelOnDisconnect,
+      cancel_grace_millis: this.#options.cancelGraceMillis,
       instance_id: this.#instanceId,
       attempt_number: ++this.#attemptNumber,
       ...(this.#generation > 0 && {
