@@ -53,7 +53,6 @@
       <validValue name="SESSION_TIMEOUT">27</validValue>
       <validValue name="UNCROSS">28</validValue>
       <validValue name="CANCEL_ALL_AFTER">29</validValue>
-      <validValue name="HISTORY_BREAK">30</validValue>
     </enum>
     <enum name="Side" encodingType="uint8">
       <validValue name="NONE">0</validValue>

@@ -1,6 +1,7 @@
 package io.beacon.cli;
 
 import io.beacon.sink.Database;
+import picocli.CommandLine.Option;
 
 /** The PostgreSQL database of the sink. */
 final class DatabaseOption {

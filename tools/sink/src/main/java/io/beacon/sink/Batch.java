@@ -13,7 +13,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 
 /** The changes of one transaction. An order has one change however many outcomes it had. */
 final class Batch {
-    record Trade(Report maker, long makerFee, Report taker, long takerFee) {}
+    record Trade(Report maker, Report taker) {}
 
     record OrderKey(int pairId, long orderId) {}
 
@@ -88,7 +88,7 @@ final class Batch {
     }
 
     void addTrade(Cursor cursor, Report maker, Report taker) {
-        trades.add(new Trade(maker, cursor.computeFee(maker), taker, cursor.computeFee(taker)));
+        trades.add(new Trade(maker, taker));
         addFill(cursor, maker);
         addFill(cursor, taker);
     }
@@ -99,9 +99,9 @@ final class Batch {
             AccountChange account = addAccount(fill.pairId(), fill.accountId(), cursor);
             long cost = Math.multiplyExact(fill.price(), fill.quantity());
             if (fill.side() == Side.BUY) {
-                account.addFunds(fill.quantity() - cursor.computeFee(fill), -cost);
+                account.addFunds(fill.quantity() - fill.getFee(), -cost);
             } else {
-                account.addFunds(-fill.quantity(), cost - cursor.computeFee(fill));
+                account.addFunds(-fill.quantity(), cost - fill.getFee());
             }
         }
     }

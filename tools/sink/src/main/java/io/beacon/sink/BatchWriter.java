@@ -56,11 +56,11 @@ final class BatchWriter {
             .addColumn("maker_account_id", trade -> trade.maker().accountId())
             .addColumn("maker_order_id", trade -> trade.maker().orderId())
             .addColumn("maker_client_order_id", trade -> trade.maker().clientOrderId())
-            .addColumn("maker_fee", Trade::makerFee)
+            .addColumn("maker_fee", trade -> trade.maker().getFee())
             .addColumn("taker_account_id", trade -> trade.taker().accountId())
             .addColumn("taker_order_id", trade -> trade.taker().orderId())
             .addColumn("taker_client_order_id", trade -> trade.taker().clientOrderId())
-            .addColumn("taker_fee", Trade::takerFee);
+            .addColumn("taker_fee", trade -> trade.taker().getFee());
 
     private static final BulkStatement<OrderChange> UPSERT_ORDERS = new BulkStatement<OrderChange>("""
                     INSERT INTO beacon.orders

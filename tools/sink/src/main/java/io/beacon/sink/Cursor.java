@@ -2,10 +2,7 @@ package io.beacon.sink;
 
 import io.beacon.client.PairEvent;
 import io.beacon.client.Report;
-import io.beacon.protocol.Fees;
 import io.beacon.protocol.codec.OutcomeReason;
-import io.beacon.protocol.codec.Placement;
-import io.beacon.protocol.codec.Side;
 
 /** A pair's last processed outcome, with the fee rates that apply after it. */
 record Cursor(long sequence, long timestampNanos, boolean fundsCheck, int makerFeePpm, int takerFeePpm) {
@@ -19,14 +16,5 @@ record Cursor(long sequence, long timestampNanos, boolean fundsCheck, int makerF
                     rules.takerFeePpm());
         }
         return new Cursor(outcome.sequence(), outcome.timestampNanos(), fundsCheck, makerFeePpm, takerFeePpm);
-    }
-
-    /** Returns lots for a buy, and quote units for a sell. */
-    long computeFee(Report fill) {
-        if (!fundsCheck) {
-            return 0;
-        }
-        long amount = fill.side() == Side.BUY ? fill.quantity() : Math.multiplyExact(fill.price(), fill.quantity());
-        return Fees.computeFee(amount, fill.placement() == Placement.RESTING ? makerFeePpm : takerFeePpm);
     }
 }

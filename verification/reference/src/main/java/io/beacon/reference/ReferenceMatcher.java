@@ -70,7 +70,7 @@ public final class ReferenceMatcher {
             case SESSION_TIMEOUT -> applySessionTimeout();
             case CANCEL_ALL_AFTER -> applyCancelAllAfter();
             case UNCROSS -> applyUncross();
-            case HISTORY_BREAK -> applyHistoryBreak(new EpochEntryDecoder().wrap(buffer, offset));
+
             case GATEWAY_LOST -> applyGatewayLost();
             case GRANT_FUNDS, RECALL_FUNDS, QUERY_FUNDS, RECONCILE_FUNDS -> applyFundsCommand(entrySequence);
             case FUNDS_RULES -> applyFundsRules(new FundsRulesEntryDecoder().wrap(buffer, offset));
@@ -126,18 +126,7 @@ public final class ReferenceMatcher {
 
     private void applyEpochStart(EpochEntryDecoder epochStart) {
         publisher.publishControl(OutcomeReason.NONE);
-        updateHistoryGeneration(epochStart);
-    }
-
-    private void applyHistoryBreak(EpochEntryDecoder historyBreak) {
-        publisher.publishControl(rulesVersion < 4 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
-        if (rulesVersion >= 4) {
-            updateHistoryGeneration(historyBreak);
-        }
-    }
-
-    private void updateHistoryGeneration(EpochEntryDecoder epochEntry) {
-        funds.onEpochStart(epochEntry);
+        funds.onEpochStart(epochStart);
         if (!funds.isReconciled()) {
             commands.setUncrossing(false);
         }

@@ -74,6 +74,7 @@ class TypeScriptClientIT {
 
             verifyHistory();
             verifyExample();
+            assertThat(startScript("test/cancel-timeouts.js", 5).waitFor()).isZero();
         }
     }
 
