@@ -268,7 +268,7 @@ class RestApiIT {
             try (AccountStream stream = api.openStream(login)) {
                 for (int index = 0; index < 1000 && reports.size() < expected.size(); index++) {
                     JsonNode message = stream.readMessage();
-                    assertThat(message.has("code")).as("%s", message).isFalse();
+                    assertThat(message.get("type").asText()).as("%s", message).isNotEqualTo("disconnect");
                     if (message.has("symbol")) {
                         cursors.set(message.get("symbol").asText(), message.get("sequence"));
                         timestamps.set(message.get("symbol").asText(), message.get("timestamp_nanos"));
