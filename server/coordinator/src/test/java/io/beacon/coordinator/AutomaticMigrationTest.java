@@ -306,7 +306,7 @@ class AutomaticMigrationTest {
         assertThat(cluster.getPartition(2).copies).isEmpty();
 
         cluster.completeRequest(admin -> admin.setDraining(2, false));
-        cluster.runMillis(20_000);
+        cluster.runMillis(cluster.settings.policy().coolDownMillis() + 3_000);
         assertThat(cluster.getOwnerIds(7, 8, 9)).containsOnly(2);
         assertThat(cluster.getOwnerId(0)).as("the idle session registry").isIn(0, 1);
         assertThat(cluster.takeoverOrders).isEmpty();
