@@ -197,6 +197,16 @@ final class CommittedLogReader implements LogReader {
         lastSequences[sourceIndex] = lastSequence;
         committedSequences[sourceIndex] = committedSequence;
         knownCommittedSequence = Math.max(knownCommittedSequence, committedSequence);
+        if (outstandingRequestNumber != NO_REQUEST
+                && committedSequence >= nextSequence
+                && committedSequences[replicaIndex] < nextSequence
+                && channel.isPollOverdue(replicaIndex)
+                && !channel.isPollOverdue(sourceIndex)) {
+            // A takeover would otherwise wait two more ticks for a paused replica.
+            abandonRequest();
+            replicaIndex = sourceIndex;
+            requestEntries();
+        }
     }
 
     /** Any two voters hold every entry that was committed before they were asked for firstSequence. */

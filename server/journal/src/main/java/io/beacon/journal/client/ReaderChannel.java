@@ -193,6 +193,10 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
         }
     }
 
+    boolean isPollOverdue(int replicaIndex) {
+        return polls.get(replicaIndex).getWaitNanos() >= TIMER_NANOS / 2;
+    }
+
     boolean isSlowerThan(int replicaIndex, int otherIndex) {
         return isConnected(otherIndex)
                 && polls.get(replicaIndex).isSlowerThan(polls.get(otherIndex), MIN_SLOW_RESPONSE_NANOS);
