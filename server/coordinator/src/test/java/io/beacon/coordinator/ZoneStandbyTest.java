@@ -21,6 +21,10 @@ class ZoneStandbyTest {
 
     /** Starts a cluster in which every pair trades 5 commands per second. */
     static ScriptedCluster startZonedCluster(int pairCount) {
+        return startZonedCluster(pairCount, 0);
+    }
+
+    private static ScriptedCluster startZonedCluster(int pairCount, int spareCount) {
         ScriptedCluster cluster = new ScriptedCluster(1);
         List<PairDefinition> pairs = new ArrayList<>(List.of(PairDefinition.createSessionRegistry(2)));
         for (int pairId = 1; pairId <= pairCount; pairId++) {
@@ -29,8 +33,8 @@ class ZoneStandbyTest {
         }
         List<Member> members = new ArrayList<>();
         for (Role role : List.of(Role.COORDINATOR, Role.JOURNAL, Role.FEED, Role.PARTITION, Role.GATEWAY)) {
-            for (int index = 0; index < (role == Role.PARTITION ? PARTITION_COUNT : 3); index++) {
-                members.add(ScriptedCluster.createMember(role, index, false));
+            for (int index = 0; index < (role == Role.PARTITION ? PARTITION_COUNT + spareCount : 3); index++) {
+                members.add(ScriptedCluster.createMember(role, index, index >= PARTITION_COUNT));
             }
         }
         cluster.fileCatalog = cluster.fileCatalog
@@ -87,6 +91,24 @@ class ZoneStandbyTest {
 
         assertThat(copyCount).isBetween(250, 350);
         assertZonesAreSeparate();
+    }
+
+    @Test
+    void shouldTakeAHotPairOverOnASpareOfAnotherZone() {
+        cluster = startZonedCluster(12, 3);
+        cluster.getLog(1).sizeBytes = 200_000_000;
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(15_000);
+        int ownerId = cluster.getOwnerId(1);
+        assertThat(ownerId).isGreaterThanOrEqualTo(PARTITION_COUNT);
+
+        cluster.getProcess("partition-" + ownerId).kill();
+        cluster.runMillis(3_000);
+
+        assertThat(cluster.getOwnerId(1))
+                .isGreaterThanOrEqualTo(PARTITION_COUNT)
+                .isNotEqualTo(ownerId);
+        assertThat(cluster.getMigrations()).hasSize(1);
     }
 
     private void assertZonesAreSeparate() {

@@ -69,10 +69,10 @@ final class ZoneSilences {
         if (silent) {
             return MIN_TIMEOUT_NANOS;
         }
-        return zone.connectedCount < 2
-                ? Long.MAX_VALUE
-                : Math.max(
-                        pauseTimeoutNanos,
-                        zone.connectedPartitionCount < 2 ? SMALL_ZONE_TIMEOUT_NANOS : MIN_TIMEOUT_NANOS);
+        if (zone.connectedPartitionCount >= 2) {
+            // Two processes must pause together, so half of the margin for one suffices.
+            return Math.max(pauseTimeoutNanos / 2, MIN_TIMEOUT_NANOS);
+        }
+        return zone.connectedCount < 2 ? Long.MAX_VALUE : Math.max(pauseTimeoutNanos, SMALL_ZONE_TIMEOUT_NANOS);
     }
 }

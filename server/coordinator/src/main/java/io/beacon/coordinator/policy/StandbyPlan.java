@@ -153,13 +153,16 @@ public final class StandbyPlan {
     /** A large pair's standby belongs where the pair would move next, and the others on shared partitions. */
     private int computeRank(PairLoad pair, PlannedPartition host) {
         PlannedPartition owner = plan.findOwner(pair);
-        boolean nextOwner = (owner != null && owner.reported.spare()) != host.reported.spare()
+        String zone = host.reported.zone();
+        // A zone's loss may include the leader, and no hot pair leaves a shared partition before an election.
+        boolean prefersSpare = pair.state().isHot() && !zone.equals(Zones.NO_ZONE);
+        boolean ownerIsSpare = owner != null && owner.reported.spare();
+        boolean nextOwner = (host.reported.spare() ? prefersSpare || !ownerIsSpare : ownerIsSpare)
                 && host.hotPairCount == 0
                 && !host.getThroughput().hasLastingDelay();
         boolean preferred = pair.isLarge() ? nextOwner : !host.reported.spare();
         boolean sameMachine = owner != null && owner.reported.host().equals(host.reported.host());
         int rank = (sameMachine ? SAME_MACHINE_PENALTY : 0) + (preferred ? 0 : PARTITION_KIND_PENALTY);
-        String zone = host.reported.zone();
         if (owner == null || zone.equals(Zones.NO_ZONE)) {
             return rank;
         }
@@ -167,7 +170,8 @@ public final class StandbyPlan {
             return rank + SAME_ZONE_PENALTY;
         }
         boolean balanced = pair.isLarge()
-                || zone.equals(preferredZonesByPairId.computeIfAbsent(
+                ? host.reported.spare() || !prefersSpare
+                : zone.equals(preferredZonesByPairId.computeIfAbsent(
                         pair.pairId(), pairId -> choosePreferredZone(pair, owner)));
         return rank + (balanced ? 0 : ZONE_BALANCE_PENALTY);
     }
