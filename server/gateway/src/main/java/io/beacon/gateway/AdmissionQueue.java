@@ -240,7 +240,7 @@ final class AdmissionQueue {
 
     private long computeMaxWaitNanos() {
         long waitNanos = MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
-        long marginNanos = waitNanos / MARGIN_DIVISOR;
+        long marginNanos = getMarginNanos();
         // While the owner pauses, a refusal would wait for the earlier results, which may free enough credits.
         if (subscription.getExpectedDelayMicros() > 0 && (creditReturned || isOverloaded())) {
             waitNanos -= marginNanos + getOwnerDelayNanos();
@@ -252,6 +252,10 @@ final class AdmissionQueue {
             waitNanos -= (resources.clock().getNanos() - overloadStartNanos) / WAIT_REDUCTION_DIVISOR;
         }
         return Math.max(waitNanos, marginNanos);
+    }
+
+    private long getMarginNanos() {
+        return MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis()) / MARGIN_DIVISOR;
     }
 
     /** Returns how long a forwarded command waits for its result. */
@@ -285,6 +289,13 @@ final class AdmissionQueue {
             return false;
         }
         SessionPair sessionPair = removeFirstSession(lane);
+        if (lane.refusable && subscription.getExpectedDelayMicros() > 0) {
+            // A burst of results can free credits long after the last expiry has spared these orders.
+            long maxWaitNanos = computeMaxWaitNanos() + getMarginNanos() / 2;
+            if (refuseOrders(sessionPair, resources.clock().getNanos() - maxWaitNanos, RefusalReason.OVERLOADED)) {
+                recordRefusal();
+            }
+        }
         if (sessionPair.hasQueuedCommands() && sessionPair.peekOldestCommand().refusable == lane.refusable) {
             if (sessionPair.recordState == RecordState.RECORDED) {
                 lane.queuedCount--;

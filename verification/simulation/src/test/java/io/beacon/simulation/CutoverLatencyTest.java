@@ -37,7 +37,7 @@ class CutoverLatencyTest {
         verifyCutoverBound(CutoverLatencyTest::limitSourceCpuTime, CommandFlow.UNFILLED_ORDER, 60, 450, 100);
     }
 
-    /** About one seed in 40 misses the bound. A higher share fails the test despite its annotation. */
+    /** About one seed in 40 misses the bound. A higher share or latency fails the test despite its annotation. */
     @Test
     @ExpectedToFail(
             value = "a command can wait for two pauses of the source",
@@ -53,7 +53,7 @@ class CutoverLatencyTest {
             }
         }
 
-        assertThat(missesMillis).hasSizeLessThanOrEqualTo(12);
+        assertThat(missesMillis).hasSizeLessThanOrEqualTo(12).allMatch(p99Millis -> p99Millis < 75);
         checkPromise(missesMillis.isEmpty(), "missesMillis=" + missesMillis);
     }
 

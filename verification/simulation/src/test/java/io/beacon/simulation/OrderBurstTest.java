@@ -45,6 +45,9 @@ class OrderBurstTest {
         }
     }
 
+    /** A burst of 5,000 orders then takes over 20 ms. */
+    private static final long BACKLOG_WORK_UNIT_NANOS = 3_000;
+
     private QueueObserver queueObserver = new QueueObserver();
     private ScriptedRun run = new ScriptedRun(1);
 
@@ -78,7 +81,7 @@ class OrderBurstTest {
         run = new ScriptedRun(seed);
         queueObserver = new QueueObserver();
 
-        sendBurst(5_000, MICROSECOND, 4_000, 20);
+        sendBurst(5_000, BACKLOG_WORK_UNIT_NANOS, 4_000, 20);
 
         assertThat(backlogCount).isPositive();
         assertThat(queueObserver.maxQueuedCount).isPositive();
@@ -90,10 +93,18 @@ class OrderBurstTest {
     void shouldRefuseNoOrderWhileAShortBacklogReducesTheCredits(long seed) {
         run = new ScriptedRun(seed);
 
-        sendBurst(5_000, MICROSECOND, 4_000, 28);
+        sendBurst(5_000, BACKLOG_WORK_UNIT_NANOS, 4_000, 28);
 
         assertThat(run.trader.getRefusalCount()).isZero();
         assertThat(queueObserver.maxQueuedCount).isPositive();
+    }
+
+    @Test
+    void shouldRespondWithinBoundToABurstOnASlowPartition() {
+        sendBurst(10_000, 3 * MICROSECOND);
+
+        long resultNanos = run.trader.getLongestResultNanos();
+        checkPromise(resultNanos < 50 * MILLISECOND, "resultNanos=" + resultNanos);
     }
 
     /** A latency of 65 ms or more fails the test despite its annotation. */

@@ -22,6 +22,11 @@ final class DrainRate {
     /** A saturation of this length is no single pause, so its mean rate is the capacity. */
     private static final double SUSTAINED_NANOS = 200_000_000;
 
+    /** Credits keep the queue short, so an overloaded partition is idle at times. A shorter gap does not end its overload. */
+    private static final long MAX_GAP_NANOS = 100_000_000;
+
+    private long overloadStartNanos;
+    private long lastSaturatedNanos;
     private long periodStartNanos;
     private long lastRoundNanos;
     private long lastRoundBusyNanos;
@@ -47,6 +52,8 @@ final class DrainRate {
         lastRoundNanos = nowNanos;
         lastRoundBusyNanos = loopBusyNanos;
         lastIdleNanos = nowNanos;
+        overloadStartNanos = nowNanos;
+        lastSaturatedNanos = nowNanos - MAX_GAP_NANOS;
     }
 
     /** Returns the duration of the period that this round has ended, or 0. */
@@ -74,6 +81,7 @@ final class DrainRate {
         double periodRate = periodWork * 1e9 / periodNanos;
         throughputPerSecond = throughputPerSecond * decay + periodRate * (1 - decay);
 
+        double grownCapacityPerSecond = capacityPerSecond * StrictMath.exp(periodRunningNanos / ADAPTATION_NANOS);
         if (onset) {
             saturatedWork = (double) workSinceIdle;
             saturatedNanos = (double) (nowNanos - lastIdleNanos);
@@ -87,12 +95,19 @@ final class DrainRate {
             capacityPerSecond =
                     Math.max(capacityPerSecond, periodRate) * StrictMath.exp(periodRunningNanos / ADAPTATION_NANOS);
         }
-        double sustainedDecay = isSaturated() ? StrictMath.exp(-periodNanos / SUSTAINED_NANOS) : 0;
+        boolean overloaded = nowNanos - lastSaturatedNanos < MAX_GAP_NANOS;
+        overloadStartNanos = overloaded ? overloadStartNanos : nowNanos;
+        lastSaturatedNanos = isSaturated() ? nowNanos : lastSaturatedNanos;
+        double sustainedDecay = overloaded ? StrictMath.exp(-periodNanos / SUSTAINED_NANOS) : 0;
         sustainedWork = sustainedWork * sustainedDecay + periodWork;
         sustainedNanos = sustainedNanos * sustainedDecay + periodNanos;
         if (isSaturated()) {
             // A saturation that starts with a pause has measured only that pause.
             capacityPerSecond = Math.max(throughputPerSecond, Math.max(1, saturatedWork) * 1e9 / saturatedNanos);
+        }
+        if (isSaturated() && isOverloadSustained()) {
+            // The rate between two pauses is no evidence of more capacity.
+            capacityPerSecond = Math.min(capacityPerSecond, Math.max(grownCapacityPerSecond, getSustainedPerSecond()));
         }
         periodStartNanos = nowNanos;
 
@@ -111,6 +126,10 @@ final class DrainRate {
 
     /** Returns the mean rate of a long saturation, or infinity without one. */
     double getSustainedPerSecond() {
-        return queuedNanos >= SUSTAINED_NANOS ? sustainedWork * 1e9 / sustainedNanos : Double.POSITIVE_INFINITY;
+        return isOverloadSustained() ? sustainedWork * 1e9 / sustainedNanos : Double.POSITIVE_INFINITY;
+    }
+
+    private boolean isOverloadSustained() {
+        return lastSaturatedNanos - overloadStartNanos >= SUSTAINED_NANOS;
     }
 }

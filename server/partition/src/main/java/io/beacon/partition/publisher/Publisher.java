@@ -269,7 +269,7 @@ public final class Publisher {
         PublisherStage stage = resources.getStage();
         if (stage.hasBatch(outcomes, group.getCursor())) {
             if (stage.isRunning()) {
-                return true;
+                return !stage.hasTimedOut();
             }
             group.publishBatch(stage);
         }

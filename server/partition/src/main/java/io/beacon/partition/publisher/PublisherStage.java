@@ -35,7 +35,10 @@ final class PublisherStage {
 
     /** Two wake-ups can take longer than encoding less. The rounds of a saturated event loop grow beyond it. */
     private static final long MIN_BATCH_FRAME_COUNT = 4;
+    /** The largest batch needs under half of this time. */
+    private static final long BATCH_TIMEOUT_NANOS = 3_000_000;
 
+    private final Environment environment;
     private final Stage stage;
     private final int maxFrameOutcomeCount;
     private final EncoderPool encoders = new EncoderPool();
@@ -47,8 +50,10 @@ final class PublisherStage {
     private @Nullable RecordQueue queue;
     private long previousSequence;
     private long lastSequence;
+    private long startNanos;
 
     PublisherStage(Environment environment, int maxFrameOutcomeCount) {
+        this.environment = environment;
         this.maxFrameOutcomeCount = maxFrameOutcomeCount;
         stage = environment.createStage("publisher", this::encodeNextRange);
     }
@@ -68,6 +73,7 @@ final class PublisherStage {
             lastSequence += outcomes.getContiguousCount(sequence, endSequence);
             ranges.add(new Range(outcomes.getBuffer(sequence), outcomes.getOffset(sequence), sequence, lastSequence));
         }
+        startNanos = environment.getMonotonicNanos();
         stage.start();
         return true;
     }
@@ -79,6 +85,11 @@ final class PublisherStage {
 
     boolean isRunning() {
         return stage.isRunning();
+    }
+
+    /** Returns whether the event loop should encode the running batch itself, because the stage's thread gets too little CPU time. */
+    boolean hasTimedOut() {
+        return environment.getMonotonicNanos() - startNanos > BATCH_TIMEOUT_NANOS;
     }
 
     long getLastSequence() {
