@@ -18,8 +18,10 @@ import org.agrona.DirectBuffer;
  * responds without a request, so that the probes start before the gateways notice a delay.
  */
 public final class ProbeResponder implements ConnectionHandler {
-    private static final long TICK_NANOS = MILLISECONDS.toNanos(8);
-    private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(5);
+    /** A tick follows each pause, so periodic pauses show only if their period exceeds the sum of the two constants. */
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(4);
+
+    private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(4);
 
     private final Environment environment;
     private final MessageBuffer response = new MessageBuffer();

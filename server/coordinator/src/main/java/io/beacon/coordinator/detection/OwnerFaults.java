@@ -115,7 +115,7 @@ public final class OwnerFaults {
         return 2 * successor.pingResponses.getMeanResponseTimeNanos() <= owner.process.getLastPauseNanos();
     }
 
-    /** Each step of a migration waits for the slow owner, so only an operator's recent one, or one that transfers the book, comes first. */
+    /** Each step of a migration waits for the slow owner, and so would its snapshot. Only an operator's recent one, or one that is catching up, comes first. */
     private boolean isSlow(PairCopy owner) {
         return owner.partition.verdict == Verdict.SLOW
                 && control.policyEnabled
@@ -130,9 +130,9 @@ public final class OwnerFaults {
                                 && context.clock.getEpochNanos() - migration.requestEpochNanos()
                                         < MAX_MIGRATION_WAIT_NANOS)
                         || pair.copies.stream()
-                                .noneMatch(copy -> copy.partition.getId() == migration.targetPartitionId()
+                                .anyMatch(copy -> copy.partition.getId() == migration.targetPartitionId()
                                         && hasBook(copy)
-                                        && estimateReplayMillis(copy) <= TAKEOVER_MILLIS));
+                                        && estimateReplayMillis(copy) > TAKEOVER_MILLIS));
     }
 
     private static boolean hasBook(PairCopy copy) {

@@ -247,6 +247,12 @@ public final class PartitionVerdicts {
         if (partition.process.isPaused(pauseTimeout.getNanos())) {
             return Execution.PAUSED;
         }
-        return partition.process.isThrottled() ? Execution.THROTTLED : Execution.RUNNING;
+        if (!partition.process.isThrottled(2)) {
+            return Execution.RUNNING;
+        }
+        // Where pauses are common, two of them follow each other by chance.
+        boolean pausesShared = context.view.partitions.stream()
+                .anyMatch(other -> other != partition && other.process.hasPausedWithin(SHARED_SLOWNESS_MILLIS));
+        return !pausesShared || partition.process.isThrottled(3) ? Execution.THROTTLED : Execution.RUNNING;
     }
 }

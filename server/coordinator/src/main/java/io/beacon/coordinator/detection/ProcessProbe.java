@@ -16,7 +16,6 @@ public final class ProcessProbe {
     static final long TICK_NANOS = MILLISECONDS.toNanos(2);
 
     private static final long MIN_PAUSE_NANOS = 2 * TICK_NANOS;
-    private static final int THROTTLED_PAUSE_COUNT = 3;
     private static final int STARVED_PAUSE_COUNT = 12;
 
     private final RunClock clock;
@@ -38,6 +37,7 @@ public final class ProcessProbe {
 
     private long stallNanos;
     private long lastPauseNanos;
+    private long pauseEndNanos = RunClock.NEVER;
     private long runningNanos;
 
     /** The consecutive pauses after each of which the process ran for less time than it had paused. */
@@ -80,6 +80,7 @@ public final class ProcessProbe {
         if (pauseNanos > 0) {
             pauseCount = Math.min(pauseCount + 1, STARVED_PAUSE_COUNT);
             lastPauseNanos = pauseNanos;
+            pauseEndNanos = clock.getNanos();
             runningNanos = 0;
         } else {
             runningNanos += TICK_NANOS;
@@ -113,15 +114,19 @@ public final class ProcessProbe {
         return measuring && pingOutstanding && Math.min(waitNanos, stallNanos) >= timeoutNanos;
     }
 
-    /** Returns whether the process is paused for most of the time. */
-    boolean isThrottled() {
+    /** Returns whether the process is paused for most of the time, in at least minPauseCount pauses. */
+    boolean isThrottled(int minPauseCount) {
         boolean pausedAgain = measuring && waitNanos >= Math.max(MIN_PAUSE_NANOS, runningNanos);
-        return pauseCount + (pausedAgain ? 1 : 0) >= THROTTLED_PAUSE_COUNT;
+        return pauseCount + (pausedAgain ? 1 : 0) >= minPauseCount;
     }
 
     /** Returns whether the series of pauses is too long for chance on a contended machine. */
     public boolean isStarved() {
         return pauseCount >= STARVED_PAUSE_COUNT;
+    }
+
+    boolean hasPausedWithin(long durationMillis) {
+        return !clock.hasElapsed(pauseEndNanos, durationMillis);
     }
 
     long getLastPauseNanos() {

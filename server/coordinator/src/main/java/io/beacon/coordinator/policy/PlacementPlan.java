@@ -48,6 +48,9 @@ public final class PlacementPlan {
      */
     public int assignSuccessor(int pairId, boolean isolated, IntPredicate filter) {
         PairLoad pair = getPair(pairId);
+        // The replay of a large book would delay the other pairs of its partition, and a spare has touched memory for
+        // it.
+        Role role = pair.isLarge() ? Role.DEDICATED_OWNER : Role.getOwnerRole(pair);
         PlannedPartition target = findBest(
                 pair,
                 partition -> filter.test(partition.getId()),
@@ -55,7 +58,7 @@ public final class PlacementPlan {
                         .thenComparing(pair::getCopyState)
                         .thenComparing(partition -> partition.reported.draining())
                         .thenComparingInt(partition -> isolated ? partition.pairCount : 0)
-                        .thenComparing(orderByCost(pair, Role.getOwnerRole(pair))));
+                        .thenComparing(orderByCost(pair, role)));
         if (target == null) {
             return -1;
         }
