@@ -36,6 +36,7 @@ public final class RecordQueue {
 
         private int chunkCount;
         private @Nullable ChunkPool partPool;
+        private long partThresholdCount;
 
         /** The lowest number of free parts since the last returnUnusedMemory. */
         private int minFreePartCount;
@@ -56,7 +57,13 @@ public final class RecordQueue {
 
         /** Creates a pool for many queues of which most hold few records. */
         public static ChunkPool createWithParts(int recordLength, int chunkShift) {
+            return createWithParts(recordLength, chunkShift, 0);
+        }
+
+        /** Parts divide batches, so this pool uses them only while its used records number partThresholdCount or more. */
+        public static ChunkPool createWithParts(int recordLength, int chunkShift, long partThresholdCount) {
             ChunkPool pool = new ChunkPool(recordLength, chunkShift);
+            pool.partThresholdCount = partThresholdCount;
             pool.partPool = chunkShift > PART_SHIFT ? new ChunkPool(pool, PART_SHIFT) : null;
             return pool;
         }
@@ -280,7 +287,9 @@ public final class RecordQueue {
     private UnsafeBuffer getTailChunk(int addedCount) {
         long chunkNumber = nextSequence >> chunkShift;
         if (chunkNumber == endChunkNumber) {
-            addChunk(pool.partPool != null && getRecordCount() + addedCount <= recordMask / 2);
+            addChunk(pool.partPool != null
+                    && pool.getUsedRecordCount() >= pool.partThresholdCount
+                    && getRecordCount() + addedCount <= recordMask / 2);
         }
         int ringIndex = getRingIndex(chunkNumber);
         if (chunks[ringIndex] != null) {

@@ -29,6 +29,19 @@ class RecordQueuePartsTest {
     }
 
     @Test
+    void shouldUseWholeChunksOnlyBelowTheThreshold() {
+        RecordQueue.ChunkPool limitedPool = RecordQueue.ChunkPool.createWithParts(Long.BYTES, 9, 4_096);
+        List<RecordQueue> queues = LongStream.range(0, 1_000)
+                .mapToObj(index -> new RecordQueue(limitedPool, 0))
+                .toList();
+
+        queues.forEach(queue -> appendRecords(queue, 20));
+
+        assertThat(queues.get(7).getContiguousCount(0, 19)).isEqualTo(20);
+        assertThat(limitedPool.getUsedRecordCount()).isLessThan(4_096 + 33L * queues.size());
+    }
+
+    @Test
     void shouldKeepRecordsAcrossPartsAndChunks() {
         SplittableRandom random = new SplittableRandom(1);
         List<RecordQueue> queues = createQueues(20);

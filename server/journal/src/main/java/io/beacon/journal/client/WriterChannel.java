@@ -131,7 +131,9 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         this.environment = environment;
         this.settings = settings;
         commitClock = new CommitClock(environment);
-        pool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.memoryChunkShift());
+        long retentionBytes = environment.getDirectMemoryLimitBytes() / RETENTION_MEMORY_DIVISOR;
+        pool = RecordQueue.ChunkPool.createWithParts(
+                Records.ENTRY_LENGTH, settings.memoryChunkShift(), retentionBytes / 2 / Records.ENTRY_LENGTH);
         replicas.get().forEach(replica -> acceptedPairIds.add(new IntHashSet()));
         replicas.get().forEach(replica -> probeQueues.add(new LinkedHashSet<>()));
         Arrays.setAll(probeTimers, index -> new ProbeTimer());

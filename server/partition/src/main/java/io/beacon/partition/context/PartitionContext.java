@@ -70,7 +70,8 @@ public final class PartitionContext {
         incarnation = environment.getRandom().nextLong(1, Long.MAX_VALUE);
         budget = MemoryBudget.divideLimit(environment.getDirectMemoryLimitBytes(), environment.getHeapLimitBytes());
         allocator = new PageAllocator(environment.getRandom().nextLong(), environment.getHeapLimitBytes());
-        entryPool = new RecordQueue.ChunkPool(Records.ENTRY_LENGTH, settings.queueChunkShift());
+        entryPool = RecordQueue.ChunkPool.createWithParts(
+                Records.ENTRY_LENGTH, settings.queueChunkShift(), budget.entryCount() / 4);
         outcomePool = RecordQueue.ChunkPool.createWithParts(Records.OUTCOME_LENGTH, settings.queueChunkShift());
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         checkpoints = new CheckpointClient(environment, coordinators::getCatalog, allocator);
