@@ -32,7 +32,9 @@ public final class HeapBudgets {
             case ZOOKEEPER -> 128;
             // Group 0 has a log for every FIX session.
             case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 768 : 256;
-            case COORDINATOR, PARTITION -> 256;
+            case COORDINATOR -> 256;
+            // A copy of a pair has about 32 KiB of live objects, and the collector needs free space for twice as much.
+            case PARTITION -> 256 + file.getCatalog().getTradingPairs().size() / 1000 * 96L;
             case FEED -> 1024;
             case GATEWAY ->
                 256 + 192L * GatewayShards.chooseShardCount(file, member, machine) + computeFixHeapMebibytes(file);

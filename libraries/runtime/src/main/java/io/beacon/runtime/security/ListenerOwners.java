@@ -27,11 +27,16 @@ public record ListenerOwners(Set<Long> trustedUserIds) {
     /** The result of {@link #findRefusal} for a port that anyone could still bind. */
     public static final String NO_LISTENER = "no process listens on the port";
 
-    record Listener(InetAddress host, int port, long userId) {}
+    record Listener(InetAddress host, int port, long userId) {
+        boolean hasAddress(InetSocketAddress address) {
+            return port == address.getPort() && host.equals(address.getAddress());
+        }
+    }
 
     private static final long FIRST_REGULAR_USER_ID = 1000;
     private static final String LISTEN_STATE = "0A";
-    private static final List<Path> TABLES = List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"));
+    /** Java's sockets are in the first table. To read a table without connections, the kernel scans all buckets, for about 10 ms. */
+    private static final List<Path> TABLES = List.of(Path.of("/proc/net/tcp6"), Path.of("/proc/net/tcp"));
 
     /** Returns owners that include those of the existing paths. */
     public static ListenerOwners trustOwnersOf(List<Path> paths) {
@@ -52,7 +57,7 @@ public record ListenerOwners(Set<Long> trustedUserIds) {
             return null;
         }
         try {
-            return findRefusal(server, readListeners(), OwnUser.ID);
+            return findRefusal(server, readListeners(server), OwnUser.ID);
         } catch (IOException e) {
             return "cannot determine the owner of the port: " + e;
         }
@@ -104,10 +109,11 @@ public record ListenerOwners(Set<Long> trustedUserIds) {
         return listeners;
     }
 
-    private static List<Listener> readListeners() throws IOException {
+    /** Stops after a table with a listener on exactly that address, which no other user can then bind. */
+    private static List<Listener> readListeners(InetSocketAddress address) throws IOException {
         List<Listener> listeners = new ArrayList<>();
         for (Path path : TABLES) {
-            if (Files.exists(path)) {
+            if (listeners.stream().noneMatch(listener -> listener.hasAddress(address)) && Files.exists(path)) {
                 try (BufferedReader table = Files.newBufferedReader(path)) {
                     listeners.addAll(parseTable(table));
                 }
@@ -125,9 +131,9 @@ public record ListenerOwners(Set<Long> trustedUserIds) {
             try (ServerSocket first = new ServerSocket(0, 1, loopback);
                     Socket connection = new Socket(loopback, first.getLocalPort());
                     ServerSocket probe = new ServerSocket(0, 1, connection.getInetAddress())) {
-                return readListeners().stream()
-                        .filter(listener -> listener.port() == probe.getLocalPort()
-                                && listener.host().equals(loopback))
+                InetSocketAddress address = new InetSocketAddress(loopback, probe.getLocalPort());
+                return readListeners(address).stream()
+                        .filter(listener -> listener.hasAddress(address))
                         .mapToLong(Listener::userId)
                         .findAny()
                         .orElse(-1);
