@@ -12,4 +12,4 @@
 
 - **Fix:** A gateway accepted lists until the oldest had waited for 10 ms, whatever their number, and an accepted list cannot be refused.
   It now also refuses them while 256 have no result.
-- **Test:** `shouldAnswerTheListsThatOverloadAFullBookInUnder50Millis` runs 12 seeds. With the fix, seeds 1 to 100 all stayed under 50 ms.
+- **Test:** `shouldAnswerTheListsThatOverloadAFullBookInUnder50Millis` runs 200 seeds.

@@ -28,20 +28,12 @@ class CutoverLatencyTest {
         verifyCutoverBound(CutoverLatencyTest::limitSourceRate, CommandFlow.UNFILLED_ORDER, 60);
     }
 
-    /** About one seed in seven still has the commands of the surge's start queued at the cutover. */
     @Test
-    @ExpectedToFail(
-            value = "credits bound nothing until the source has measured its saturation",
-            withExceptions = BrokenPromiseException.class)
     void shouldMeetBoundOnASaturatedSourceWithACpuQuota() {
         verifyCutoverBound(CutoverLatencyTest::limitSourceCpuTime, CommandFlow.UNFILLED_ORDER, 60, 450, 100);
     }
 
-    /** About one seed in 40 misses the bound. A higher share or latency fails the test despite its annotation. */
     @Test
-    @ExpectedToFail(
-            value = "a command can wait for two pauses of the source",
-            withExceptions = BrokenPromiseException.class)
     void shouldMeetBoundOnASourceThatStaysSaturatedWithACpuQuota() {
         List<Long> missesMillis = new ArrayList<>();
         for (long seed = 1; seed <= 200; seed++) {

@@ -27,7 +27,7 @@ class MemoryLimitTest {
     private static final int OTHER_PAIR_ID = 2;
     private static final int ORDER_COUNT = 25_000;
     private static final long LIMIT_BYTES = 4 << 20;
-    private static final int LIST_OVERLOAD_SEED_COUNT = 12;
+    private static final int LIST_OVERLOAD_SEED_COUNT = 200;
 
     private ScriptedRun run = new ScriptedRun(1, createPlan());
 

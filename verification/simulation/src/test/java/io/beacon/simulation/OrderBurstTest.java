@@ -9,13 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.MessageHeaderDecoder;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One session's burst on an idle pair, with the default max_queue_delay_millis. */
 class OrderBurstTest {
@@ -63,7 +61,6 @@ class OrderBurstTest {
     }
 
     @Test
-    @ExpectedToFail(value = "1 seed in 200 refuses some orders", withExceptions = BrokenPromiseException.class)
     void shouldRefuseNoOrderThatArrivesDuringAShortBacklog() {
         for (long seed = 1; seed <= 1000; seed++) {
             checkPromise(countShortBacklogRefusals(seed) == 0, "seed=" + seed);
@@ -107,11 +104,7 @@ class OrderBurstTest {
         checkPromise(resultNanos < 50 * MILLISECOND, "resultNanos=" + resultNanos);
     }
 
-    /** A latency of 65 ms or more fails the test despite its annotation. */
     @Test
-    @ExpectedToFail(
-            value = "the drain rate counts outcomes that wait for the publisher",
-            withExceptions = BrokenPromiseException.class)
     void shouldRespondWithinBoundToEveryBurstOnASlowPartition() {
         for (long seed = 1; seed <= 100; seed++) {
             run = new ScriptedRun(seed);

@@ -16,6 +16,8 @@ public final class PartitionAdmission {
     /** Lets the measured rate recover after a pause. A sustained saturation lowers it to what the partition drains. */
     private static final int MIN_PAIR_WORK = 256 * WorkMeter.ORDINARY_ENTRY_WORK;
 
+    /** If rounds are longer than the window, fewer credits lower the rate, which would lower the credits again. */
+    private static final int MIN_SUSTAINED_PAIR_WORK = 32 * WorkMeter.ORDINARY_ENTRY_WORK;
     /** More work than all shards' credits can hold, so that no pair's demand affects another's credits. */
     private static final double UNLIMITED_WORK = 1e9;
 
@@ -101,7 +103,8 @@ public final class PartitionAdmission {
         if (commitLatencyNanos > 0 && (!drainRate.isSaturated() || roundTripNanos == 0)) {
             roundTripNanos = 2 * commitLatencyNanos;
         }
-        double minWork = Math.min(MIN_PAIR_WORK, drainRate.getSustainedPerSecond() * getWindowNanos() / 1e9);
+        double sustainedWork = drainRate.getSustainedPerSecond() * getWindowNanos() / 1e9;
+        double minWork = Math.min(MIN_PAIR_WORK, Math.max(MIN_SUSTAINED_PAIR_WORK, sustainedWork));
         pairWork = Math.max(
                 minWork, fairShare.computeLimit(computeTotalWork(), periodPairs, PairAdmission::computeDemandWork, 1));
         for (int index = 0; index < periodPairs.size(); index++) {
