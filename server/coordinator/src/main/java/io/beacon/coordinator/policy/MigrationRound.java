@@ -21,6 +21,8 @@ final class MigrationRound {
     /** What a migration is taken to cost, in time of a matching thread. */
     private static final long MOVE_COST_NANOS = MILLISECONDS.toNanos(50);
 
+    /** A surge that has not repaid a move within this time is too small for a spare. Afterwards only an overload counts. */
+    private static final long MAX_REPAYMENT_NANOS = SECONDS.toNanos(3);
     /** A hot pair with this share of its partition's demand does not wait until its move has repaid that cost. */
     private static final double DOMINANT_SHARE = 0.25;
 
@@ -91,8 +93,9 @@ final class MigrationRound {
         }
         long overloadedNanos = source.getThroughput().overloadedNanos();
         if (pair.state().isHot()) {
-            boolean due = isDominant(pair)
-                    || isRepaid(pair, (double) pair.demand(), Math.max(pair.stateNanos(), overloadedNanos));
+            long surgeNanos = pair.stateNanos() < MAX_REPAYMENT_NANOS ? pair.stateNanos() : 0;
+            boolean due =
+                    isDominant(pair) || isRepaid(pair, (double) pair.demand(), Math.max(surgeNanos, overloadedNanos));
             return pair.state() == State.SURGING && due ? Trigger.SURGE : null;
         }
         if (hasExcess(source) && isRepaid(pair, (double) pair.demand(), overloadedNanos)) {

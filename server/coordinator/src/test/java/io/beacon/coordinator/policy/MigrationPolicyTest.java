@@ -381,6 +381,14 @@ class MigrationPolicyTest {
     }
 
     @Test
+    void shouldLeaveTheSpareFreeDuringALongButSmallSurge() {
+        addPair(1, 0, State.SURGING, 0.005).coolNanos = SECONDS.toNanos(30);
+        IntStream.rangeClosed(2, 8).forEach(pairId -> addPair(pairId, 0, State.COOL, 0.005));
+
+        assertThat(decideMigrations()).isEmpty();
+    }
+
+    @Test
     void shouldMoveOnlyADominantHotPairOnceTakeoversHaveSpentTheirShareOfTheBudget() {
         addPair(1, 0, State.SURGING, 0.2);
         addPair(2, 0, State.COOL, 0.01);
