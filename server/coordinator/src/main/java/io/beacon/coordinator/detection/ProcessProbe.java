@@ -53,6 +53,7 @@ public final class ProcessProbe {
         boolean pauseReported = !pingOutstanding && pauseCount == 0 && waitNanos < MIN_PAUSE_NANOS;
         if (pauseReported) {
             pauseCount = 1;
+            pauseEndNanos = clock.getNanos();
             lastPauseNanos = 2 * MIN_PAUSE_NANOS;
             runningNanos = 0;
         }
