@@ -18,16 +18,19 @@ import org.agrona.DirectBuffer;
  * responds without a request, so that the probes start before the gateways notice a delay.
  */
 public final class ProbeResponder implements ConnectionHandler {
-    /** A tick follows each pause, so periodic pauses show only if their period exceeds the sum of the two constants. */
-    private static final long TICK_NANOS = MILLISECONDS.toNanos(4);
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(8);
+    /** A late tick runs just after a pause, so a whole tick would hide most of the next one. */
+    private static final long SHORT_TICK_NANOS = MILLISECONDS.toNanos(2);
 
+    private static final long MIN_LATE_NANOS = MILLISECONDS.toNanos(1);
     private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(4);
 
     private final Environment environment;
     private final MessageBuffer response = new MessageBuffer();
     private final CoordinatorLinks links;
     private final Runnable tickTask = this::onTick;
-    private long lastTickNanos;
+    private long deadlineNanos;
+    private long lastLateNanos;
 
     public ProbeResponder(Environment environment, int partitionId, long incarnation) {
         this.environment = environment;
@@ -39,16 +42,20 @@ public final class ProbeResponder implements ConnectionHandler {
 
     public void start(Catalog catalog) {
         links.addCoordinators(catalog);
+        deadlineNanos = environment.getMonotonicNanos();
+        lastLateNanos = deadlineNanos - TICK_NANOS;
         onTick();
     }
 
     private void onTick() {
         long nowNanos = environment.getMonotonicNanos();
-        if (nowNanos - lastTickNanos >= TICK_NANOS + MIN_PAUSE_NANOS) {
+        if (nowNanos - deadlineNanos >= MIN_PAUSE_NANOS) {
             links.broadcastFrame(response.getBuffer(), response.getLength(), response.getLength());
         }
-        lastTickNanos = nowNanos;
-        environment.schedule(TICK_NANOS, tickTask);
+        lastLateNanos = nowNanos - deadlineNanos >= MIN_LATE_NANOS ? nowNanos : lastLateNanos;
+        long delayNanos = nowNanos - lastLateNanos < TICK_NANOS ? SHORT_TICK_NANOS : TICK_NANOS;
+        deadlineNanos = nowNanos + delayNanos;
+        environment.schedule(delayNanos, tickTask);
     }
 
     @Override
