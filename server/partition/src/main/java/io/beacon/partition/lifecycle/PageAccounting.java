@@ -61,7 +61,7 @@ public final class PageAccounting {
         }
     }
 
-    /** Gives up at most one thing per call, and what traders miss least: a standby, then snapshots, then a pair. */
+    /** Gives up one kind of memory per call, and what traders miss least: standbys, then snapshots, then a pair. */
     public void enforceBudget() {
         checkedUsedBytes = allocator.getUsedBytes();
         long servingBytes = sizes.getServingBytes();
@@ -70,11 +70,14 @@ public final class PageAccounting {
         limitGrowth(sizes.getExpectedServingBytes());
         PairLifecycle excess = incoming != null ? incoming : sizes.owned.findLargestPair();
         if (standby != null && getAvailableBytes() < 0) {
-            LOG.warn(
-                    "dropped a standby for lack of memory: pairId={}, sizeBytes={}",
-                    standby.getState().getPairId(),
-                    standby.getChargedBytes());
-            standby.release();
+            // Thousands of small books can grow in one round.
+            for (; standby != null && getAvailableBytes() < 0; standby = sizes.standbys.findLargestPair()) {
+                LOG.warn(
+                        "dropped a standby for lack of memory: pairId={}, sizeBytes={}",
+                        standby.getState().getPairId(),
+                        standby.getChargedBytes());
+                standby.release();
+            }
         } else if (excess != null && servingBytes > budgetBytes) {
             excess.failPair("the pair does not fit in direct_memory_mebibytes: sizeBytes=" + excess.getChargedBytes()
                     + ", totalBytes=" + servingBytes + ", budgetBytes=" + budgetBytes);
