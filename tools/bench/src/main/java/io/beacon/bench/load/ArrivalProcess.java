@@ -13,8 +13,12 @@ final class ArrivalProcess {
     /** Bounds the work of one call while the rate is near 0. */
     private static final int MAX_STEP_COUNT = 64;
 
+    /** Later than the end of any run, and far from an overflow. */
+    private static final double NEVER_NANOS = 1e18;
+
     private final PairPlan pair;
     private final double share;
+    private final double maxPerMillisecond;
     private final RandomGenerator random;
     private long millis;
     private double fractionOfMillisecond;
@@ -27,6 +31,8 @@ final class ArrivalProcess {
         this.pair = pair;
         this.share = share;
         this.random = random;
+        maxPerMillisecond = share * pair.computeMaxPerSecond() / 1000;
+        nextNanos = startMillis * 1_000_000;
         remainingExpectation = random.nextExponential();
         enterMillisecond(startMillis);
         advanceTime();
@@ -44,6 +50,24 @@ final class ArrivalProcess {
 
     void advanceTime() {
         arrival = false;
+        if (maxPerMillisecond < 1) {
+            thinCandidates();
+        } else {
+            integrateRate();
+        }
+    }
+
+    /** Draws candidates at the maximum rate, and keeps each in proportion to the rate at its time. An idle pair then costs nothing. */
+    private void thinCandidates() {
+        for (int step = 0; step < MAX_STEP_COUNT && !arrival; step++) {
+            double intervalNanos = random.nextExponential() / maxPerMillisecond * NANOS_PER_MILLI;
+            nextNanos = (long) Math.min(NEVER_NANOS, nextNanos + intervalNanos);
+            enterMillisecond(Math.floorDiv(nextNanos, 1_000_000));
+            arrival = random.nextDouble() * maxPerMillisecond < expectedPerMillisecond;
+        }
+    }
+
+    private void integrateRate() {
         for (int step = 0; step < MAX_STEP_COUNT && !arrival; step++) {
             double available = (1 - fractionOfMillisecond) * expectedPerMillisecond;
             if (remainingExpectation < available) {

@@ -39,6 +39,19 @@ public record PairPlan(
         return rate;
     }
 
+    /** Returns an upper bound of {@link #getPerSecondInMillisecond}. */
+    public double computeMaxPerSecond() {
+        double flowPerSecond = flow.schedule.isEmpty()
+                ? flow.getPerSecondAt(0)
+                : flow.schedule.stream()
+                        .mapToDouble(point -> point.perSecond)
+                        .max()
+                        .orElseThrow();
+        double surgePerSecond =
+                surges.stream().mapToDouble(surge -> surge.perSecond).max().orElse(0);
+        return flow.microbursts.factor * Math.max(rateFactor * flowPerSecond, surgePerSecond);
+    }
+
     /** Returns the rate, with microbursts, during the millisecond that starts at millis. */
     public double getPerSecondInMillisecond(long millis) {
         Flow.Microbursts bursts = flow.microbursts;
