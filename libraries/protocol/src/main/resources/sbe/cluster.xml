@@ -334,7 +334,7 @@
     <field name="heardPartitionCount" id="3" type="int32"/>
   </sbe:message>
 
-  <!-- Coordinator or gateway to a partition, which returns it at once. At most one is outstanding per connection. -->
+  <!-- Coordinator or gateway to a partition, or gateway to a feed, which returns it at once. At most one is outstanding per connection. -->
   <sbe:message name="Ping" id="124"/>
 
   <!-- Gateway to partition, which responds at once with CommitStatus. -->

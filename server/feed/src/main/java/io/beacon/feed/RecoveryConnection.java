@@ -2,6 +2,7 @@ package io.beacon.feed;
 
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CancelReadDecoder;
+import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import io.beacon.protocol.codec.ReadStoredOutcomesDecoder;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The recovery reads of one gateway shard. Another feed uses the same port for a relay and for stored outcomes. */
@@ -56,6 +58,7 @@ final class RecoveryConnection implements ConnectionHandler {
             case ReadStoredOutcomesDecoder.TEMPLATE_ID ->
                 addRead(new StoredOutcomeRead(
                         this, Messages.wrapMessage(new ReadStoredOutcomesDecoder(), buffer, offset)));
+            case PingEncoder.TEMPLATE_ID -> source.send(new UnsafeBuffer(buffer, offset, length), length);
             case CancelReadDecoder.TEMPLATE_ID ->
                 removeRead(Messages.wrapMessage(new CancelReadDecoder(), buffer, offset)
                         .requestId());

@@ -9,6 +9,7 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.CancelReadEncoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
@@ -16,6 +17,7 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads stored outcomes from feeds. A request moves to the pair's next feed on a disconnect or a timeout. */
+/** Reads stored outcomes from feeds. A request moves to the pair's next feed on a disconnect or a timeout, and
+ * much sooner if the feed does not return a ping, which needs no disk or regeneration. */
 final class FeedLinks {
     interface Reader {
         /** Encodes a request for the outcomes after the reader's current cursor. */
@@ -40,6 +43,7 @@ final class FeedLinks {
     }
 
     private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
+    private static final int PING_TIMEOUT_DIVISOR = 8;
 
     /** For the readers' use during onBatch. */
     final OutcomeCodec.Decoder outcomeDecoder = new OutcomeCodec.Decoder();
@@ -49,6 +53,8 @@ final class FeedLinks {
     private final Map<Address, Link> linksByAddress = new HashMap<>();
     private final Int2ObjectHashMap<List<Link>> linksByPairId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Read> readsByRequestId = new Int2ObjectHashMap<>();
+    private final Map<Connection, Environment.Cancellable> pingTimersByConnection = new HashMap<>();
+    private final Set<Connection> silentConnections = new HashSet<>();
     private final MessageBuffer message = new MessageBuffer();
     private final OutcomeBatchDecoder batchDecoder = new OutcomeBatchDecoder();
     private Catalog catalog;
@@ -93,6 +99,43 @@ final class FeedLinks {
                 .toList());
     }
 
+    private boolean hasResponsiveFeed(int pairId) {
+        return getPairLinks(pairId).stream()
+                .map(Link::getConnection)
+                .anyMatch(connection -> connection != null && !silentConnections.contains(connection));
+    }
+
+    /** Has no effect while a ping is outstanding on connection. */
+    private void sendPing(Connection connection) {
+        if (!pingTimersByConnection.containsKey(connection)) {
+            pingTimersByConnection.put(
+                    connection,
+                    environment.schedule(timeoutNanos / PING_TIMEOUT_DIVISOR, () -> onPingTimeout(connection)));
+            message.beginMessage(new PingEncoder());
+            connection.send(message.getBuffer(), message.getLength());
+        }
+    }
+
+    private void onPingTimeout(Connection connection) {
+        silentConnections.add(connection);
+        for (Read read : new ArrayList<>(readsByRequestId.values())) {
+            // Among equally slow feeds, further moves would restart the read's timeout without end.
+            if (read.timer != null
+                    && read.askedConnections.equals(Set.of(connection))
+                    && hasResponsiveFeed(read.pairId)) {
+                read.sendRequest();
+            }
+        }
+    }
+
+    private void endPing(Connection connection) {
+        silentConnections.remove(connection);
+        Environment.Cancellable timer = pingTimersByConnection.remove(connection);
+        if (timer != null) {
+            timer.cancel();
+        }
+    }
+
     /** All attempts of a read share one requestId, so the answer of a slow feed is still used. */
     final class Read {
         private final int pairId;
@@ -113,14 +156,17 @@ final class FeedLinks {
         /** Sends the reader's request, and repeats it until progress is recorded or the read is suspended. */
         void sendRequest() {
             List<Link> links = getPairLinks(pairId);
+            boolean skipsSilentFeeds = hasResponsiveFeed(pairId);
             connection = null;
             for (int attempt = 0; attempt < links.size() && connection == null; attempt++) {
                 connection = links.get(feedIndex % links.size()).getConnection();
-                if (connection == null) {
+                if (connection == null || (skipsSilentFeeds && silentConnections.contains(connection))) {
+                    connection = null;
                     feedIndex++;
                 }
             }
             if (connection != null) {
+                sendPing(connection);
                 askedConnections.add(connection);
                 reader.encodeRequest(message, requestId);
                 connection.send(message.getBuffer(), message.getLength());
@@ -183,12 +229,16 @@ final class FeedLinks {
 
         @Override
         public void onClose(Connection connection) {
+            endPing(connection);
             resendRequests(connection);
         }
 
         @Override
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
-            if (Messages.getTemplateId(buffer, offset) == OutcomeBatchDecoder.TEMPLATE_ID) {
+            int templateId = Messages.getTemplateId(buffer, offset);
+            if (templateId == PingEncoder.TEMPLATE_ID) {
+                endPing(connection);
+            } else if (templateId == OutcomeBatchDecoder.TEMPLATE_ID) {
                 OutcomeBatchDecoder batch = Messages.wrapMessage(batchDecoder, buffer, offset);
                 Read read = readsByRequestId.get(Math.abs(batch.subscriptionId()));
                 if (read != null && read.pairId == batch.pairId()) {

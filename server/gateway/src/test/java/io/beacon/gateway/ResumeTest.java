@@ -259,6 +259,22 @@ class ResumeTest {
     }
 
     @Test
+    void shouldNotWaitForTheReadTimeoutOfAPausedFeed() {
+        pair.publishing = false;
+        client.sendOrders(1, 1);
+        cluster.runForMillis(2);
+        client.close();
+        pair.publishing = true;
+        cluster.feeds.get(1).process.pause();
+
+        client.connect(1);
+        client.sendLogin();
+        cluster.runForMillis(GatewaySettings.createDefault().feedTimeoutMillis() / 4);
+
+        assertThat(client.takeEvents()).containsExactly("ACCEPTED 1", "LOGIN 2");
+    }
+
+    @Test
     void shouldReplayFromTheOwnerOnceItHasMemoryWhileAllFeedsAreDown() {
         ScriptedPartition owner = cluster.partitions.get(pair.ownerPartitionId);
         owner.hasMemoryForCopy = false;

@@ -3,6 +3,7 @@ package io.beacon.gateway;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CancelReadDecoder;
+import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import io.beacon.runtime.Connection;
@@ -12,6 +13,7 @@ import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.Map;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Answers the reads of gateways from the shared outcomes, in small batches. */
 final class ScriptedFeed implements ConnectionHandler {
@@ -35,6 +37,10 @@ final class ScriptedFeed implements ConnectionHandler {
     public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
         if (Messages.getTemplateId(buffer, offset) == CancelReadDecoder.TEMPLATE_ID) {
             cancelCount++;
+            return;
+        }
+        if (Messages.getTemplateId(buffer, offset) == PingEncoder.TEMPLATE_ID) {
+            connection.send(new UnsafeBuffer(buffer, offset, length), length);
             return;
         }
         requestCount++;
