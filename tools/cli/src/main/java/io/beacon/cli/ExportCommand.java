@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ final class ExportCommand {
     private static final String PAIR_HELP = "The pair's symbol or identifier.";
 
     private interface PairExport {
-        void exportPair(JournalScanner scanner, PairDefinition pair, RowWriter rows);
+        void exportPairs(JournalScanner scanner, List<PairDefinition> pairs, RowWriter rows);
     }
 
     static final class ExportOptions {
@@ -66,7 +67,7 @@ final class ExportCommand {
                             .toList();
             try (RowWriter rows = new RowWriter(spec.commandLine().getOut(), format, columns);
                     JournalScanner scanner = new JournalScanner(file, catalog, timeoutSeconds)) {
-                pairs.forEach(pair -> export.exportPair(scanner, pair, rows));
+                export.exportPairs(scanner, pairs, rows);
             }
             // The list of all pairs depends on the catalog's journal group, which also holds the session registry.
             new CompletenessCheck(file, catalog, timeoutSeconds)
@@ -100,12 +101,16 @@ final class ExportCommand {
             options.requireUsage(
                     startTime.isBefore(endTime),
                     "--from must be before --to, which is excluded: from=" + startTime + ", to=" + endTime);
-            options.exportPairs(pairNames, columns, (scanner, pair, rows) -> {
-                long maxDecreaseNanos =
-                        endTime.equals(Instant.MAX) ? 0 : TimeRangeQuery.findMaxDecreaseNanos(scanner, pair);
-                scanner.scanPair(
-                        pair,
-                        new TimeRangeQuery(startTime, endTime, maxDecreaseNanos, createVisitor.apply(pair, rows)));
+            options.exportPairs(pairNames, columns, (scanner, pairs, rows) -> {
+                Map<Integer, Long> decreaseNanosByPairId =
+                        endTime.equals(Instant.MAX) ? Map.of() : TimeRangeQuery.findMaxDecreaseNanos(scanner, pairs);
+                scanner.scanPairs(
+                        pairs,
+                        pair -> new TimeRangeQuery(
+                                startTime,
+                                endTime,
+                                decreaseNanosByPairId.getOrDefault(pair.pairId(), 0L),
+                                createVisitor.apply(pair, rows)));
             });
         }
     }
@@ -143,7 +148,8 @@ final class ExportCommand {
         options.requireUsage(
                 orderId == 0 ? accountId > 0 && clientOrderId > 0 : orderId > 0 && accountId == 0 && clientOrderId == 0,
                 "pass either --order-id, or both --account and --client-order-id, as positive numbers");
-        options.exportPairs(List.of(pairName), OrderQuery.COLUMNS, (scanner, pair, rows) -> {
+        options.exportPairs(List.of(pairName), OrderQuery.COLUMNS, (scanner, pairs, rows) -> {
+            PairDefinition pair = pairs.get(0);
             OrderQuery query = new OrderQuery(pair, new OrderQuery.Selector(orderId, accountId, clientOrderId), rows);
             scanner.scanPair(pair, query);
             if (!query.hasFoundOrder()) {
@@ -177,7 +183,8 @@ final class ExportCommand {
             throws IOException {
         options.requireUsage(time == null || sequence != null, "--time needs --sequence");
         options.requireUsage(sequence == null || sequence >= 1, "--sequence must be at least 1: sequence=" + sequence);
-        options.exportPairs(List.of(pairName), BookQuery.COLUMNS, (scanner, pair, rows) -> {
+        options.exportPairs(List.of(pairName), BookQuery.COLUMNS, (scanner, pairs, rows) -> {
+            PairDefinition pair = pairs.get(0);
             long entrySequence =
                     sequence == null ? Long.MAX_VALUE : BookQuery.findEntrySequence(scanner, pair, sequence, time);
             scanner.scanPair(pair, new BookQuery(pair, entrySequence, rows));

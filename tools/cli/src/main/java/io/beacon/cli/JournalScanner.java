@@ -15,11 +15,17 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.Worker;
 import io.beacon.snapshot.CheckpointClient;
+import io.beacon.snapshot.CheckpointLoad;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Recomputes a range of a pair's outcomes in this process, from a checkpoint and the journal of a running cluster. */
 final class JournalScanner implements AutoCloseable {
@@ -43,6 +49,11 @@ final class JournalScanner implements AutoCloseable {
         default void visitFinalState(PairState state) {}
     }
 
+    private static final int MAX_OPEN_SCAN_COUNT = 16;
+    /** A larger book is loaded in its turn, so an export needs little more memory than its largest book. */
+    private static final long MAX_PREFETCHED_BOOK_BYTES = 4 << 20;
+
+    private final ReplayBuffers buffers = new ReplayBuffers(Long.MAX_VALUE);
     private final NettyEnvironment environment = NettyEnvironment.start("export");
     private final PageAllocator allocator =
             new PageAllocator(System.nanoTime(), Runtime.getRuntime().maxMemory());
@@ -63,10 +74,32 @@ final class JournalScanner implements AutoCloseable {
 
     /** Unless query ends it earlier, the scan includes every entry that was committed before this call. */
     void scanPair(PairDefinition pair, Query query) {
-        CompletableFuture<Void> result = new CompletableFuture<>();
-        environment.execute(() -> loadCheckpoint(pair, query, query.getMaxCheckpointSequence(), result));
-        // The environment terminates first only with an exception, which join throws.
-        CompletableFuture.anyOf(result, environment.getTermination()).join();
+        scanPairs(List.of(pair), unused -> query);
+    }
+
+    /**
+     * Like {@link #scanPair}, for each pair in turn. A small pair's time is mostly round trips, so the next pairs load their
+     * checkpoints and read their first entries meanwhile. Of their queries, only canStartFrom runs early.
+     */
+    void scanPairs(List<PairDefinition> pairs, Function<PairDefinition, Query> createQuery) {
+        long startNanos = environment.getMonotonicNanos();
+        Iterator<PairDefinition> remainingPairs = pairs.iterator();
+        ArrayDeque<Scan> openScans = new ArrayDeque<>();
+        while (remainingPairs.hasNext() || !openScans.isEmpty()) {
+            // Scans that open together share their connections to the checkpoint servers.
+            if (openScans.size() <= MAX_OPEN_SCAN_COUNT / 2) {
+                while (remainingPairs.hasNext() && openScans.size() < MAX_OPEN_SCAN_COUNT) {
+                    PairDefinition pair = remainingPairs.next();
+                    Scan scan = new Scan(pair, createQuery.apply(pair), startNanos);
+                    openScans.add(scan);
+                    environment.execute(scan::openScan);
+                }
+            }
+            Scan scan = openScans.remove();
+            environment.execute(scan::startOutput);
+            // The environment terminates first only with an exception, which join throws.
+            CompletableFuture.anyOf(scan.result, environment.getTermination()).join();
+        }
     }
 
     @Override
@@ -74,54 +107,74 @@ final class JournalScanner implements AutoCloseable {
         environment.close();
     }
 
-    private void loadCheckpoint(
-            PairDefinition pair, Query query, long maxOutcomeSequence, CompletableFuture<Void> result) {
-        checkpoints.loadCheckpoint(pair, maxOutcomeSequence, state -> {
-            long outcomeSequence = state.getOutcomeSequence();
-            if (outcomeSequence == 0 || query.canStartFrom(state)) {
-                new Scan(pair, query, state, result).start();
-            } else {
-                state.close();
-                loadCheckpoint(pair, query, outcomeSequence - 1, result);
-            }
-        });
-    }
-
     private final class Scan {
         private final PairDefinition pair;
         private final Query query;
-        private final CompletableFuture<Void> result;
-        private final JournalReplayer replayer;
+        private final long startNanos;
+        private final CompletableFuture<Void> result = new CompletableFuture<>();
         private final OutcomeDecoder outcome = new OutcomeDecoder();
-        private final long startNanos = environment.getMonotonicNanos();
-        private List<Environment.Cancellable> callbacks = List.of();
+        private final List<Environment.Cancellable> callbacks = new ArrayList<>();
+        private @Nullable CheckpointLoad load;
+        private @Nullable JournalReplayer openReplayer;
+        private long maxCheckpointSequence;
+        private boolean outputStarted;
         private boolean rangeEnded;
         private boolean journalEnded;
         private long checkedEntrySequence;
         private int stalledSeconds;
 
-        Scan(PairDefinition pair, Query query, PairState state, CompletableFuture<Void> result) {
+        Scan(PairDefinition pair, Query query, long startNanos) {
             this.pair = pair;
             this.query = query;
-            this.result = result;
-            replayer = new JournalReplayer(
+            this.startNanos = startNanos;
+            maxCheckpointSequence = query.getMaxCheckpointSequence();
+        }
+
+        void openScan() {
+            callbacks.add(environment.addPoller(this::poll));
+            loadCheckpoint();
+        }
+
+        void startOutput() {
+            outputStarted = true;
+            callbacks.add(environment.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), this::checkProgress));
+            if (load == null && openReplayer == null) {
+                loadCheckpoint();
+            }
+        }
+
+        private void loadCheckpoint() {
+            load = checkpoints.loadCheckpoint(pair, maxCheckpointSequence, this::onCheckpointLoaded);
+        }
+
+        private void onCheckpointLoaded(PairState state) {
+            load = null;
+            if (state.getOutcomeSequence() > 0 && !query.canStartFrom(state)) {
+                maxCheckpointSequence = state.getOutcomeSequence() - 1;
+                state.close();
+                loadCheckpoint();
+                return;
+            }
+            openReplayer = new JournalReplayer(
                     journalsByGroup.computeIfAbsent(
                             pair.journalGroup(), group -> new JournalClient(environment, catalog, group)),
                     state,
-                    new ReplayBuffers(Long.MAX_VALUE),
+                    buffers,
                     worker,
                     entry -> failScan("the journal has lost entry sequence=" + entry.sequence()));
         }
 
-        void start() {
-            callbacks = List.of(
-                    environment.addPoller(this::poll),
-                    environment.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), this::checkProgress));
-        }
-
         private boolean poll() {
+            if (!outputStarted && load != null && load.getSizeBytes() > MAX_PREFETCHED_BOOK_BYTES) {
+                load.cancel();
+                load = null;
+            }
+            JournalReplayer replayer = openReplayer;
+            if (!outputStarted || replayer == null) {
+                return false;
+            }
             try {
-                advanceReplay();
+                advanceReplay(replayer);
             } catch (RuntimeException e) {
                 result.completeExceptionally(e);
             }
@@ -132,7 +185,7 @@ final class JournalScanner implements AutoCloseable {
             return false;
         }
 
-        private void advanceReplay() {
+        private void advanceReplay(JournalReplayer replayer) {
             replayer.emitOutcomes((partitionId, epoch, firstSequence, buffer, offset, outcomeCount) -> {
                 for (int index = 0; index < outcomeCount && !rangeEnded; index++) {
                     rangeEnded = !query.visitOutcome(outcome.wrap(buffer, offset + index * OUTCOME_LENGTH));
@@ -151,6 +204,10 @@ final class JournalScanner implements AutoCloseable {
         }
 
         private void checkProgress() {
+            JournalReplayer replayer = openReplayer;
+            if (replayer == null) {
+                return;
+            }
             stalledSeconds = replayer.getAppliedSequence() > checkedEntrySequence ? 0 : stalledSeconds + 1;
             checkedEntrySequence = replayer.getAppliedSequence();
             if (stalledSeconds >= timeoutSeconds) {

@@ -4,6 +4,9 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.matching.PairState;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -13,11 +16,10 @@ import java.util.function.Consumer;
  */
 record TimeRangeQuery(Instant startTime, Instant endTime, long maxDecreaseNanos, Consumer<OutcomeDecoder> visitor)
         implements JournalScanner.Query {
-    /** Returns the most by which a timestamp in the pair's journal is below an earlier one. */
-    static long findMaxDecreaseNanos(JournalScanner scanner, PairDefinition pair) {
-        var search = new JournalScanner.Query() {
-            long decreaseNanos;
-
+    /** Returns, by pairId, the most by which a timestamp in the pair's journal is below an earlier one. */
+    static Map<Integer, Long> findMaxDecreaseNanos(JournalScanner scanner, List<PairDefinition> pairs) {
+        Map<Integer, Long> decreaseNanosByPairId = new HashMap<>();
+        JournalScanner.Query search = new JournalScanner.Query() {
             @Override
             public boolean canStartFrom(PairState checkpoint) {
                 return true;
@@ -30,11 +32,18 @@ record TimeRangeQuery(Instant startTime, Instant endTime, long maxDecreaseNanos,
 
             @Override
             public void visitFinalState(PairState state) {
-                decreaseNanos = state.getTimestampBounds().getMaxDecreaseNanos();
+                decreaseNanosByPairId.put(
+                        state.getPairId(), state.getTimestampBounds().getMaxDecreaseNanos());
             }
         };
-        scanner.scanPair(pair, search);
-        return search.decreaseNanos;
+        scanner.scanPairs(pairs, pair -> search);
+        return decreaseNanosByPairId;
+    }
+
+    /** No checkpoint precedes a range without a start. */
+    @Override
+    public long getMaxCheckpointSequence() {
+        return startTime.equals(Instant.MIN) ? 0 : Long.MAX_VALUE;
     }
 
     @Override
