@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  * anyway, so it waits in its socket instead, and shares the next round's wake-up, reads and writes. See journal/commit-clock.md.
  */
 final class CommitClock {
-    /** Bounds the delay of all other input. With a slower disk or network, several appends are therefore in flight. */
-    static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** Bounds the delay of all other input. With a slower disk or network, more appends are therefore in flight. */
+    private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Environment environment;
     private boolean enabled;
@@ -20,11 +20,16 @@ final class CommitClock {
         this.environment = environment;
     }
 
-    /** Call before any link opens. */
+    /**
+     * Call before any link opens, and before adding the pollers that append. A round is then followed by a deferral only if an
+     * earlier round's append is uncommitted, so two appends can be in flight and a single one delays nothing.
+     */
     void startClock() {
         enabled = true;
         environment.addPoller(() -> {
-            deferRound();
+            if (uncommittedWriterCount > 0) {
+                environment.deferRound(MAX_DEFERRAL_NANOS);
+            }
             return false;
         });
     }
@@ -38,19 +43,10 @@ final class CommitClock {
     /** Counts a writer from its first uncommitted entry until it has none, or closes. */
     void addUncommittedWriterCount(int difference) {
         uncommittedWriterCount += difference;
-        if (enabled && difference > 0) {
-            deferRound(); // The poller may have run before the append.
-        }
     }
 
     /** Call for a commit, and for every response that is not an acknowledgement. */
     void resumeRounds() {
         environment.resumeRounds();
-    }
-
-    private void deferRound() {
-        if (uncommittedWriterCount > 0) {
-            environment.deferRound(MAX_DEFERRAL_NANOS);
-        }
     }
 }

@@ -59,7 +59,7 @@ public final class JournalClient implements EntrySource {
     }
 
     /**
-     * Makes the environment defer its rounds while an append of this client is uncommitted. It suits a thread whose work is
+     * Makes the environment defer its rounds while appends of this client are uncommitted. It suits a thread whose work is
      * mostly appends, as a partition's is. Call it right after the constructor. See journal/commit-clock.md.
      */
     public void enableCommitClock() {
