@@ -107,11 +107,20 @@ public final class JvmOptions {
     /** Oracle's JDK has no Shenandoah, and only Linux has transparent huge pages. */
     static boolean supportsHugePageCollector() {
         try {
+            return hasOption("ShenandoahGCMode")
+                    && !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
+                            .contains("[never]");
+        } catch (IOException unsupported) {
+            return false;
+        }
+    }
+
+    private static boolean hasOption(String name) {
+        try {
             var unused = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                    .getVMOption("ShenandoahGCMode");
-            return !Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"))
-                    .contains("[never]");
-        } catch (IllegalArgumentException | IOException unsupported) {
+                    .getVMOption(name);
+            return true;
+        } catch (IllegalArgumentException unsupported) {
             return false;
         }
     }
@@ -122,6 +131,13 @@ public final class JvmOptions {
         options.add("-XX:CICompilerCount=" + (largeMachine ? 3 : 2));
         // Compiles branches that have not run yet. A cutover otherwise discards the hot methods' compiled code.
         options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+        // Likewise for guessed types. A burst brings the first frame that spans two reads, and is therefore on the
+        // heap.
+        options.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:PerMethodSpecTrapLimit=0"));
+        if (hasOption("InlineCacheBufferSize")) {
+            // A full buffer causes a safepoint, and the compilations of a surge fill the default of 10 KiB.
+            options.add("-XX:InlineCacheBufferSize=512k");
+        }
         // Rare paths otherwise use up the inlining limit of the matcher's commands. The beacon script has a copy.
         options.addAll(
                 List.of("-XX:CompileCommand=quiet", "-XX:CompileCommand=dontinline,io.beacon.matching.*::*OutOfLine"));

@@ -5,6 +5,7 @@ import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.YamlFiles;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.partition.PartitionNode;
@@ -97,7 +98,7 @@ final class WarmUpCluster {
         }
         for (Member partition : catalog.getMembers(Role.PARTITION)) {
             startThread(partition.getName(), environment -> new PartitionNode(
-                            environment, catalog, partition, settings.createWarmUpSettings())
+                            environment, catalog, partition, createPartitionSettings(partition))
                     .start());
         }
         return catalog;
@@ -118,6 +119,13 @@ final class WarmUpCluster {
                 .completeOnTimeout("elapsed", settings.warmUpMillis(), TimeUnit.MILLISECONDS)
                 .get();
         return coordinatorEnvironment.call(coordinator::getMigrationCount).get(1, TimeUnit.MINUTES);
+    }
+
+    /** Both attempt checkpoints, although no server accepts one. The spare's frames are small enough to start its publisher's thread. */
+    private PartitionSettings createPartitionSettings(Member partition) {
+        String overrides = "{checkpoint_entry_count: 1000" + (partition.spare() ? ", queue_chunk_shift: 6}" : "}");
+        return YamlFiles.applyOverrides(
+                settings.createWarmUpSettings(), YamlFiles.parseTree(overrides, "warm-up"), "warm-up", "settings");
     }
 
     private void runAndStop(Workload workload) {
