@@ -83,6 +83,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [When an export is complete](export-completeness.md)
 - [How a cursor identifies its history](cursor-history.md)
 - [The PostgreSQL sink](postgres-sink.md)
+- [The REST API and the account stream](rest-api.md)
 
 ## Runtime and operations
 
