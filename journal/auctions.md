@@ -28,5 +28,6 @@ on a 32-core machine with other work, in ms:
 |---|---|---|---|
 | Eight in flight | 1,436 | 17 | 7 |
 | Also at most one per ms | 2,338 | 29 | 15 |
+| Also at most two per ms | 1,257 | 23 | 8 |
 
 The work meter first counted an `UNCROSS` entry as one very expensive command, from which it sizes the pair's credits. It now ignores these periods, as it does scans.

@@ -277,7 +277,10 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     private long getPairCount(DirectBuffer outcome, int offset) {
         OutcomeDecoder ack = adapter.outcome.wrap(outcome, offset);
         boolean isAck = ack.outcomeType() == OutcomeType.ACCEPTED || ack.outcomeType() == OutcomeType.REJECTED;
-        return isAck && (ack.entryType() == EntryType.MASS_CANCEL || ack.entryType() == EntryType.LIST_ORDERS)
+        return isAck
+                        && (ack.entryType() == EntryType.MASS_CANCEL
+                                || ack.entryType() == EntryType.LIST_ORDERS
+                                || ack.entryType() == EntryType.CANCEL_ALL_AFTER)
                 ? ack.relatedId()
                 : 0;
     }
