@@ -12,6 +12,7 @@ The [rules](../docs/matching-rules.md#auctions) were written first, and the refe
 | Two orders of one account | Both lose the matched quantity, so the price and all other fills equal the indicative ones | Cancelling one of them whole leaves the book crossed, and needs a second price. A check at entry needs each account's best prices. A trade would break self-trade prevention. |
 | The two fills | A maker's and a taker's, as in any trade | Two maker fills would be counted as two trades by every existing consumer |
 | The end time | The owner appends an ordinary `TRADING_STATUS` | The first version opened the pair with an `UNCROSS` entry, so subscribers saw no change of status |
+| An end time during an outage | The auction continues without one | The first version opened the pair at its return. An independent model-run check showed that no trader or operator could stop that uncross. |
 | The indicative price | The feed computes it from its levels, with the matcher's class | In the matcher, it would cost each order time |
 
 Random journals showed one difference from the reference: the text did not say whether pending reports precede a `CANCEL_ALL_AFTER`.

@@ -10,6 +10,7 @@ cluster:
   gateways: 2
 
 duration_seconds: 274
+max_extension_seconds: 120
 warmup_seconds: 5
 allowance_lots: 1000000000
 allowance_quote_units: 1000000000000000

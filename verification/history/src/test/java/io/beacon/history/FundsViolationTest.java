@@ -82,6 +82,13 @@ class FundsViolationTest extends ViolationTestBase {
     }
 
     @Test
+    void shouldReportWrongFee() {
+        editOutcome(takerFillSequence, fill -> fill.requestSequence(3));
+
+        assertViolation(ViolationKind.FUNDS_IMBALANCE, "expected fee=2");
+    }
+
+    @Test
     void shouldReportLostFunds() {
         editOutcome(
                 submitFundsCommand(EntryType.QUERY_FUNDS, 0, BUYER_ACCOUNT_ID, 0, 0)

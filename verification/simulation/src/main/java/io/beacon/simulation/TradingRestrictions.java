@@ -4,9 +4,14 @@ import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +31,8 @@ final class TradingRestrictions {
     private record Target(Scope scope, int identifier) {}
 
     private final Simulation simulation;
-    private final Map<Integer, Long> latestAuctionEndsByPairId = new HashMap<>();
+    private final Map<Integer, NavigableMap<Long, Long>> auctionEndsByPairAndSequence = new HashMap<>();
+    private final Set<Integer> subscribedPairIds = new HashSet<>();
     private final Map<Target, Integer> removalCounts = new HashMap<>();
     /** For each confirmed restriction, the applied sequence of each pairId at its confirmation. */
     private final Map<Target, Map<Integer, Long>> confirmedSequences = new HashMap<>();
@@ -62,7 +68,6 @@ final class TradingRestrictions {
     @Nullable
     Response startAuction(int pairId, @Nullable Long endEpochNanos) {
         removeRestriction(new Target(Scope.PAIR, pairId));
-        latestAuctionEndsByPairId.merge(pairId, endEpochNanos == null ? Long.MAX_VALUE : endEpochNanos, Math::max);
         return sendRequest(
                 new Target(Scope.AUCTION, pairId),
                 endEpochNanos == null,
@@ -71,11 +76,15 @@ final class TradingRestrictions {
 
     /** A fault may have lost the request that ends the auction. One that is due on its owner's clock must end by itself. */
     void endAuctionUnlessDue(int pairId) {
+        if (subscribedPairIds.add(pairId)) {
+            simulation.workload.startSubscriber(pairId); // No node may have sent the last TRADING_STATUS yet.
+        }
         long ownerEpochNanos = simulation
                 .world
                 .getHost(simulation.monitor.getOwnerHost(pairId))
                 .getEpochNanos();
-        if (ownerEpochNanos < latestAuctionEndsByPairId.getOrDefault(pairId, 0L)) {
+        Map.Entry<Long, Long> lastEnd = getAuctionEnds(pairId).lastEntry();
+        if (lastEnd != null && (lastEnd.getValue() == 0 || ownerEpochNanos < lastEnd.getValue())) {
             setTradingStatus(pairId, TradingStatus.OPEN);
         }
     }
@@ -83,6 +92,14 @@ final class TradingRestrictions {
     void checkOutcome(OutcomeDecoder outcome, int pairId) {
         if (outcome.outcomeType() == OutcomeType.FILL) {
             checkTarget(new Target(Scope.AUCTION, pairId), pairId, outcome);
+        }
+        if (outcome.entryType() == EntryType.TRADING_STATUS && outcome.outcomeType() == OutcomeType.CONTROL) {
+            getAuctionEnds(pairId)
+                    .put(
+                            outcome.sequence(),
+                            new StatusEntryDecoder()
+                                    .wrap(outcome.buffer(), outcome.offset())
+                                    .auctionEndNanos());
         }
         boolean placesOrder = outcome.entryType() == EntryType.NEW_ORDER || outcome.entryType() == EntryType.REPLACE;
         if (outcome.outcomeType() == OutcomeType.FILL
@@ -99,6 +116,10 @@ final class TradingRestrictions {
             throw new Violation("an order was accepted or filled after a confirmed restriction: " + target + ", pairId="
                     + pairId + ", confirmedSequence=" + sequences.get(pairId) + ", " + outcome);
         }
+    }
+
+    private NavigableMap<Long, Long> getAuctionEnds(int pairId) {
+        return auctionEndsByPairAndSequence.computeIfAbsent(pairId, key -> new TreeMap<>());
     }
 
     private void removeRestriction(Target target) {

@@ -70,24 +70,28 @@ class CancelAllAfterTest {
     @Test
     void shouldCancelBeforeTheFirstOrderAfterAnOutage() {
         renewTimeout(600);
-        run.trader.sendCommand(new Trader.Command(
-                PAIR_ID,
-                EntryType.NEW_ORDER,
-                Side.SELL,
-                OrderType.MARKET,
-                SelfTradePrevention.CANCEL_TAKER,
-                1L << 40,
-                0,
-                1,
-                0));
         long acceptedCount = run.trader.getAcceptedCount();
         run.cluster
                 .catalog
                 .getMembers(Role.PARTITION)
-                .forEach(partition -> run.injectFault(partition, NodeFault.POWER_LOSS, SECOND));
-        run.world.runFor(10 * SECOND);
+                .forEach(partition -> run.injectFault(partition, NodeFault.KILL, SECOND));
+        for (int count = 0; count < 1_000; count++) {
+            if (run.trader.canSend()) {
+                run.trader.sendCommand(new Trader.Command(
+                        PAIR_ID,
+                        EntryType.NEW_ORDER,
+                        Side.SELL,
+                        OrderType.MARKET,
+                        SelfTradePrevention.CANCEL_TAKER,
+                        1L << 40,
+                        0,
+                        1,
+                        0));
+            }
+            run.world.runFor(5 * MILLISECOND);
+        }
 
-        assertThat(run.trader.getAcceptedCount()).isEqualTo(acceptedCount + 1);
+        assertThat(run.trader.getAcceptedCount()).isGreaterThan(acceptedCount);
         assertThat(makerReports).containsExactly(EXPIRY_REPORT);
     }
 

@@ -19,16 +19,23 @@ import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Admits subscriptions and commands to one epoch of an owned pair, and adds the entries for lost gateways, revoked
  * keys and disabled accounts.
  */
 public final class Ingress {
+    private static final Logger LOG = LoggerFactory.getLogger(Ingress.class);
+    /** Longer than an ordinary takeover. */
+    private static final long MAX_AUCTION_END_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private final PartitionContext context;
     private final PairReplica replica;
     private final Sequencer sequencer;
@@ -230,23 +237,34 @@ public final class Ingress {
         if (serving) {
             gatewayLossDetector.checkGateways();
             sessionTimeouts.checkDeadlines();
-            endAuctionIfDue();
         }
     }
 
-    /** It must not undo a later status, so it waits until every status in the log and in the queue is applied. */
-    private void endAuctionIfDue() {
+    /**
+     * It must not undo a later status, so it waits until every status in the log and in the queue is applied. After an outage, in which
+     * nobody could cancel or halt, it only removes the end time.
+     */
+    public void endAuctionIfDue(long commitStallNanos) {
         long revision = replica.getStatusRevision();
-        if (replica.getAuctionEndNanos() > 0
-                && context.getEnvironment().getEpochNanos() >= replica.getAuctionEndNanos()
-                && open
+        long delayNanos = context.getEnvironment().getEpochNanos() - replica.getAuctionEndNanos();
+        boolean hasLastStatus = open
                 && replica.getAppliedSequence() >= epochStartSequence
                 && revision >= queuedStatusRevision
-                && revision > endedAuctionRevision) {
-            endedAuctionRevision = revision;
-            sequencer.enqueueEntries(
-                    sequencer.getControlEntries().encodeTradingStatus(TradingStatus.OPEN, revision), 0, 1);
+                && revision > endedAuctionRevision;
+        if (!hasLastStatus || delayNanos < 0) {
+            return;
         }
+        TradingStatus status = TradingStatus.OPEN;
+        if (Math.max(delayNanos, commitStallNanos) > MAX_AUCTION_END_DELAY_NANOS) {
+            LOG.warn(
+                    "the pair was unavailable at the end of its auction, which continues until `pair resume`: pairId={}",
+                    replica.getPairId());
+            status = TradingStatus.AUCTION;
+        } else if (commitStallNanos > MAX_AUCTION_END_DELAY_NANOS / 10) {
+            return;
+        }
+        endedAuctionRevision = revision;
+        sequencer.enqueueEntries(sequencer.getControlEntries().encodeTradingStatus(status, revision), 0, 1);
     }
 
     public Int2IntHashMap getDisconnectedMillis() {

@@ -246,6 +246,9 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
 
         settingsReconciler.enqueueIfDue(context.getCatalog());
+        if (replica.getAuctionEndNanos() > 0) {
+            ingress.endAuctionIfDue(getCommitStallNanos());
+        }
         continueUncross();
         publisherSchedule.onTick(checkpoints.getNewestSequence());
         if (!migration.isRunning()) {
