@@ -82,6 +82,9 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
     double capacityPerSecond = CAPACITY_PER_SECOND;
     long budgetBytes = 4_000_000_000L;
     long queueDelayMillis;
+    /** For how long a new standby saturates the partition. */
+    long standbyLoadMillis;
+
     long reservedBytes;
     private final ScriptedCluster cluster;
     private final Environment environment;
@@ -102,6 +105,14 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
                 member.getInternalAddress(), ConnectionKind.INTERNAL, () -> (connection, buffer, offset, length) -> {});
         client = new CoordinatorClient(environment, cluster.fileCatalog, member, incarnation, this);
         environment.scheduleRepeating(MILLISECONDS.toNanos(100), this::applyEntries);
+    }
+
+    private void loadStandby(int pairId) {
+        setRole(pairId, standbyLoadMillis == 0 ? PairRole.STANDBY : PairRole.LOADING, cluster.getLog(pairId).epoch);
+        Copy copy = copies.get(pairId);
+        if (standbyLoadMillis > 0) {
+            environment.schedule(MILLISECONDS.toNanos(standbyLoadMillis), () -> copy.role = PairRole.STANDBY);
+        }
     }
 
     PairRole getRole(int pairId) {
@@ -128,7 +139,7 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
                 int pairId = Messages.wrapMessage(new FollowPairDecoder(), buffer, offset)
                         .pairId();
                 if (!copies.containsKey(pairId)) {
-                    setRole(pairId, PairRole.STANDBY, cluster.getLog(pairId).epoch);
+                    loadStandby(pairId);
                 }
                 migrations.stream().filter(known -> known.pairId == pairId).forEach(known -> known.retainsCopy = true);
             }
@@ -275,6 +286,9 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
             copy.busyNanos += servedCount * log.workPerCommand / capacityPerSecond * MATCHING_FRACTION * 1e9;
             log.sequence += servedCount;
         }
+        copies.values().stream()
+                .filter(copy -> copy.role == PairRole.LOADING && standbyLoadMillis > 0)
+                .forEach(copy -> copy.busyNanos += 0.9 * intervalSeconds * 1e9);
         busyNanos += (long) (Math.min(1, utilization) * intervalSeconds * 1e9);
         return utilization;
     }

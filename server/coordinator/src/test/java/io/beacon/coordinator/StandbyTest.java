@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.YamlFiles;
 import io.beacon.protocol.codec.PairRole;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The placement of standbys, against scripted partitions. All durations are simulated time. */
@@ -104,6 +105,27 @@ class StandbyTest {
         int nextStandbyId = cluster.getStatus().findPair(1).standbyPartitionId();
         assertThat(nextStandbyId).isIn(0, 1, 2);
         assertThat(cluster.getPartition(nextStandbyId).getRole(1)).isEqualTo(PairRole.STANDBY);
+    }
+
+    @Test
+    void shouldFinishLoadingTheSuccessorOfADrainingStandbyAlthoughThatOverloadsItsPartition() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(21);
+        IntStream.rangeClosed(2, ScriptedCluster.PAIR_COUNT)
+                .forEach(pairId -> cluster.getLog(pairId).commandsPerSecond = 3_000);
+        cluster.getLog(1).sizeBytes = 200_000_000;
+        cluster.runMillis(1_000);
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(2_000);
+        assertThat(cluster.getPartition(0).getRole(1)).isEqualTo(PairRole.STANDBY);
+        IntStream.rangeClosed(1, 4)
+                .mapToObj(cluster::getPartition)
+                .forEach(partition -> partition.standbyLoadMillis = 2_000);
+
+        cluster.completeRequest(admin -> admin.setDraining(0, true));
+        cluster.runMillis(5_000);
+
+        assertThat(cluster.getStatus().isDrained(0)).isTrue();
+        assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isPositive();
     }
 
     @Test

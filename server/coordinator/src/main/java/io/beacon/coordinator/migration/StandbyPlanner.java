@@ -204,6 +204,9 @@ public final class StandbyPlanner {
         List<PairCopy> standbys = owner.pair.copies.stream()
                 .filter(copy -> copy.isStandby() && context.failures.isRunning(copy.partition))
                 .sorted(Comparator.comparingInt((PairCopy copy) -> plan.computeRank(pairId, copy.partition.getId()))
+                        // The replay of a draining standby's successor can overload its partition, which makes their
+                        // ranks equal.
+                        .thenComparing(copy -> ownership.placementInputs.isDraining(copy.partition))
                         .thenComparing(copy -> copy.role != PairRole.STANDBY))
                 .toList();
         PairCopy best = null;
