@@ -108,6 +108,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Partitions and gateways visit only active pairs](idle-pairs.md)
 - [Idle journal logs](idle-logs.md)
 - [Feeds with thousands of pairs](feed-scale.md)
+- [Thousands of pairs that wait at once](waiting-pairs.md)
 
 ## Verification
 

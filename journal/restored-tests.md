@@ -79,3 +79,12 @@ Another model compared these with their versions in 0.2.0:
 | `OrderBurstTest` | New since 0.2.0, and replaces no test of it |
 | `ConnectionBurstTest` | The same limits, but it passed with a constant in place of the real clock of the time slices. `TimeSlicedQueueTest` now fails then. |
 | `StaleNodeTest` | The restarted shard could skip outcomes that were not retained. The case of 0.2.0 now asserts that it skips none. |
+
+## A second reading of four changes since 0.3.0
+
+| Test | Result |
+|---|---|
+| `CapacityMonitorTest` | The monitor excuses more loads than before, and the new cases of 150 and 190 commands/s bound that from both sides. Kept. |
+| `ReachabilityMatrixTest` | Every verdict has its case. The rows about load became rows about the probe, and each has a counterpart with a running process. Kept. |
+| `DrainTimeoutTest` | It tested a class that hid findings. `JournalCopyTest` requires those findings instead. |
+| The return after an undrain, 3 s and then 20 s | The pairs return after 12 s. The bound is now the cool-down plus the original 3 s. |

@@ -64,3 +64,31 @@ With 2,000 pairs, the simulated return of a zone keeps every second's p99 under 
 of 0.2 on a contended machine (one run) went from 25 ms to 713 and 778 ms in the two seconds after a paused zone continued. No pair was taken over. The zone's gateway started
 1,564 gap recoveries at once, its feed had 258 gaps, 2,002 former owners caught up as standbys, and the scenario migrated the hot pair into the zone. None of these is
 paced, and their shares were not measured.
+
+## Leaders in a failing zone
+
+| Fault | Before | Change | After, simulated |
+|---|---|---|---|
+| Nothing enters the leader's zone | It ordered takeovers of the healthy zone that it had missed first, and led for 1.5 s | Zones that are overdue together time out together, and the leader then resigns at once | It resigns after 130 ms. Each of the zone's 41 pairs has one takeover, within 700 ms. |
+| The zone of a migration's target becomes slow | Its two slow partitions counted as a slowness of the whole cluster | Only a partition of another zone counts | The pair leaves after 250 ms |
+| The zone of the leader and of a source becomes slow | From inside, every successor looked slower than the owner | The leader resigns if only its zone's results are late, and all of its pings to other zones take 20 ms | Still a p99 of 821 ms in the third second, because the operator's migration needed 2.3 s |
+| The same | | A takeover replaces an operator's migration after 1.5 s, if the target is current | Under 50 ms from 2 s on |
+
+Two coordinators that a cut divides, and that each hear a minority of the gateways, still resign in turn. Treating an early re-election as proof that the other side is no better
+was not built: if the better side's leader had only paused, the worse side would then keep the pairs.
+
+## Where a zone's recovery time goes
+
+These are single runs of `zone-loss` and `zone-loss-long-tail` on a contended machine, from the nodes' logs.
+
+| Part | Kill | Pause | Change |
+|---|---|---|---|
+| Until the last takeover is ordered, 60 pairs | 100 ms | 115 ms | |
+| Until the last pair has an owner | 190 ms | 145 ms | |
+| Until the slowest command has its result | 391 ms | 590 ms | The rest is the resumes of the zone's sessions |
+| A read of missed reports at the paused feed | | 200 ms, by its setting | A read carries a ping. After 25 ms without it, reads use another feed. |
+| A takeover that reads from the paused replica | | 100 to 140 ms, simulated | A reader leaves a replica with an overdue poll once another reports the next entry |
+| Detection, 28 s after a zone's restart, 4,000 pairs | | 234 ms | The restarted partitions' pauses had probably raised the timeout. A zone's is now twice the longest pause, not four times. |
+| The hot pair on a shared partition, until ZooKeeper had elected a leader | | 3.6 s, with seconds of 236 and 110 ms | A hot pair's standby prefers a spare of another zone |
+
+A follower coordinator spends 80% of its Java time on load reports, mostly to update the averages of pairs that traded in the last half second. That was not changed.
