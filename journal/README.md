@@ -50,6 +50,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Changing members and the secret of a running cluster](operator-changes.md)
 - [A one-way import instead of merging catalogs](catalog-import.md)
 - [One feature level, and snapshots that outlive a release](feature-level.md)
+- [A rolling upgrade, and its check with two builds](rolling-upgrade.md)
 - [Voting with one peer after a restart](restart-mark.md)
 - [Restarting a cluster with thousands of pairs](cluster-restart.md)
 

@@ -36,4 +36,4 @@ that ordering, the rules followed at the next timer tick, and 16 of the 24 seeds
 `ReleasedSnapshotTest` compares both directions with a snapshot that the build of 0.3.0 wrote. `UpgradeIT` goes forward, back to the real 0.3.0,
 forward again and finalizes, if `BEACON_PREVIOUS_LAUNCHER` names that build.
 
-**Not shown yet:** a rolling upgrade between two real builds, because 0.4.0 is the first with a range of link versions.
+[A later entry](rolling-upgrade.md) shows a rolling upgrade between two real builds, with link versions 6 and 7.
