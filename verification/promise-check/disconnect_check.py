@@ -33,8 +33,8 @@ def check_cancel_on_disconnect(session, login_end_times, order_login_indexes, st
                 continue
             # With a grace period, a later login may keep the order, so only the time until its first attempt counts.
             intervals = absences[login_index:] if session.grace_millis else [(login_end_times[login_index], math.inf)]
-            delay_seconds = max((streams.compute_trading_seconds(pair_id, start + session.grace_millis / 1e3, min(end, end_nanos / 1e9))
-                                 for start, end in intervals), default=0)
+            delay_seconds = max((streams.compute_trading_seconds(pair_id, start + session.grace_millis / 1e3, min(end, end_nanos / 1e9),
+                                                                 streams.quorum_ticks) for start, end in intervals), default=0)
             max_delay_seconds = max(max_delay_seconds, delay_seconds)
             if delay_seconds > CANCELLATION_TIMEOUT_SECONDS:
                 findings.report_violation("late_cancellation", f"{session.name} {pair_id=} {delay_seconds=} {last_outcome}")

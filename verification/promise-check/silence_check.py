@@ -29,7 +29,8 @@ def create_market_data_classifier(pairs):
 
 def check_silence(name, records, classify_message, streams, findings):
     """Returns the longest trading time that a subscription had missed when a heartbeat arrived."""
-    message_times, max_seconds, is_market_data = {}, 0, classify_message is not classify_stream_frame
+    message_times, max_seconds = {}, 0
+    ticks = streams.active_ticks if classify_message is classify_stream_frame else streams.book_ticks
     for direction, unix_time, payload in records:
         if direction == CONNECTED:
             message_times.clear()
@@ -37,7 +38,7 @@ def check_silence(name, records, classify_message, streams, findings):
             continue
         elif (subject := classify_message(direction, payload)) == HEARTBEAT:
             for pair_id, message_time in message_times.items():
-                seconds = streams.compute_trading_seconds(pair_id, message_time, unix_time, only_book_changes=is_market_data)
+                seconds = streams.compute_trading_seconds(pair_id, message_time, unix_time, ticks)
                 max_seconds = max(max_seconds, seconds)
                 if seconds > SILENCE_TIMEOUT_SECONDS:
                     findings.report_violation("silent_subscription", f"{name} {pair_id=} {message_time=} {seconds=}")

@@ -16,6 +16,8 @@ SEQUENCE_OFFSET = 68
 TICK_NANOS = 100_000_000
 # The trading time for which a CONTINUE_SCANS, SESSION_TIMEOUT or UNCROSS may be due.
 DUE_ENTRY_TIMEOUT_SECONDS = 2
+# An entry whose first delivery takes longer may have waited for a journal quorum.
+MAX_COMMIT_SECONDS = 2
 
 
 class Streams:
@@ -28,6 +30,7 @@ class Streams:
         self.chains = {}  # sessionId: {pairId: its acks and order reports}
         self.active_ticks = {}  # pairId: the sorted timestamps of its entries until a delisting, divided by TICK_NANOS
         self.book_ticks = {}  # The same, of only the entries that change the book's quantities
+        self.quorum_ticks = {}  # The same, without the entries that were delivered late and are no order or replace
         self.setting_changes = defaultdict(list)  # pairId: its outcomes of SETTING_TYPES
         self.handoffs = defaultdict(list)  # pairId: the Unix times of each SEAL and of the next EPOCH_START
         self.takeovers, self.gateway_losses = [], []  # The Unix time and pairId of each
@@ -56,9 +59,8 @@ class Streams:
         deliveries = self.deliveries[pair_id]
         return deliveries[min(bisect_left(deliveries, (sequence,)), len(deliveries) - 1)][1]
 
-    def compute_trading_seconds(self, pair_id, start_time, end_time, only_book_changes=False):
-        """Returns the part of an interval of Unix times in which the pair sequenced entries, to TICK_NANOS."""
-        ticks = self.book_ticks if only_book_changes else self.active_ticks
+    def compute_trading_seconds(self, pair_id, start_time, end_time, ticks):
+        """Returns the part of an interval of Unix times that `ticks` covers, to TICK_NANOS."""
         first_index, end_index = (bisect_right(ticks.get(pair_id, ()), unix_time * 1e9 // TICK_NANOS)
                                   for unix_time in (start_time, end_time))
         return max(0, end_index - first_index) * TICK_NANOS / 1e9
@@ -116,9 +118,12 @@ class Streams:
 
     def check_commands(self, pair_id):
         request_sequences, ticks, book_ticks, trade_count, is_delisted = Counter(), set(), set(), 0, False
+        quorum_ticks = set()
         for outcome in self.iterate_outcomes(pair_id):
             if not is_delisted:
-                ticks.add(outcome.timestamp_nanos // TICK_NANOS)
+                ticks.add(tick := outcome.timestamp_nanos // TICK_NANOS)
+                if tick not in quorum_ticks and self.may_have_had_quorum(pair_id, outcome):
+                    quorum_ticks.add(tick)
             if outcome.placement and outcome.outcome_type != p.OPEN_ORDER:
                 book_ticks.add(outcome.timestamp_nanos // TICK_NANOS)
             if outcome.reason:
@@ -139,7 +144,13 @@ class Streams:
             if outcome.session_id in self.chains and outcome.outcome_type not in UNCHAINED_TYPES:
                 self.chains[outcome.session_id][pair_id].append(outcome)
         self.active_ticks[pair_id], self.book_ticks[pair_id] = sorted(ticks), sorted(book_ticks)
+        self.quorum_ticks[pair_id] = sorted(quorum_ticks)
         self.findings.counts.update(outcomes=self.get_length(pair_id), trades=trade_count)
+
+    def may_have_had_quorum(self, pair_id: int, outcome: p.Outcome) -> bool:
+        """An owner without a journal quorum still sequences cancels. An entry that can trade always counts."""
+        delay_seconds = self.find_delivery_time(pair_id, outcome.sequence) - outcome.timestamp_nanos / 1e9
+        return outcome.entry_type in (p.NEW_ORDER, p.REPLACE) or outcome.outcome_type == p.FILL or delay_seconds <= MAX_COMMIT_SECONDS
 
     def check_epochs(self, pair_id):
         current_epoch, seal = -1, None

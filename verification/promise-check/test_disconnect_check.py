@@ -1,4 +1,6 @@
 """The checks of cancel-on-disconnect, on the maker's two orders. Its login ends at time 1."""
+from unittest import mock
+
 import protocol as p
 from disconnect_check import DISCONNECTED, check_cancel_on_disconnect
 from example_history import FIRST_REQUEST, STREAM, HistoryTestCase, describe_session
@@ -52,6 +54,16 @@ class DisconnectCheckTest(HistoryTestCase):
         self.assert_no_violation()
         self.absences = [(1, 8)]
         self.assert_violation("late_cancellation")
+
+    def test_only_cancels_without_a_quorum_are_no_trading_time(self):
+        for entry_type, is_delivery_late, expected_kinds in (
+                (p.CANCEL, True, set()), (p.CANCEL, False, {"late_cancellation"}), (p.NEW_ORDER, True, {"late_cancellation"})):
+            self.setUp()
+            for tick in range(12, 100):
+                self.append_outcome(STREAM[1]._replace(entry_type=entry_type), tick * TICK_NANOS / 1e9)
+            self.cancel_orders(10)
+            with mock.patch("stream_check.Streams.find_delivery_time", return_value=20 if is_delivery_late else 0):
+                self.assertEqual(expected_kinds, self.find_violations())
 
     def test_order_stays_open(self):
         self.cancel_orders(1.1, STREAM[2:3])
