@@ -90,8 +90,8 @@ class WebSocketConnection(Connection):
     FINAL_BIT, TEXT, CLOSE, PING, PONG = 0x80, 1, 8, 9, 10
     fragments = b""
 
-    def upgrade_protocol(self):
-        self.send_bytes((f"GET / HTTP/1.1\r\nHost: {self.host}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+    def upgrade_protocol(self, path="/"):
+        self.send_bytes((f"GET {path} HTTP/1.1\r\nHost: {self.host}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
                          f"Sec-WebSocket-Key: {base64.b64encode(os.urandom(16)).decode()}\r\n"
                          "Sec-WebSocket-Version: 13\r\n\r\n").encode())
         while b"\r\n\r\n" not in self.buffer:
