@@ -30,7 +30,15 @@ class CutoverLatencyTest {
         verifyCutoverBound(CutoverLatencyTest::limitSourceRate, CommandFlow.UNFILLED_ORDER, 60);
     }
 
-    /** About one seed in 300 misses the bound. */
+    @Test
+    @ExpectedToFail(
+            value = "a command can wait for two pauses of the source",
+            withExceptions = BrokenPromiseException.class)
+    void shouldMeetBoundOnASaturatedSourceWithACpuQuota() {
+        verifyCutoverBound(CutoverLatencyTest::limitSourceCpuTime, CommandFlow.UNFILLED_ORDER, 60, 450, 3000);
+    }
+
+    /** About one seed in 300 misses the bound, as in the previous test. */
     @Test
     @ExpectedToFail(
             value = "a command can wait for two pauses of the source",
