@@ -39,7 +39,9 @@ public final class PageAccounting {
         long totalBytes = sizes.getServingBytes();
         long largestBytes = Math.max(sizes.owned.getLargestBytes(), sizes.incoming.getLargestBytes());
         if (chargesStandbys) {
-            totalBytes += sizes.standbys.getTotalBytes();
+            totalBytes += sizes.standbys.getTotalBytes()
+                    + sizes.standbys.getGrowthStepBytes()
+                    + sizes.owned.getGrowthStepBytes();
             largestBytes = Math.max(largestBytes, sizes.standbys.getLargestBytes());
         }
         return budgetBytes - totalBytes - MemoryBudget.computeHeadroomBytes(largestBytes);

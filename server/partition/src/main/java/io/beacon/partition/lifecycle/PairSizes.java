@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The sizes of a partition's copies by role. A pair updates its own record, so no total or maximum needs a scan. */
 final class PairSizes {
+    private static final long GROWTH_STEP_BYTES = 16 << 10;
+    /** The budget's fixed reserve covers the growth steps of this many pairs. */
+    private static final int RESERVED_STEP_COUNT = 256;
+
     /** The state of one pair at its last update. See {@link HostedPair} for the first two sizes. */
     record Size(PairLifecycle pair, Group group, long chargedBytes, long reserveBytes, long unloadedBytes) {}
 
@@ -21,6 +25,11 @@ final class PairSizes {
 
         long getTotalBytes() {
             return totalBytes;
+        }
+
+        /** Returns what one order on each pair can add. A small book doubles its blocks, and a larger one adds whole pages. */
+        long getGrowthStepBytes() {
+            return Math.min(totalBytes, Math.max(0, sizes.size() - RESERVED_STEP_COUNT) * GROWTH_STEP_BYTES);
         }
 
         long getLargestBytes() {
@@ -91,9 +100,9 @@ final class PairSizes {
         return owned.totalBytes + incoming.totalBytes;
     }
 
-    /** Returns the same once all takeovers have loaded. It limits the growth of books, and never drops one. */
+    /** Returns the same once all takeovers have loaded and all small books have grown. It limits the growth of books, and never drops one. */
     long getExpectedServingBytes() {
-        return getServingBytes() + unloadedBytes;
+        return getServingBytes() + unloadedBytes + owned.getGrowthStepBytes() + incoming.getGrowthStepBytes();
     }
 
     boolean hasOnlyStandbys() {
