@@ -64,3 +64,28 @@ These attempts did not fix the second one:
 | A pool of 40 ms, with charges for 60 ms | 7, up to 70, but a steady flow no longer continues during a stall |
 | A pool and charges of 40 ms | 3, up to 75 |
 | A saturation counts as sustained across interruptions of 100 ms | 22, up to 169 |
+
+## Both checks restored
+
+Traces of the gateway's window and the partition's queues showed three causes.
+
+- The publisher's thread held a batch for up to 25 ms while the event loop was idle, and the drain rate counted the matcher's work meanwhile.
+- A burst of results gave its credits to orders that had already waited for 36 to 42 ms, because credits were used before orders expired.
+- Under a CPU quota, the minimum of 256 commands was more than the source drained between two pauses. The earlier attempt lowered only that minimum.
+
+The columns are the slow burst's median and longest result in ms, and the seeds of 30 that refuse part of a burst of 8,000.
+
+| Change | Slow burst | Burst of 8,000 |
+|---|---|---|
+| None | 51, 56 | 4 |
+| Smaller batches for the publisher's thread | 60, 67 | 1 |
+| An order expires before it is forwarded, with a margin of 5 ms | 48, 74 | 7 |
+| The same, with only published outcomes as work and half the margin for the first refusal | 42, 50 | 17 |
+| The thread starts only for one round's outcomes | 52, 92 | 0 |
+| **The event loop encodes a batch itself after 3 ms, and an order expires before it is forwarded** | **40, 48** | **0** |
+
+With a partition that is almost five times slower still, 2 of 60 seeds take 51 and 53 ms. The backlog tests' backlog had come from the publisher's thread, so
+their partition is now three times slower.
+
+For the quota, a saturation now lasts across gaps of 100 ms, and its capacity estimate grows no faster than that of an unsaturated partition. That leaves 1 miss in
+500 seeds, of 50 ms; another schedule had one of 59 ms in 200. With rounds of 50 ms the credits then fell too far (`SlowLinkTest`), so a pair keeps 32.

@@ -37,6 +37,38 @@ Three alternating runs of `weak-source` before and after both changes, on an oth
 Three later runs on 64804e77 had worst windows of 54, 44 and 95 ms, and responses of 64, 50 and 102 ms. The simulator's gain therefore does not bring real
 processes under the bound.
 
-## What is left
+## Why real detection was later
 
-Commands wait through the three pauses. Without a standby, a large pair's snapshot still comes from the starved source.
+A log of real processes had the verdict 59 ms after the fault. The benchmark pauses its source for 8 of every 10 ms, and the simulation for 14 of 17. The probe's
+tick of 8 ms ran just after each pause, was due again near the end of the next one, and so was never 5 ms late.
+
+| Change | Result | Adopted |
+|---|---|---|
+| A tick of 4 ms | Reports these pauses, but doubles an idle partition's wake-ups | no |
+| Ticks of 2 ms for 8 ms after a late one | Reports the first or second pause | yes |
+| Two pauses suffice | 4 of 4 seeds with random pauses of all partitions had a needless takeover | no |
+| Two pauses suffice unless another partition has paused in the last 3 s | None had one | yes |
+
+The two adopted changes were timed only together. The host of these runs was contended.
+
+| `weak-source` | Before, one run | After, three runs |
+|---|---|---|
+| Response, ms | 77 | 52.5, 59.9, 54.0 |
+| Worst window, ms | 68 | 41, 52, 47 |
+| Steal time, % | 4 | 16, 15, 3 |
+
+The verdict now comes after 28 ms, the order 4 ms later, and the last pair trades 15 to 24 ms after that. The response still misses 50 ms. Two pauses are known
+after about 16 ms, so the verdict waits for the gateways' `LATE`, which needs 20 ms and a tick. A threshold of 12 ms should gain 8 ms, and was not tried.
+
+## Without a standby
+
+The takeover now replaces a migration that is still sending its snapshot, and its successor loads a checkpoint. A first version chose a shared partition, from which
+the pair migrated again, so a large pair now prefers a spare. Each row is one run.
+
+| Source of the book | The pair has left after | Response, ms | Worst window of `colocated`, ms | Refused | Steal time |
+|---|---|---|---|---|---|
+| Snapshot | 1.6 s | 586 | 520 | 5.9% | 5% |
+| Checkpoint | 1.1 s | 299 | 163 | 3.8% | 0% |
+
+The floor of 50 ms is out of this design's reach. In a profile on a busy machine, the starved event loop used all of its time and served at most half of the
+demand. About half of the commands cannot be refused, so they queue until the pair has left, and a transfer of this book takes 250 ms even between idle nodes.

@@ -248,3 +248,21 @@ mostly in `send`, with no page fault, no collection and no wait for a core. That
 with little slack; the guest cannot confirm it. The 34 ms second showed in no stage's histogram, and none covers the wait for a
 client write. Six shards may trade 0.7 ms of the median for a better worst second, but one run does not show it, and the default
 stays at four. The floor of 8 ms is missed. With TLS, `slice`'s peak had a typical p99 of 9 ms and a worst second of 27.
+
+## Compiled code, safepoints and the host
+
+Each slow episode of a run was compared with CPU samples of all cores, and with the JVMs' logs of compilations, class loading and safepoints.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| The compiler also speculates on types, under a trap limit of its own | In the first overload, gateways discarded `BinaryDecoder.decodeFrame`, and partitions `PeerHandler.onFrame`, with the buffer accessors below them. In another run, two gateways interpreted for 0.56 s of CPU time. The likely trigger is the first frame on the heap. | `PerMethodSpecTrapLimit=0`. A later overloaded run discarded none of them. |
+| A full inline cache buffer causes a safepoint | 15 to 230 ms on a machine without free cores | A buffer of 512 KiB, where the JDK has the option |
+| The generator had periodic safepoints | 3 and 7 ms | Off, as in the nodes |
+| The first checkpoint linked 12 lambdas on the event loop, and the first use of the publisher's thread discarded the round's code | Class loading log | The warm-up runs both; 2 or 3 lambdas remain |
+| Each admin request of the benchmark made the kernel scan its empty IPv4 table | About 0.1 core | The IPv6 table is read first |
+
+**No gain in the worst window is established.** The only otherwise idle machine had 10 to 14% steal time before these changes, and 39% afterwards. With 10%, nearly every
+second of `slice`'s peak had a p99 of 10 to 29 ms, and `wide-makers`, `growing-book` and `long-tail` were alike. On a host without steal time, the same commit had 2.3 to 4.7 ms
+in most seconds, the migration's included, and a worst second of 25 ms while builds were starting. A regression of `wide-makers` since 0.3.0 was thus neither shown nor excluded.
+
+`Replica.RequestHandler.onFrame` and `WriterChannel.onFrame` are still discarded once, around the first migration, for an unknown reason.

@@ -48,3 +48,9 @@ Steal time was under 0.2%, except 3.5% in the first run of 981e19fe.
 
 The worst window of `slice` was higher in every run, while its p50, cutover and cores were not. The cause is unknown.
 Four further alternating runs had 22, 18, 13 and 9 ms on 981e19fe, and 20, 13, 40 and 13 ms on d2a4575d. The medians of all seven are 13 and 21 ms, and the ranges overlap.
+
+## Small surges that last
+
+In `venue-long-tail` on separate machines, 23 pairs with a constant 5,000 to 9,000 commands/s counted as hot, because their baseline was that of the idle market. Each repaid
+a move after 15 to 25 s, and together they filled all six spares before the real surges. A surge now has 3 s to repay its move. A pair with a quarter of its partition's
+demand still moves at once, and an overload still counts for as long as it lasts.
