@@ -116,12 +116,6 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
         network.shortenBulkReads();
     }
 
-    /** Delays the writes to other nodes by at most intervalNanos, so that they are fewer. {@link Connection#flush} does not wait. */
-    public void paceLinkWrites(long intervalNanos) {
-        loop.requireOwnThread();
-        network.linkPacer.setIntervalNanos(intervalNanos);
-    }
-
     /** Returns the accepted connections that the thread has not registered yet. */
     public int getAcceptBacklogCount() {
         return network.getAcceptBacklogCount();

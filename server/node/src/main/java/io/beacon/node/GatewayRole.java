@@ -74,7 +74,6 @@ final class GatewayRole implements NodeRole {
     private void startShard(NodeContext context, Gateway gateway, int shardIndex) {
         context.startEnvironment("gateway-shard-" + shardIndex, environment -> {
             environment.shortenBulkReads();
-            environment.paceLinkWrites(400_000);
             if (shardIndex
                     >= GatewayShards.chooseRegularShardCount(file, context.getMember(), Machine.detectMachine())) {
                 environment.listenAsReserve();

@@ -52,7 +52,6 @@ public final class NettyNetwork {
     final Set<NettyConnection> internalConnections = new LinkedHashSet<>();
 
     final WriteBudget writeBudget;
-    public final LinkPacer linkPacer;
 
     public final ExtraReadBudget extraReads = new ExtraReadBudget();
     final HandshakeLog handshakeLog = new HandshakeLog();
@@ -92,7 +91,6 @@ public final class NettyNetwork {
 
         internalReadAllocator = new ReadAllocator(loop, extraReads, 256 << 10, 16);
         clientReadAllocator = new ReadAllocator(loop, extraReads, 32 << 10, 1);
-        linkPacer = new LinkPacer(System::nanoTime, delayNanos -> loop.schedule(delayNanos, () -> {}));
         writeBudget = new WriteBudget(System::nanoTime, delayNanos -> loop.schedule(delayNanos, () -> {}));
     }
 
@@ -199,17 +197,15 @@ public final class NettyNetwork {
     }
 
     public boolean hasDirtyConnections() {
-        return (!dirtyConnections.isEmpty() && !linkPacer.isWaiting()) || clientWrites.hasTasks();
+        return !dirtyConnections.isEmpty() || clientWrites.hasTasks();
     }
 
     /** Also runs part of the set-up queue. Returns true if that, or drained output, may have given a poller work. */
     public boolean flushConnections() {
         writeBudget.runDueWrites();
         hasDrained = false;
-        if (!dirtyConnections.isEmpty() && (linkPacer.tryStartWrites() || !loop.isRunning())) {
-            while (!dirtyConnections.isEmpty()) {
-                hasDrained |= dirtyConnections.remove().flushAfterRound();
-            }
+        while (!dirtyConnections.isEmpty()) {
+            hasDrained |= dirtyConnections.remove().flushAfterRound();
         }
         clientWrites.runTasks();
         if (!loop.isRunning()) {
