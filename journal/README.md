@@ -39,6 +39,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Journal replication: lagging replicas copy from their peers](journal-replication.md)
 - [Journal storage: one write-ahead log, rewritten by pair](journal-storage.md)
 - [The replica's commit path](commit-path.md)
+- [One partition round per commit](commit-clock.md)
 - [Compact entries](entry-encoding.md)
 - [The tail of fdatasync](sync-latency.md)
 - [Reporting and restoring a replica's redundancy](replica-redundancy.md)

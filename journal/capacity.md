@@ -86,3 +86,17 @@ tenth together, and were not built.
 
 Rounds three times as long while only one pair has work left matching at 58% of the thread in one profile of `choke`, so
 they showed no gain and were dropped.
+
+## The matcher is the limit
+
+A temporary patch recorded the matcher's time per entry every 25 ms, in three runs of `capacity` on a 32-core EPYC machine. It took 300 to 400 ns, and 540 to 570 for 1.5 s of one run without
+steal time or a snapshot. That limits a pair to 2.5M to 3.3M/s, and at times to 1.8M/s. All three runs first refused orders at 2.2M/s. Three earlier runs did so at 1.8M, 1.8M and 2.6M/s.
+On a loaded Xeon machine at 2.6M/s offered, the matcher was 72% busy, the event loop 62%, the publisher 25% and a feed's encoder 14%.
+
+| Attempt | Result | Adopted |
+|---|---|---|
+| Full slices once a checkpoint has copied its pages. Slices of 64 units had lasted for the whole upload, about 1.5 s | Copy-on-write lasts 17 to 36 ms, at 400 to 830 ns per entry. The rest of the upload now shows no cost. The gain was not timed alone | yes |
+| Other JVM options, for the matcher alone on `DEEP_LOGNORMAL`, in intervals that alternated among seven JVMs | Relative to the nodes' options: a second equal JVM 1.00, default trap limits 0.99, the parallel collector with huge pages 1.00, both 0.94, Shenandoah 1.09, JDK 25 1.04 | no |
+
+I expected checkpoints to cause most refusals. Some began with one, but others came seconds later. The matcher alone takes 280 ns, so 2.6M/s leaves it a quarter of its time to
+recover from any stall, and 4M/s needs [another layout](matcher-speed.md#fifth-round).

@@ -20,10 +20,7 @@ final class CommitClock {
         this.environment = environment;
     }
 
-    /**
-     * Call before any link opens, and before adding the pollers that append. A round is then followed by a deferral only if an
-     * earlier round's append is uncommitted, so two appends can be in flight and a single one delays nothing.
-     */
+    /** Call before any link opens. A later poller's append counts from the next call of the pollers. */
     void startClock() {
         enabled = true;
         environment.addPoller(() -> {
