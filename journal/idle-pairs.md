@@ -36,11 +36,21 @@ A gateway's cursor must be retained by the pair's next owner, or its commands wa
 | Each copy remembers every gateway's last discarded outcome, and no cursors are sent | Not built. The next owner would verify every old cursor's entry in the journal, during the failover. |
 | **A cursor once in 64 outcomes and after a checkpoint; copies retain 64 more** | Chosen. It costs about 9 KiB per copy that has had that many outcomes. |
 
-## Subscriptions on demand were not built
+## Subscriptions on demand
 
-An open channel now has no periodic work. Opening one on demand would add two round trips to the owner and one to the journal to a first command, cancels
-included, and a pair that wakes up would pay that on every shard at once. What remains is one subscription per shard for each pair that a failover moves,
-and memory for each pair on each shard. The choice rests on this argument, not on a measurement.
+An open channel has no periodic work, so at first every shard subscribed to every pair. After a pause, a gateway with 4,000 pairs then subscribed again on each
+shard, and started 1,564 gap recoveries for pairs without a session.
+
+| Option | Result |
+|---|---|
+| No shard subscribes to an unused pair | Not built. A gateway's readiness, and its response to a gateway that may be cut off, must show that an owner serves the pair. A route does not. |
+| A channel discards its cursor with its last session | Built first. `LostEntriesTest` failed: a gateway's cursor can be the only evidence that a restored journal has lost entries. |
+| **The first shard subscribes to every pair, and the others at the first use. A cursor is kept, but the gap of an unused pair is skipped** | Chosen |
+
+A channel that has forwarded a cancel-on-disconnect entry always recovers its gap. An owner takes a subscription without a cursor for that of a restarted shard, and would end its logins.
+
+A shard's first command on a pair waits for one more round trip. The wait does not count as an overload. Routes still go to every shard, and each still has a channel object for every pair.
+The change was not timed by itself; `SubscriptionDemandTest` counts the subscriptions.
 
 ## What remains
 

@@ -60,3 +60,13 @@ end of an entry, so a stream that is silent for 0.3 s counts as complete.
 Balancing by rate left the thread with `slice`'s busiest session 27% busy and most others at 72%. A write with the read of
 its response costs about 18 µs, and a further command in the same write about 2. With that model all eight threads were
 72 to 75% busy in a run with TLS. Each pair's rate and each session's share are unchanged.
+
+## Thousands of slow pairs
+
+A load thread integrated each pair's rate in steps of 1 ms, 64 steps at a time. Idle pairs started together, so their steps fell into the same poll. A process with under
+one arrival per millisecond now uses thinning, which gives the same distribution. `many-sessions`, one run each on a machine with other load:
+
+| Version | Cores of the load threads | Send lag p99, ms | Settled p99, ms |
+|---|---|---|---|
+| Integration | 6.1 | 354 | 455 |
+| Thinning | 2.5 | 2.7 | 9.9 |

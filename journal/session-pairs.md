@@ -52,3 +52,13 @@ had no result 30 s after the load.
 
 24,000 sessions on two gateways showed the same twice on an overloaded machine, with 43,597 and 33,228 pending commands. A client thread queues its connects, and still runs those that have timed out
 in that queue, so the retries can keep it full. With abandoned connects skipped, one run left no command pending.
+
+That fix had no test, and applied only to host names, while the scenarios use numeric addresses. Its apparent gain was chance. It now covers both.
+
+With that, and an [acceptor that keeps up](gateway-failover.md#the-acceptor), these runs followed on a machine with other load. The changes were not measured separately.
+
+| Measure | Result |
+|---|---|
+| `many-sessions`, two runs: start, and logins | 20.6 and 15.0 s; 23.2 and 18.6 s. No command was unresolved |
+| The bystander's slowest order during 2,000 logins without state, two rounds of one run | 25 and 23 ms |
+| The same during the keys' first logins and orders | 52 ms |
