@@ -255,7 +255,7 @@ Each slow episode of a run was compared with CPU samples of all cores, and with 
 
 | Finding | Evidence | Change |
 |---|---|---|
-| The compiler also speculates on types, under a trap limit of its own | In the first overload, gateways discarded `BinaryDecoder.decodeFrame`, and partitions `PeerHandler.onFrame`, with the buffer accessors below them. In another run, two gateways interpreted for 0.56 s of CPU time. The likely trigger is the first frame on the heap. | `PerMethodSpecTrapLimit=0`. A later overloaded run discarded none of them. |
+| The compiler also speculates on types, under a trap limit of its own | In the first overload, gateways discarded `BinaryDecoder.decodeFrame`, and partitions `PeerHandler.onFrame`, with the buffer accessors below them. In another run, two gateways interpreted for 0.56 s of CPU time. The likely trigger is the first frame on the heap. | `PerMethodSpecTrapLimit=0`. A later overloaded run discarded none of them. CPU time was within 5% in one run with and one without it. |
 | A full inline cache buffer causes a safepoint | 15 to 230 ms on a machine without free cores | A buffer of 512 KiB, where the JDK has the option |
 | The generator had periodic safepoints | 3 and 7 ms | Off, as in the nodes |
 | The first checkpoint linked 12 lambdas on the event loop, and the first use of the publisher's thread discarded the round's code | Class loading log | The warm-up runs both; 2 or 3 lambdas remain |
