@@ -251,7 +251,9 @@ final class AdmissionQueue {
         if (isOverloaded() && subscription.isActive()) {
             waitNanos -= (resources.clock().getNanos() - overloadStartNanos) / WAIT_REDUCTION_DIVISOR;
         }
-        return Math.max(waitNanos, marginNanos);
+        // Credits follow the demand only after a round trip, which on a slow network is most of the expected delay.
+        long creditDelayNanos = MICROSECONDS.toNanos(subscription.getExpectedDelayMicros()) / 2;
+        return Math.max(waitNanos, Math.max(marginNanos, Math.min(creditDelayNanos, MARGIN_DIVISOR * marginNanos)));
     }
 
     private long getMarginNanos() {
