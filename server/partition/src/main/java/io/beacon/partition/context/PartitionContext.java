@@ -12,6 +12,7 @@ import io.beacon.matching.PageAllocator;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.partition.memory.FeedLimits;
 import io.beacon.partition.memory.MemoryBudget;
+import io.beacon.partition.memory.ReadShares;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
@@ -45,6 +46,7 @@ public final class PartitionContext {
     private final FeedLimits feedLimits = new FeedLimits();
     private final PageAllocator allocator;
     private final RecordQueue.ChunkPool entryPool;
+    private final ReadShares readShares;
     private final RecordQueue.ChunkPool outcomePool;
     private final MessageBuffer message = new MessageBuffer();
     private final CoordinatorClient coordinators;
@@ -72,6 +74,7 @@ public final class PartitionContext {
         allocator = new PageAllocator(environment.getRandom().nextLong(), environment.getHeapLimitBytes());
         entryPool = RecordQueue.ChunkPool.createWithParts(
                 Records.ENTRY_LENGTH, settings.queueChunkShift(), budget.entryCount() / 4);
+        readShares = new ReadShares(budget.entryCount());
         outcomePool = RecordQueue.ChunkPool.createWithParts(Records.OUTCOME_LENGTH, settings.queueChunkShift());
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         checkpoints = new CheckpointClient(environment, coordinators::getCatalog, allocator);
@@ -216,6 +219,10 @@ public final class PartitionContext {
 
     public PageAllocator getAllocator() {
         return allocator;
+    }
+
+    public ReadShares getReadShares() {
+        return readShares;
     }
 
     public RecordQueue.ChunkPool getEntryPool() {

@@ -253,14 +253,13 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         current.advanceCommittedSequence(firstSequence + entryCount - 1);
     }
 
-    /** Two reads of every pair fill at most half of the share for entries. */
     @Override
     public long getMaxReadCount() {
-        return Math.max(
-                1,
-                context.getBudget().entryCount()
-                        / 4
-                        / Math.max(1, services.pairCount().getAsInt()));
+        long backlogCount = reader == null || replica == null
+                ? 0
+                : reader.getKnownCommittedSequence() - replica.getCommittedSequence();
+        return context.getReadShares()
+                .assignShare(getPairId(), backlogCount, services.pairCount().getAsInt());
     }
 
     @Override
@@ -489,6 +488,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     }
 
     private void closeReader() {
+        context.getReadShares().releaseShare(getPairId());
         if (reader != null) {
             reader.close();
             reader = null;
