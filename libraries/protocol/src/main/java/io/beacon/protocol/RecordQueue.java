@@ -37,6 +37,7 @@ public final class RecordQueue {
         private int chunkCount;
         private @Nullable ChunkPool partPool;
         private long partThresholdCount;
+        private long maxWholeRecordCount = Long.MAX_VALUE;
 
         /** The lowest number of free parts since the last returnUnusedMemory. */
         private int minFreePartCount;
@@ -66,6 +67,16 @@ public final class RecordQueue {
             pool.partThresholdCount = partThresholdCount;
             pool.partPool = chunkShift > PART_SHIFT ? new ChunkPool(pool, PART_SHIFT) : null;
             return pool;
+        }
+
+        /** While recordCount records or more are in use, even long queues get parts, so that none takes much more than it fills. */
+        public void limitWholeChunks(long recordCount) {
+            maxWholeRecordCount = recordCount;
+        }
+
+        private boolean needsParts(long queueRecordCount) {
+            boolean shortQueue = 2 * queueRecordCount < 1L << chunkShift;
+            return partPool != null && getUsedRecordCount() >= (shortQueue ? partThresholdCount : maxWholeRecordCount);
         }
 
         /** Gives the parent each of its chunks that no queue uses any part of. It sorts the free chunks, so call it rarely. */
@@ -287,9 +298,7 @@ public final class RecordQueue {
     private UnsafeBuffer getTailChunk(int addedCount) {
         long chunkNumber = nextSequence >> chunkShift;
         if (chunkNumber == endChunkNumber) {
-            addChunk(pool.partPool != null
-                    && pool.getUsedRecordCount() >= pool.partThresholdCount
-                    && getRecordCount() + addedCount <= recordMask / 2);
+            addChunk(pool.needsParts(getRecordCount() + addedCount));
         }
         int ringIndex = getRingIndex(chunkNumber);
         if (chunks[ringIndex] != null) {

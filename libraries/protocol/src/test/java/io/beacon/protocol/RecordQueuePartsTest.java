@@ -42,6 +42,16 @@ class RecordQueuePartsTest {
     }
 
     @Test
+    void shouldGiveLongQueuesNoWholeChunkAboveTheLimit() {
+        pool.limitWholeChunks(4_096);
+        List<RecordQueue> queues = createQueues(1_000);
+
+        queues.forEach(queue -> appendRecords(queue, 300));
+
+        assertThat(pool.getUsedRecordCount()).isLessThan(4_096 + 332L * queues.size());
+    }
+
+    @Test
     void shouldKeepRecordsAcrossPartsAndChunks() {
         SplittableRandom random = new SplittableRandom(1);
         List<RecordQueue> queues = createQueues(20);

@@ -76,6 +76,7 @@ public final class PartitionContext {
                 Records.ENTRY_LENGTH, settings.queueChunkShift(), budget.entryCount() / 4);
         readShares = new ReadShares(budget.entryCount());
         outcomePool = RecordQueue.ChunkPool.createWithParts(Records.OUTCOME_LENGTH, settings.queueChunkShift());
+        outcomePool.limitWholeChunks(budget.outcomeCount() * 3 / 4);
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         checkpoints = new CheckpointClient(environment, coordinators::getCatalog, allocator);
         peers = new PeerMonitor(environment, coordinators, settings.handoffTimeoutMillis());
