@@ -46,3 +46,15 @@ Only the last was built; the other figures are computed from the layouts.
 - A book that never holds many orders, but uses many prices, adds and removes more tree levels. With 20 orders on 375 prices per side, the speed
   ratio to exchange-core fell from 1.26 to 1.21. With 100 orders on 30 prices it stayed at 1.3. [Funds](funds.md#speed) has the larger books.
 - A freeze or load of a small book uses up to 128 KiB until it ends.
+
+## Thousands of small books at the memory limit
+
+One order per round on each of 4,000 pairs ended two partitions of 256 MiB with `OutOfMemoryError`. Each fix exposed the next cause.
+
+| Failure | Cause | Change |
+|---|---|---|
+| Order 36 | A pair with one waiting entry took a chunk of 34 KB, and its journal writer another | Above a threshold, short entry queues use parts of chunks. Parts divide batches, so they are not used below it. |
+| Order 128 | All books grew in the same round, by far more than the reserve | Standbys are dropped many at a time, which alone did not help. The budget also keeps 16 KiB per book free. |
+| A restart with full books | Outcome chunks took 43 MB of a share of 24 | Long queues also use parts above three quarters of the share |
+
+The books now stop at 224 orders each, and survive the restart of a partition and of the cluster.
