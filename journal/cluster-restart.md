@@ -17,8 +17,19 @@ machine, showed these causes.
 
 The warm-up of partitions and gateways still takes 4 s. It overlaps the replicas' recovery and the election, and without it the backlog would meet uncompiled code.
 
-`restart-long-tail` repeats such a restart. Its only run so far, at a fifth of its rates and a load average of 134 on 32 cores, left no command unresolved and recovered
+`restart-long-tail` repeats such a restart. Its first run, at a fifth of its rates and a load average of 134 on 32 cores, left no command unresolved and recovered
 after 28.6 s. The changes have not been timed on an idle machine, together or separately.
+
+Two later runs at the full rates, on a machine with a load average of about 60, recovered after 15.0 and 13.4 s without a violation. The first one's logs show no single large cause:
+
+| Step | Seconds |
+|---|---|
+| The scenario keeps the nodes down | 1.0 |
+| A partition's JVM starts and reads its files | 2.1 |
+| It warms up. The replicas vote 1.8 s before the end, so a shorter warm-up would gain no more than that | 5.4 |
+| The leader hears it and orders the takeovers | 0.8 |
+| 3,999 pairs get an owner | 1.8 |
+| The pair with 2.1M orders gets one | 3.4 |
 
 ## Quiet pairs
 
