@@ -100,3 +100,5 @@ On a loaded Xeon machine at 2.6M/s offered, the matcher was 72% busy, the event 
 
 I expected checkpoints to cause most refusals. Some began with one, but others came seconds later. The matcher alone takes 280 ns, so 2.6M/s leaves it a quarter of its time to
 recover from any stall, and 4M/s needs [another layout](matcher-speed.md#fifth-round).
+
+Releases 0.2.0 and 0.3.0 also had a median of 1.8M/s up to the first failing step. Aeron Cluster, run alternately with 0.2.0, had a median of 2.0M/s and a worst run of 1.5M/s; its next step is 3.0M/s.

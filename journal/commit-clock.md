@@ -2,7 +2,8 @@
 
 ## Problem
 
-At the peak of `slice`, a partition with 30,000 commands/s used 0.8 cores, and the one with 200,000/s used 0.95. An event loop without a
+Release 0.3.0 ran `slice` on 14.6 cores and 0.2.0 on 14.4, both with a settled p50 of 2.1 ms.
+At the peak, a partition with 30,000 commands/s used 0.8 cores, and the one with 200,000/s used 0.95. An event loop without a
 minimum interval fills its core with small rounds: each write of a gateway shard woke it, and it sent those few commands to three replicas.
 The replicas were in a sync meanwhile, so the haste gained nothing. In a profile, socket writes took 28% of the thread, reads 10% and matching
 11%. No other function had over 4% by itself.
