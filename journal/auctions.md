@@ -32,3 +32,9 @@ on a 32-core machine with other work, in ms:
 | Also at most two per ms | 1,257 | 23 | 8 |
 
 The work meter first counted an `UNCROSS` entry as one very expensive command, from which it sizes the pair's credits. It now ignores these periods, as it does scans.
+
+## The start of an auction delays other pairs
+
+Every run of `slice-funds` had a spike in both seconds in which four auctions start: 50 and 29 ms in a run whose other seconds had 5 to 13. The first guess was that the matcher is recompiled at its first auction.
+But `pair resume` of four open pairs gave 21 and 19 ms at the base load, and the auctions after it only 6 and 5. Each status command commits two catalog versions. In the first of those seconds, the event loops of the
+journals, partitions and gateways each stalled for 11 to 15 ms, probably in cold code. In the second, a journal sync took 26 ms, while every node was storing its `.catalog` on the same disk. Neither is fixed.

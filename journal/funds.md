@@ -41,6 +41,15 @@ The `DEEP` row is inconclusive: with the check off its ratio fell, but so did it
 3.24 to 3.64 before, and 3.20 to 3.47 with the check off.
 `SMALL_MANY_ACCOUNTS` first had 0.70 with the check, because its 4 MiB of allowances turned on the prefetching of a book that fits in the cache.
 
+With auctions and the fee in each fill, the same comparison gave the following. "Before" is now the commit before the funds check.
+
+| `book` | Before | Check off | Check on |
+|---|---|---|---|
+| `SMALL` | 1.26, 1.27, 1.30 | 1.20, 1.23, 1.23 | 0.99, 1.02, 1.07 |
+| `SMALL_MANY_ACCOUNTS` | 1.05, 1.11, 1.12 | 1.06, 1.07, 1.12 | 0.85, 0.86, 0.90 |
+| `DEEP_LOGNORMAL` | 1.33, 1.45, 1.50 | 1.43, 1.52, 1.52 | 1.20, 1.32, 1.34 |
+| `DEEP` | 1.35, 1.58, 1.63 | 1.41, 1.43, 1.67 | 1.25, 1.29, 1.30 |
+
 ## Comparison with the reference matcher
 
 The reference's side was written from the rules alone. Random journals showed three differences. The reference kept a reservation after a replace that lowered the quantity.
