@@ -27,8 +27,8 @@ A visit costs about 10 µs, and an entry needs about four. The limit is thus nea
 | The matcher's lead is bounded by work, with up to 1,024 results | The same memory and time as before for full slices |
 
 They were measured only together, in one run on a contended machine. The partition then did up to 11,600 turns in half a second. The longest wait of a session, apart from
-the journal outage below, was 3.6 s after three faults; the first run had 6.4 s after the same three. A run of `long-tail` that once left 462,253 commands unresolved
-probably had the same cause, but its logs were not kept.
+the journal outage below, was 3.6 s during the first two faults, against 6.4 s before. A run of `long-tail` that once left 462,253 commands unresolved
+probably had the same cause, but its logs were not kept. One run with two pauses and a kill, on 12 cores of a contended machine, now left none.
 
 ## Other causes in the same run
 
@@ -37,3 +37,12 @@ probably had the same cause, but its logs were not kept.
 | When an outgoing cut of the leader's zone ended, 3,995 pairs left a working owner | The leader had resigned, but its ZooKeeper client reported that 5 s later. Meanwhile it kept its takeover orders from expiring. | A resignation ends the term at once |
 | After a journal outage, a new leader took 482 pairs from an owner whose "commits stalled for 13 s" | Only leaders recorded when a group had no quorum | Every coordinator records it. In `ManyPairsFailoverTest`, 200 takeovers became at most 20. |
 | No commit for 13 s when a replica restarted during a cut | The [restart mark](restart-mark.md) needs a closed connection or 30 s of silence | None |
+
+## Result
+
+Seed 9111 ran once before and once after all changes, without the final recording from emptied feeds. Neither had a violation, so the stalled scan itself was not reproduced.
+
+| Longest wait of a session, s | Before, 10 faults | After, 14 faults |
+|---|---|---|
+| Around a journal outage of about 13 s | 27.2 | 14.7, 15.2 |
+| Any other | 8.6 | 3.8 |

@@ -92,3 +92,17 @@ These are single runs of `zone-loss` and `zone-loss-long-tail` on a contended ma
 | The hot pair on a shared partition, until ZooKeeper had elected a leader | | 3.6 s, with seconds of 236 and 110 ms | A hot pair's standby prefers a spare of another zone |
 
 A follower coordinator spends 80% of its Java time on load reports, mostly to update the averages of pairs that traded in the last half second. That was not changed.
+
+With these changes, three runs of `zone-loss` on an otherwise idle machine gave the following, in ms. The earlier commit did not run beside them, so its published figures are no control.
+
+| Steal time | Recovery after the kill | After the pause | Worst later second after the kill; the pause |
+|---|---|---|---|
+| 5% | 582 | 281 | 122; 184 |
+| 8% | 627 | 375 | 446; 63 |
+| 12% | 1,679 | 700 | 614; 112 |
+
+The kill is now slower than the pause. It is the run's first fault, so the code of resumes and takeovers may not be compiled yet; that was not tested. The slow later seconds
+are those in which the restarted processes warm up, and the generator's own lag was then up to 477 ms.
+
+Running the warm-up's threads at the lowest priority did not help. In one run on a contended machine the worst of those seconds was 240 ms, the restarted shared partitions
+completed 3 and 6 migrations instead of about 50, and the spares took 12 s to start. It was not kept.
