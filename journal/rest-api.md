@@ -12,3 +12,6 @@
 
 A drop copy uses the client's own key, so the feeds' existing checks of revocations and discarded histories apply to the stream unchanged. The cost is a dependency on the
 sink: the first report on a new pair waits for it, and a stream ends with `unavailable` while the database is down.
+
+At first the sink marked a discarded history in the database. The independent check stopped the sink with the cluster, restored a backup, and got a discarded fill from the API. Now the API
+has a feed confirm each pair's stored position, and keeps that connection for as long as it relies on the result. A confirmation for each request would cost a maker 500 of them.

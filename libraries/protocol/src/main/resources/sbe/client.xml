@@ -539,6 +539,13 @@
     <field name="accountId" id="2" type="int32"/>
   </sbe:message>
 
+  <!-- For a privileged key. The response is a DropCopyPosition. -->
+  <sbe:message name="WatchPosition" id="37">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="sequence" id="2" type="int64"/>
+    <field name="timestampNanos" id="3" type="int64"/>
+  </sbe:message>
+
   <!-- Never sent. SBE generates codecs only for the types that a message uses. -->
   <sbe:message name="RecordViews" id="99">
     <field name="entry" id="1" type="Entry"/>

@@ -103,6 +103,11 @@ public final class FeedClient implements AutoCloseable {
         return accountId;
     }
 
+    /** Checks that the outcome with sequence and timestampNanos is in the pair's current history. It needs a privileged key. */
+    public PositionWatch watchPosition(int pairId, long sequence, long timestampNanos) {
+        return new PositionWatch(environment::execute, context, feeds, apiKey, pairId, sequence, timestampNanos);
+    }
+
     /** Reads all pairs of the cluster. The future fails with ClientException if the key is refused or the client closes. */
     @SuppressWarnings("FutureReturnValueIgnored") // The dependent actions cannot fail.
     public CompletableFuture<List<Pair>> listPairs() {

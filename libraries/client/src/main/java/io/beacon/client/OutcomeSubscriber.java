@@ -36,7 +36,7 @@ public final class OutcomeSubscriber {
     }
 
     /** Unlike a session, a subscriber does not know that a message is due, so only a heartbeat reveals a failed feed. */
-    private static final int MAX_HEARTBEAT_MILLIS = 1000;
+    static final int MAX_HEARTBEAT_MILLIS = 1000;
 
     private final ClientContext context;
     private final String apiKey;

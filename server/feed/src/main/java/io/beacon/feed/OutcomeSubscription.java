@@ -24,6 +24,9 @@ final class OutcomeSubscription {
     private final SubscriberConnection subscriber;
     private final PreviousOutcome previous;
     private final long startNanos;
+    /** Whether it only confirms its position, and sends no outcome. */
+    private final boolean watchOnly;
+
     private long nextSequence;
     private @Nullable PairStream stream;
     private int unknownSeconds;
@@ -56,7 +59,9 @@ final class OutcomeSubscription {
             int pairId,
             long firstSequence,
             long previousTimestampNanos,
-            @Nullable DropCopyStart start) {
+            @Nullable DropCopyStart start,
+            boolean watchOnly) {
+        this.watchOnly = watchOnly;
         this.server = server;
         this.subscriber = subscriber;
         this.pairId = pairId;
@@ -70,6 +75,7 @@ final class OutcomeSubscription {
     /** Returns whether the stream has an outcome for this subscription, and the feed may send it. */
     boolean canReadOutcome() {
         return stream != null
+                && !isConfirmedWatch()
                 && getReadSequence() <= stream.getLastSequence()
                 && stream.isServable()
                 && server.access.pollConfirmation(startNanos);
@@ -86,7 +92,10 @@ final class OutcomeSubscription {
 
     /** Returns whether only a change of its stream, which activates it, can let it send. */
     boolean isWaitingForStream() {
-        return stream == null || getReadSequence() > stream.getIndex().getLastSequence() || !stream.isServable();
+        return stream == null
+                || isConfirmedWatch()
+                || getReadSequence() > stream.getIndex().getLastSequence()
+                || !stream.isServable();
     }
 
     boolean isMonitored() {
@@ -140,6 +149,10 @@ final class OutcomeSubscription {
             hasMoreWork = previous.tryMatchOutcome(block, getReadSequence());
             if (!hasMoreWork) {
                 subscriber.disconnectAfterLoss(pairId);
+            } else if (watchOnly) {
+                hasMoreWork = false;
+                server.dropCopy.sendPosition(
+                        subscriber.getConnection(), pairId, nextSequence, previous.getTimestampNanos());
             }
             return 0;
         }
@@ -174,6 +187,10 @@ final class OutcomeSubscription {
         } else if (!queued && stream.isHealthy() && findWaitCause(stream) == null && isPositionReported()) {
             stopMonitoring();
         }
+    }
+
+    private boolean isConfirmedWatch() {
+        return watchOnly && !previous.needsComparison();
     }
 
     private boolean isPositionReported() {

@@ -21,6 +21,7 @@ import io.beacon.protocol.codec.MessageHeaderDecoder;
 import io.beacon.protocol.codec.StreamOutcomesEncoder;
 import io.beacon.protocol.codec.SubscribeDropCopyDecoder;
 import io.beacon.protocol.codec.SubscribeOutcomesDecoder;
+import io.beacon.protocol.codec.WatchPositionDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import java.util.Objects;
@@ -108,7 +109,7 @@ final class SubscriberConnection implements ConnectionHandler {
             SubscribeOutcomesDecoder request = Messages.wrapMessage(new SubscribeOutcomesDecoder(), buffer, offset);
             long timestampNanos =
                     header.blockLength() < SubscribeOutcomesDecoder.BLOCK_LENGTH ? 0 : request.previousTimestampNanos();
-            addSubscription(request.pairId(), request.firstSequence(), 0, timestampNanos);
+            addSubscription(request.pairId(), request.firstSequence(), 0, timestampNanos, false);
         } else if (header.templateId() == SubscribeDropCopyDecoder.TEMPLATE_ID
                 && header.blockLength() >= SubscribeDropCopyDecoder.ageMillisEncodingOffset()
                 && isDropCopy()) {
@@ -118,7 +119,7 @@ final class SubscriberConnection implements ConnectionHandler {
                     : request.ageMillis();
             long timestampNanos =
                     header.blockLength() < SubscribeDropCopyDecoder.BLOCK_LENGTH ? 0 : request.previousTimestampNanos();
-            addSubscription(request.pairId(), request.firstSequence(), ageMillis, timestampNanos);
+            addSubscription(request.pairId(), request.firstSequence(), ageMillis, timestampNanos, false);
         } else if (header.templateId() == ListPairsDecoder.TEMPLATE_ID && identity != null) {
             requestPairList();
         } else if (header.templateId() == CheckKeyDecoder.TEMPLATE_ID
@@ -128,6 +129,11 @@ final class SubscriberConnection implements ConnectionHandler {
             long requestId =
                     Messages.wrapMessage(new CheckKeyDecoder(), buffer, offset).requestId();
             readKey(buffer, offset, length, apiKey -> checkKey(requestId, apiKey));
+        } else if (header.templateId() == WatchPositionDecoder.TEMPLATE_ID
+                && header.blockLength() >= WatchPositionDecoder.BLOCK_LENGTH
+                && identity != null
+                && identity.privileged()) {
+            watchPosition(Messages.wrapMessage(new WatchPositionDecoder(), buffer, offset));
         } else {
             disconnect(
                     DisconnectReason.PROTOCOL_ERROR,
@@ -267,8 +273,20 @@ final class SubscriberConnection implements ConnectionHandler {
         disconnectIfRevoked();
     }
 
+    private void watchPosition(WatchPositionDecoder request) {
+        if (request.sequence() < 1 || request.timestampNanos() == 0) {
+            disconnect(
+                    DisconnectReason.PROTOCOL_ERROR,
+                    false,
+                    "WatchPosition needs the sequence and timestampNanos of an outcome");
+        } else {
+            addSubscription(request.pairId(), request.sequence() + 1, 0, request.timestampNanos(), true);
+        }
+    }
+
     /** A second subscription to a pair replaces the first. */
-    private void addSubscription(int pairId, long firstSequence, int ageMillis, long previousTimestampNanos) {
+    private void addSubscription(
+            int pairId, long firstSequence, int ageMillis, long previousTimestampNanos, boolean watchOnly) {
         subscriptions.removeSubscription(pairId);
         if (firstSequence < (isDropCopy() ? 0 : 1) || subscriptions.getSubscriptionCount() >= MAX_SUBSCRIPTION_COUNT) {
             disconnect(
@@ -290,7 +308,7 @@ final class SubscriberConnection implements ConnectionHandler {
                 ? null
                 : new DropCopyStart(server.environment, server.streams.getLinks(), computeRequestNanos(ageMillis));
         subscriptions.addSubscription(
-                new OutcomeSubscription(server, this, pairId, firstSequence, previousTimestampNanos, start));
+                new OutcomeSubscription(server, this, pairId, firstSequence, previousTimestampNanos, start, watchOnly));
     }
 
     /** Returns the monotonic time from which a drop copy from sequence 0 starts. */

@@ -100,6 +100,11 @@ public final class AccountStream implements Session.Listener {
         boolean resumes = input.hasField(Field.CURSORS);
         Map<String, Long> cursors = Map.copyOf(input.getCursors());
         Map<String, Long> timestamps = Map.copyOf(input.getCursorTimestamps());
+        if (cursors.entrySet().stream()
+                .anyMatch(cursor -> cursor.getValue() > 0 && timestamps.getOrDefault(cursor.getKey(), 0L) == 0)) {
+            throw MessageException.createForField(
+                    ErrorCode.INVALID_FIELD, Field.CURSOR_TIMESTAMPS, "must have the timestamp of each cursor above 0");
+        }
         apiKey = key;
         services.runBlocking(
                 () -> {

@@ -2,6 +2,7 @@ package io.beacon.api;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.beacon.client.ClientException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +38,10 @@ final class ApiException extends RuntimeException {
             throw createUnavailable("the server is stopping");
         } catch (ExecutionException | TimeoutException e) {
             response.cancel(false);
-            throw createUnavailable("no feed has responded");
+            throw createUnavailable(
+                    e.getCause() instanceof ClientException refusal && refusal.isHistoryDiscarded()
+                            ? "the database has a discarded history"
+                            : "no feed has responded");
         }
     }
 

@@ -35,8 +35,8 @@ public final class ApiServer {
             Database database, FeedAccess feeds, Settings settings, Consumer<String> startListener) throws Exception {
         Server server = new Server();
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-        try (HistoryDatabase history = new HistoryDatabase(database);
-                FeedClient client = feeds.createClient()) {
+        try (FeedClient client = feeds.createClient()) {
+            HistoryVerifier verifier = new HistoryVerifier(client);
             PairDirectory pairs = new PairDirectory(client);
             MarketStates states = new MarketStates(feeds);
             AccessControl access = new AccessControl(client, settings);
@@ -44,11 +44,13 @@ public final class ApiServer {
                     () -> {
                         access.resetRequestCounts();
                         states.removeClosedSubscriptions();
+                        verifier.closeUnusedWatches();
                     },
                     1,
                     1,
                     TimeUnit.SECONDS);
-            try (StreamServices services = new StreamServices(feeds, access, pairs, history)) {
+            try (HistoryDatabase history = new HistoryDatabase(database, verifier);
+                    StreamServices services = new StreamServices(feeds, access, pairs, history)) {
                 WebSocketUpgradeHandler handler = createStreamHandler(server, services);
                 handler.setHandler(new RestHandler(
                         access,

@@ -3,11 +3,14 @@ package io.beacon.api;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.zaxxer.hikari.HikariDataSource;
+import io.beacon.api.HistoryVerifier.StoredPosition;
 import io.beacon.client.Pair;
 import io.beacon.sink.Database;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +26,11 @@ final class HistoryDatabase implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryDatabase.class);
 
     private final HikariDataSource pool = new HikariDataSource();
+    private final HistoryVerifier verifier;
 
     /** Fails at once if the database is unreachable. Later outages fail only their requests. */
-    HistoryDatabase(Database database) {
+    HistoryDatabase(Database database, HistoryVerifier verifier) {
+        this.verifier = verifier;
         try {
             database.openConnection().close();
         } catch (SQLException e) {
@@ -50,7 +55,9 @@ final class HistoryDatabase implements AutoCloseable {
     /** Runs query, and returns the sequence of pair in the same snapshot. If pair is null, it returns that of each pair that accountId has used. */
     ObjectNode readRows(Query query, @Nullable Pair pair, int accountId, RowHandler handler) {
         ObjectNode sequences = JsonNodeFactory.instance.objectNode();
-        Query positions = new Query().append("SELECT symbol, last_sequence FROM beacon.pairs");
+        List<StoredPosition> storedPositions = new ArrayList<>();
+        Query positions =
+                new Query().append("SELECT pair_id, symbol, last_sequence, last_timestamp_nanos FROM beacon.pairs");
         if (pair == null) {
             positions.append("JOIN beacon.account_pairs USING (pair_id) WHERE account_id = ?", accountId);
         } else {
@@ -58,23 +65,22 @@ final class HistoryDatabase implements AutoCloseable {
             positions.append("WHERE pair_id = ?", pair.pairId());
         }
         try (Connection connection = pool.getConnection()) {
-            // The sink exits at the first such pair, so others can have discarded rows too.
-            new Query()
-                    .append("SELECT symbol FROM beacon.pairs WHERE history_discarded LIMIT 1")
-                    .readRows(connection, row -> {
-                        throw ApiException.createUnavailable(
-                                "the database has a discarded history of " + row.getString("symbol"));
-                    });
-            positions.readRows(connection, row -> sequences.put(row.getString("symbol"), row.getLong("last_sequence")));
+            positions.readRows(connection, row -> {
+                sequences.put(row.getString("symbol"), row.getLong("last_sequence"));
+                storedPositions.add(new StoredPosition(
+                        row.getInt("pair_id"), row.getLong("last_sequence"), row.getLong("last_timestamp_nanos")));
+            });
             if (pair != null && sequences.size() > 1) {
                 throw ApiException.createUnavailable("the database has another pair with pairId=" + pair.pairId());
             }
             query.readRows(connection, handler);
-            return sequences;
+
         } catch (SQLException e) {
             LOG.warn("a query failed: sqlState={}: {}", e.getSQLState(), e.getMessage());
             throw ApiException.createUnavailable("the database is unavailable, or the sink has not prepared it");
         }
+        verifier.verifyPositions(storedPositions);
+        return sequences;
     }
 
     @Override

@@ -32,7 +32,8 @@ final class Rows {
         String symbol = row.getString("symbol");
         Assets assets = Assets.parseSymbol(symbol);
         writeTrade(row, symbol, fill);
-        fill.put("order", row.getString("order_id"))
+        fill.put("sequence", row.getLong("sequence"))
+                .put("order", row.getString("order_id"))
                 .put("clientOrderId", row.getString("client_order_id"))
                 .put("takerOrMaker", getLabel(row, "liquidity"))
                 .putObject("fee")

@@ -305,6 +305,7 @@ components:
         cost: {type: string}
         order: {type: string}
         clientOrderId: {type: string}
+        sequence: {type: integer, format: int64, description: That of the fill's report in the account stream}
         takerOrMaker: {type: string, enum: [taker, maker]}
         fee: {$ref: '#/components/schemas/Fee'}
     Fee:

@@ -25,8 +25,7 @@ import java.util.stream.Stream;
 final class BatchWriter {
     private static final BulkStatement<CursorChange> MOVE_CURSORS = new BulkStatement<CursorChange>("""
                     UPDATE beacon.pairs SET (last_sequence, last_timestamp_nanos, funds_check, maker_fee_ppm, taker_fee_ppm)
-                        = (sequence, timestamp_nanos, input.funds_check = 1, input.maker_fee_ppm, input.taker_fee_ppm),
-                    history_discarded = false
+                        = (sequence, timestamp_nanos, input.funds_check = 1, input.maker_fee_ppm, input.taker_fee_ppm)
                     FROM input WHERE pairs.pair_id = input.pair_id AND last_sequence = stored_sequence
                     """)
             .addColumn("pair_id", CursorChange::pairId)

@@ -1,6 +1,5 @@
 package io.beacon.sink;
 
-import io.beacon.client.ClientException;
 import io.beacon.client.FeedClient;
 import io.beacon.client.Pair;
 import java.sql.Connection;
@@ -83,28 +82,12 @@ final class SinkWorker {
         var unused = client.subscribeToOutcomes(
                         pair.pairId(), cursor.sequence() + 1, cursor.timestampNanos(), buffer.createListener(cursor))
                 .exceptionally(failure -> {
-                    if (failure instanceof ClientException refusal && refusal.isHistoryDiscarded()) {
-                        markDiscarded(pair);
-                    }
                     termination.completeExceptionally(new IllegalStateException(
                             "cannot continue " + pair.symbol() + " (see docs/postgres.md#failures): "
                                     + failure.getMessage(),
                             failure));
                     return null;
                 });
-    }
-
-    /** Stops the REST API from serving the pair's rows. */
-    private void markDiscarded(Pair pair) {
-        try (Connection connection = database.openConnection();
-                PreparedStatement statement = connection.prepareStatement(
-                        "UPDATE beacon.pairs SET history_discarded = true WHERE pair_id = ?")) {
-            statement.setInt(1, pair.pairId());
-            statement.executeUpdate();
-            connection.commit();
-        } catch (SQLException e) {
-            LOG.warn("cannot mark the discarded history: symbol={}: {}", pair.symbol(), e.getMessage());
-        }
     }
 
     /** Adds the pair's row if it is missing. */

@@ -160,7 +160,6 @@ class PostgresSinkIT {
                 var statement = connection.createStatement()) {
             statement.execute("""
         DROP TABLE beacon.candles, beacon.account_pairs;
-        ALTER TABLE beacon.pairs DROP history_discarded;
         DROP INDEX beacon.orders_account_id_created_time_idx;
         CREATE INDEX ON beacon.orders (account_id) WHERE status = 'OPEN';
         DELETE FROM beacon.schema_versions WHERE version = 2""");

@@ -50,6 +50,7 @@ class RestApiIT {
     private BeaconClient first;
     private BeaconClient second;
     private String firstKey;
+    private Process sink;
     private long lastClientOrderId;
 
     @BeforeAll
@@ -64,7 +65,7 @@ class RestApiIT {
                  settings: {partition: {warm_up_millis: 0}}}
                 """, clusterDirectory);
         cluster.start();
-        Process sink = startProcess("sink", "postgres");
+        sink = startProcess("sink", "postgres");
         api = startApi("--max-requests-per-second=100000");
         firstKey = cluster.admin.createKey(1, false).key();
         first = BeaconClient.connect(cluster.getClientAddresses(Role.GATEWAY), firstKey, firstAccountReports::add);
@@ -80,7 +81,7 @@ class RestApiIT {
         runCommand("pair migrate BTC-USD");
         api.getJson("book?symbol=BTC-USD", null);
         cluster.processes.killMember(cluster.getMembers(Role.FEED).get(0));
-        startProcess("sink", "postgres");
+        sink = startProcess("sink", "postgres");
         runCommand("funds recall BTC-USD --quote 7.5 --account 1 --transfer-number 3");
         sendCommands();
         waitUntilStored("BTC-USD");
@@ -288,6 +289,10 @@ class RestApiIT {
             assertThat(stream.readUntilType("disconnect").required("code").asText())
                     .isEqualTo("history_discarded");
         }
+        timestamps.removeAll();
+        try (AccountStream stream = api.openStream(login)) {
+            assertThat(stream.readMessage().path("code").asText()).isEqualTo("invalid_field");
+        }
     }
 
     @Test
@@ -323,6 +328,27 @@ class RestApiIT {
     })
     void shouldNameTheCauseOfAnInvalidRequest(String path, String expectedCode) throws Exception {
         assertThat(getErrorCode(path, firstKey)).isEqualTo(expectedCode);
+    }
+
+    /** A position of another history has another timestamp. */
+    @Test
+    void shouldRefuseADiscardedHistoryWhileTheSinkIsStopped() throws Exception {
+        sink.destroyForcibly().waitFor();
+        String update =
+                "UPDATE beacon.pairs SET last_timestamp_nanos = last_timestamp_nanos + %d WHERE pair_id = 1 RETURNING 1";
+        database.queryRows(update.formatted(1));
+        try {
+            ApiClient restarted = startApi("--max-requests-per-second=100");
+            for (String path : List.of("fills", "trades?symbol=BTC-USD")) {
+                assertThat(restarted.sendRequest(path, firstKey).body())
+                        .contains("the database has a discarded history");
+            }
+            assertThat(restarted.getJson("trades?symbol=ETH/USD", null).required("data"))
+                    .isEmpty();
+        } finally {
+            database.queryRows(update.formatted(-1));
+            sink = startProcess("sink", "postgres");
+        }
     }
 
     @Test

@@ -1,6 +1,4 @@
 -- docs/postgres.md describes these tables.
-ALTER TABLE beacon.pairs ADD history_discarded boolean NOT NULL DEFAULT false;
-
 CREATE TABLE beacon.account_pairs (
     account_id integer NOT NULL,
     pair_id integer NOT NULL,
