@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The sizes of a partition's copies by role. A pair updates its own record, so no total or maximum needs a scan. */
 final class PairSizes {
-    private static final long GROWTH_STEP_BYTES = 16 << 10;
+    private static final long GROWTH_STEP_BYTES = 32 << 10;
     /** The budget's fixed reserve covers the growth steps of this many pairs. */
-    private static final int RESERVED_STEP_COUNT = 256;
+    private static final int RESERVED_STEP_COUNT = 64;
 
     /** The state of one pair at its last update. See {@link HostedPair} for the first two sizes. */
     record Size(PairLifecycle pair, Group group, long chargedBytes, long reserveBytes, long unloadedBytes) {}
