@@ -54,7 +54,8 @@ One order per round on each of 4,000 pairs ended two partitions of 256 MiB with 
 | Failure | Cause | Change |
 |---|---|---|
 | Order 36 | A pair with one waiting entry took a chunk of 34 KB, and its journal writer another | Above a threshold, short entry queues use parts of chunks. Parts divide batches, so they are not used below it. |
-| Order 128 | All books grew in the same round, by far more than the reserve | Standbys are dropped many at a time, which alone did not help. The budget also keeps 16 KiB per book free. |
+| Order 128 | All books grew in the same round, by far more than the reserve | Standbys are dropped many at a time, which alone did not help. The budget also keeps 32 KiB per book free. |
 | A restart with full books | Outcome chunks took 43 MB of a share of 24 | Long queues also use parts above three quarters of the share |
 
-The books now stop at 224 orders each, and survive the restart of a partition and of the cluster.
+The books now stop at 128 orders each, and survive the restart of a partition and of the cluster. With 16 KiB per book they reached 224, but 600 pairs in 64 MiB then
+failed at order 225, where a book doubles to 129 KiB. With 32 KiB, that case survives the growth but not a partition's restart. The allowance is thus still below the largest step.
