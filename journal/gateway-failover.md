@@ -99,3 +99,35 @@ Four runs of `slice`'s load with a smaller book killed one of two gateways, on a
 
 So the survivor lacks the CPU to work off the backlog. I had expected code that was not compiled yet. With resumes in the warm-up, recovery took 469 and 479 ms, against 606 and 465 without.
 The steal times were 11%, 3%, 15% and 1%. That change was not kept.
+
+## The acceptor
+
+That explanation was incomplete: more shards alone left the recovery at 369 to 791 ms in six runs, against 418 to 508 in three. Timestamps of each step of every resume showed that most clients had
+connected 110 ms after the first socket closed, while the last connection was accepted after about 400 ms. Each login then took only a few more.
+
+| Cause | Fix |
+|---|---|
+| The acceptor's loop sleeps for up to 1 ms per round on a busy machine, and accepted 16 connections per round | It does not sleep while connections arrive |
+| Linux blocks for 20 to 35 ms whenever it doubles a process's descriptor table | A gateway enlarges the table at its start |
+
+The two were not timed separately on an idle machine.
+
+## Reserve shards
+
+A gateway with enough cores has idle shards, which get connections only while the others are over 35% busy. `shard_count: 4` selects the design without them.
+`slice`'s peak with small books, on an idle 32-core machine, alternately, on commit 7c915316. Times are in ms.
+
+| Variant | Steal time | Before the kill: p50, typical p99 | Recovery | The next second: p50, p99 |
+|---|---|---|---|---|
+| **Four shards and four in reserve** | 0.7% | 2.4, 6.2 | 328 | 2.2, 5.2 |
+| | 2.6% | 2.8, 7.8 | 352 | 2.5, 35 |
+| | 0.2% | 2.1, 8.1 | 332 | 2.0, 5.7 |
+| Four shards | 0.2% | 2.1, 4.8 | 307 | 4.0, 10.8 |
+| | 7.4% | 4.8, 10.7 | 492 | 9.7, 22 |
+| | 0% | 2.0, 5.6 | 289 | 3.5, 10.6 |
+
+The reserve does not shorten the recovery, which is what I built it for. It halves the latency while one gateway has twice its load, as in an outage or a rolling upgrade, and stays for that reason.
+It costs 768 MiB of heap per gateway. These runs also had 0.3 more cores and a slightly higher latency before the kill; the steal time differed, so that cost is not established.
+
+The floor of 200 ms is missed. In instrumented runs on a shared machine, the first socket closed about 30 ms after the kill, and the last 40 to 100 ms later. The last login followed after another 100 to 200 ms,
+and the backlog took 10 to 30. A set-up slice of 1 ms instead of 100 µs showed no gain there.
