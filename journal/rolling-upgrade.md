@@ -49,14 +49,16 @@ Each step is a migration, the loss of one replica, or 3,000 to 6,000 logins. The
 |---|---|---|---|
 | `c6f0c009` | 127 | 0.8% | After the last gateway's restart, with all sessions on the other |
 | `c6f0c009` | 133 | 1.4% | After the first gateway's drain |
+| `4d907668` | 157 | 3.1% | In the first partition's drain, just after the last feed's restart |
 
-Of those runs' 30 slowest seconds, 21 were between the first gateway's drain and the end, when one gateway had up to twice its load. A gateway has since received reserve shards.
+Of the first two runs' 30 slowest seconds, 21 were between the first gateway's drain and the end, when one gateway had up to twice its load. A gateway has since received reserve shards.
 One run with them restarted two partitions and both gateways, on a shared machine, and its slowest second had a p99 of 28 ms.
+The third run has them too, and its gateway steps had one second above 50 ms. In the first and third runs, 15 of 76 and 16 of 80 cutovers exceeded 50 ms. The cause is unknown.
 
 Two delays did not affect the latency:
 
 - **A partition's drain took 10 to 20 s instead of 2.** The hot pair's new standby overloaded its partition while it replayed. It then ranked as low as the draining copy, and was released
-  as a duplicate every second, until a checkpoint shortened the replay. A draining copy now ranks last (`StandbyTest`).
+  as a duplicate every second, until a checkpoint shortened the replay. A draining copy now ranks last (`StandbyTest`), and the six partitions took 50 s instead of 69 and 78.
 - **Each restart waited up to 2 s for init to reap the old process.** A zombie without threads holds no socket or lock, so the command no longer waits.
 
 **Not fixed.** With FIX and WebSocket sessions, the gateway steps had worst windows of 0.2 to 1.3 s on an overloaded machine. A FIX logon replays its session's log, and a gateway's warm-up
