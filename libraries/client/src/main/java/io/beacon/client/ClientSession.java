@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * One trading session: it logs in, numbers commands, checks the order of what it receives, and after a failure resumes
@@ -353,7 +354,8 @@ public final class ClientSession {
             pairIds.addInt(cursor.pairId());
             cursorByPairId.putIfAbsent(cursor.pairId(), cursor.sequence());
         }
-        if (!pairIds.isEmpty()) {
+        // The message of a 0.3.0 gateway ends here.
+        if (!pairIds.isEmpty() && login.limit() < login.buffer().capacity()) {
             LoginAcceptedDecoder.CursorTimestampsDecoder timestamps = login.cursorTimestamps();
             pairIds.forEachInt(pairId -> cursorTimestampsByPairId.putIfAbsent(
                     pairId, timestamps.next().timestampNanos()));
@@ -425,7 +427,8 @@ public final class ClientSession {
                     onExecutionReport(Messages.wrapMessage(context.executionReport, buffer, offset));
                 case RefusalDecoder.TEMPLATE_ID -> onRefusal(Messages.wrapMessage(context.refusal, buffer, offset));
                 case LoginAcceptedDecoder.TEMPLATE_ID ->
-                    onLoginAccepted(Messages.wrapMessage(new LoginAcceptedDecoder(), buffer, offset));
+                    onLoginAccepted(Messages.wrapMessage(
+                            new LoginAcceptedDecoder(), new UnsafeBuffer(buffer, offset, length), 0));
                 case PairListDecoder.TEMPLATE_ID -> listener.onPairList(Pair.wrapPairList(buffer, offset, length));
                 case GatewayDrainingDecoder.TEMPLATE_ID -> {
                     if (canMoveWithOrders()) {

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,9 +35,9 @@ public final class LiveCatalog {
     private final String clusterId;
     private final ClusterIdentity identity;
     private volatile Catalog catalog;
+    private volatile Catalog storedCatalog;
 
     // Used only on the thread of the writer's environment.
-    private Catalog storedCatalog;
     private boolean writing;
     private Catalog previousIntervalCatalog;
 
@@ -131,6 +132,19 @@ public final class LiveCatalog {
             adoptCatalog(received);
             submitWrite(worker, disk);
         };
+    }
+
+    /** Blocks until the copy has the catalog of this call's time. Returns false at the timeout. Not for the writer's thread. */
+    boolean awaitStoredCopy(long timeoutNanos) {
+        Catalog newest = catalog;
+        long deadlineNanos = System.nanoTime() + timeoutNanos;
+        while (newest.supersedes(storedCatalog)) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                return false;
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+        }
+        return true;
     }
 
     private void checkUnstoredCatalog(Worker worker, Disk disk) {

@@ -150,6 +150,15 @@ public final class NodeContext {
         return liveCatalog.getCatalog();
     }
 
+    /** A restore imports later revocations from the stored copies, so a planned stop lets a write in progress finish. */
+    public void prepareForExit() {
+        if (!liveCatalog.awaitStoredCopy(TimeUnit.SECONDS.toNanos(2))) {
+            LOG.warn(
+                    "stopping before the catalog is stored: version={}",
+                    getCatalog().version());
+        }
+    }
+
     LiveCatalog getLiveCatalog() {
         return liveCatalog;
     }

@@ -81,6 +81,17 @@ class LiveCatalogTest {
     }
 
     @Test
+    void shouldAwaitAWriteInProgress() throws IOException {
+        LiveCatalog live = openReplica(directory, catalog -> {});
+        live.adoptCatalog(CATALOG);
+        assertThat(live.awaitStoredCopy(0)).isFalse();
+
+        world.startProcess("node", live::createWriter);
+        world.runFor(SECONDS.toNanos(1));
+        assertThat(live.awaitStoredCopy(0)).isTrue();
+    }
+
+    @Test
     void shouldStopAFeedAfterStoringAChangedPairId() throws IOException {
         Catalog copy = CATALOG.withPairs(List.of(PairDefinition.createDefault(1, "OLD", 0, 0)));
         Catalog merged = copy.withVersion(1_001).withPairs(List.of(PairDefinition.createDefault(1, "NEW", 1, 0)));

@@ -47,6 +47,7 @@ final class NodeCommand implements Callable<Integer> {
         LogRotation.startIfConfigured();
         NodeRole role = NodeRole.createRole(file, member.role());
         NodeContext context = NodeContext.open(file, member, hooks);
+        Runtime.getRuntime().addShutdownHook(new Thread(context::prepareForExit, "exit"));
         role.start(context);
         context.startMonitoring();
         if (member.role().carriesOrders()) {
