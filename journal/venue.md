@@ -289,3 +289,54 @@ runs at most a sixth of it, and without the links between machines. These questi
 
 The scripts are tried on one machine first, with a network namespace per host, and then on 4 small machines. The development
 machine's kernel has no netem, so its runs have no added delay.
+
+## The target venue: runs
+
+All nine runs, in order; about 420 core-hours. Runs 2 to 9 had 0 violations and 0 unresolved commands. Runs 3 to 9 used the machines with the
+least steal time in a 6 s probe. Latencies are in ms.
+
+| Run | Scenario, seed | Gateways, partitions, spares | Change before it | Settled p50, p99 | Worst window | Refused |
+|---|---|---|---|---|---|---|
+| 1 | `venue-long-tail`, 189425726 | 42, 21, 6 | | No report, and not verified | | |
+| 2 | `venue`, 464940458 | 20, 40, 3 | | 19, 126 | 688 | 0.11% |
+| 3 | `venue-long-tail`, 350081624 | 30, 20, 6 | The verifier's heap; the commit clock; subscriptions on demand | 65, 379 | 1,090 | 1.7% |
+| 4 | The same with a cut, 939195032 | 30, 20, 6 | Credits for 4 commit latencies; a longer least wait | 766, 22,938 | infinite | 1.8% |
+| 5 | `venue`, 611724316 | 20, 40, 3 | | 36, 582 | 1,081 | 0.015% |
+| 6 | `venue-long-tail` with a cut, 587405499 | 30, 20, 9 | Credits for 2 again; read shares; the policy's gain rule; a cheaper generator | 94, 26,083 | 32,375 | 3.7% |
+| 7 | The same with a power loss, 615595965 | 24, 20, 9 | | 124, 3,408 | infinite | 3.3% |
+| 8 | `venue-long-tail`, 909768190 | 30, 20, 9 | | 150, 1,458 | 4,686 | 2.3% |
+| 9 | `venue`, 533369094 | 20, 40, 3 | | 24, 164 | 315 | 0.12% |
+
+**Start.** In run 1, 200,000 sessions logged in within 2.6 s, and the cluster carried 3.9M commands/s.
+
+**The verifier** then spent 5 minutes in garbage collection, and I ended it. I suspected its state per session and pair. The cause was
+`-XX:-UseAdaptiveSizePolicy`, with which the old generation grows only after full collections: 105 of them against 1 in a small test program.
+A bench process with remote generators no longer has the load generator's options.
+
+**False surges.** Pairs that the preload fills slowly get a low baseline, so the ordinary load made about 20 of them hot, and they
+took every spare. The policy now requires a gain. Run 8 had no move before the surge.
+
+**Layout.** With 21 partitions and 5 journal groups, each partition writes to 15 replicas. The commit's p50 at the peak was 16, and 11 with 20
+partitions and fewer gateways, on other machines. A partition's event loop uses 0.6 cores at 57,000 commands/s and 0.7 at the peak, so links
+and not commands determine its cost. Gateway machines use 4 of 8 cores with 30 of them.
+
+**A hot pair's standby fell behind.** In run 4, 1,396 pairs were taken over within about 1 s, and one after 4.2 s, with its matcher 30% busy.
+Every maker trades that pair, so all were disconnected, and the rate stayed below 1M/s until the end. A followed pair had one read
+outstanding, of an equal share of the memory: about 4,000 entries among 240 pairs (computed), which is 200,000/s only if a read takes under
+20 ms. `ReadShares` gives up to 8 pairs with a backlog a larger share. Overlapping reads were not built, because they need the same memory.
+In run 6, all takeovers lay within 0.4 s, and the two zones kept their 2.6M/s. That is one run each, with other changes in between.
+
+**Credits.** They assume that a gateway's round trip takes 2 commit latencies; the measured ratio is 2.5 to 3.6. A pause of 4 ms counts as a
+saturation, and the permitted wait then fell to 10 ms, less than one update of the credits. It is now at least half of the owner's
+expected delay; no gain from that alone is established. Together with a factor of 4 in `PartitionAdmission`, refusals fell from about 70,000/s
+to 10,000 to 40,000/s at the peak (runs 3 and 4), and from 0.11% to 0.015% in `venue`. The factor was not kept: it lengthens the queue on
+one machine too, which `PairAdmissionTest` forbids. A measured round trip per shard should replace the assumption.
+
+**One starved machine sets the p99.** In runs 2, 4 and 9, a partition that lost half of its cores had a commit p50 of 23, 92 and 34, against
+4, 7 and 6 on the median one. It kept its pairs for 20 s or more, because it was not saturated. A drain of a partition whose commit
+latency stays at several times its peers' is probably the largest remaining gain. In run 5 the starved machine was a gateway, with a UDP
+round trip of 66. The probe did not prevent these, because steal time moves within minutes. My script deleted most machines' samples of
+runs 6 and 8, so the cause of run 8's latency is unknown.
+
+**The coordinator's thread** uses 0.8 cores. `PlacementInputs.computeOccupancy` had 21% of its Java samples, and
+`LoadReports.computeExcessWorkCount` 14%.
