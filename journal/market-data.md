@@ -53,5 +53,9 @@ A state is sampled every 100 ms and encoded when its first subscriber needs it. 
 each slow subscriber its own list of all tickers, 1.2 MB for 4,000 pairs; pages of 100 pairs with their own versions replaced it before it was built.
 
 `tools/measure_tickers.py` has no result on an idle machine yet. With three to six runnable threads per core, its 10,000 subscriptions were refused because the book was not current.
+
+The tool now subscribes only after all its handshakes. Before, its first connections read nothing meanwhile, which probably caused the unexplained closes.
+In three runs beside `slice`, at a load average of about 60 on 32 cores, none closed. The p50 and p99 ages were 186 and 568, 105 and 326, and 120 and 446 ms,
+at 158,000 to 186,000 messages/s.
 I assumed that sending starved the book: a round applied about 500 changes and then wrote to 256 sockets. The books now come first, and a book without subscribers of its updates encodes none.
 Neither gain was measured, and the refusals continued. In the one run that showed their time, the book had not loaded within `timeout_seconds`, so the tool now waits for it first.

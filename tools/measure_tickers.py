@@ -20,7 +20,7 @@ MAX_ATTEMPT_COUNT = 60
 TIMESTAMP_PATTERN = re.compile(rb'"timestamp_nanos":"(\d+)","(bids?)"')
 
 
-def open_subscriber(host: str, port: int, symbol: str) -> socket.socket:
+def open_connection(host: str, port: int) -> socket.socket:
     connection = socket.create_connection((host, port), timeout=30)
     key = base64.b64encode(os.urandom(16)).decode()
     connection.sendall(
@@ -30,17 +30,21 @@ def open_subscriber(host: str, port: int, symbol: str) -> socket.socket:
     response = connection.recv(4096)
     if not response.startswith(b"HTTP/1.1 101"):
         raise ConnectionError(f"the handshake failed: response={response!r}")
+    return connection
+
+
+def send_subscriptions(connection: socket.socket, symbol: str) -> None:
     for fields in ('"channel":"ticker"', '"channel":"book","depth":20'):
         payload = f'{{"type":"subscribe","symbol":{json.dumps(symbol)},{fields}}}'.encode()
         connection.sendall(bytes([0x81, 0x80 | len(payload), 0, 0, 0, 0]) + payload)
     connection.setblocking(False)
-    return connection
 
 
 def wait_for_book(host: str, port: int, symbol: str) -> None:
     """Subscribes until the feed has loaded the book, which it then keeps for book_expiry_seconds."""
     for _ in range(MAX_ATTEMPT_COUNT):
-        with open_subscriber(host, port, symbol) as connection:
+        with open_connection(host, port) as connection:
+            send_subscriptions(connection, symbol)
             time.sleep(1)
             connection.settimeout(30)
             if b'"type":"depth"' in connection.recv(1 << 16):
@@ -53,9 +57,12 @@ def count_ages(arguments: argparse.Namespace) -> collections.Counter[int]:
     poller = select.epoll()
     connections = {}
     for _ in range(arguments.subscribers // arguments.processes):
-        connection = open_subscriber(arguments.host, arguments.port, arguments.symbol)
+        connection = open_connection(arguments.host, arguments.port)
         connections[connection.fileno()] = connection
         poller.register(connection, select.EPOLLIN)
+    # The feed closes a subscriber that reads nothing for timeout_seconds, so none subscribes during the handshakes.
+    for connection in connections.values():
+        send_subscriptions(connection, arguments.symbol)
     unparsed_input = dict.fromkeys(connections, b"")
     counts_by_age: collections.Counter[int] = collections.Counter()
     start_nanos = time.time_ns() + WARMUP_SECONDS * 10**9
