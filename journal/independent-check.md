@@ -12,7 +12,7 @@ agreed with the product on its first run, so `docs/matching-rules.md` was suffic
 Runs 1 to 7 used only the binary protocol without TLS. They checked promises 1 to 8 and 11 to 13, and the effect of the entries
 of promise 10. The [third check](#third-check-three-protocols-tls-and-market-data) covers the rest.
 The [fourth check](#fourth-check-acting-leaders-overload-and-long-resumes) adds overload, and the
-[seventh](#seventh-check-shared-links-fast-takeovers-and-operator-commands) is the latest.
+[eighth](#eighth-check-funds-auctions-upgrades-and-the-rest-api) is the latest.
 
 | # | Promise | Source | How it is checked |
 |---|---|---|---|
@@ -673,3 +673,73 @@ The miss came 2 s after the start of the load. The Python recorder, whose figure
 
 Not checked: a8394bda on separate machines; the 4,096-order bound of a fill-or-kill check, which no run is known to have reached; drop copies,
 `ReplaySince` and requests for all pairs; an added journal group; link resets; full disks; and faults at the full surge.
+
+## Eighth check: funds, auctions, upgrades and the REST API
+
+An eighth author, a model that wrote no product code, added auctions, deadlines and fees to the Python matcher from the rules' text. It agreed with the
+product on its first run. Before this check, no recorded session had used a grace period.
+
+**No recorded run lost an outcome or contradicted the matching rules. Scripts that aimed at single cases made findings 36 to 42.**
+
+| # | Promise | Source | How it is checked |
+|---|---|---|---|
+| 33 | Funds are conserved, and a pair stops after lost entries until it is reconciled | Funds | The matcher; scripts with restores and accepted losses |
+| 34 | A grace period or `cancel_all_after` cancels at its deadline, also after a migration or takeover | Matching rules | The matcher, `late_timeout`, `early_timeout`, `late_cancellation` |
+| 35 | An uncross has the documented price and survives a takeover, and market data has the indicative volume | Auctions | The matcher, `stalled_uncross`, `market_data_auctions`; a script |
+| 36 | A rolling upgrade loses nothing, and can be interrupted and reversed | Runbooks | The `upgrade` profile |
+| 37 | The REST API and the account stream equal the exports, and a key reads only its own account | REST API | `api_check.py`; a script |
+
+### Runs
+
+All runs shared one 32-core machine with other work, which usually saturated it. They used a scale of 0.05 or 0.1 instead of 0.3, and say nothing about latency.
+
+| Run | Commit | Profile and pairs | Seed | Commands | Outcomes | Handoffs | Longest stall in s |
+|---|---|---|---|---|---|---|---|
+| 106 | a7149f51 | `migration`, 6 | 31001 | 433,943 | 2,236,536 | 422 | 1.0 |
+| 107 | c0b7a95e | `upgrade` with TLS, 6 | 31002 | 807,848 | 2,221,159 | 977 | None |
+| 108 | d4874e9a | `mixed`, 400 | 31003 | 619,368 | 2,775,850 | 884 | 2.7 |
+| 109 | c6f0c009 | `mixed`, 6; the first with auctions | 31004 | 617,302 | 1,827,995 | 624 | 1.6 |
+| 110 | 031f6e39 | `zones`, 4,000; **failed**, see [changed checks](#changed-checks) | 31005 | 600,053 | 2,164,049 | 413 | 16.2, without a quorum |
+| 111 | 7d444074 | `mixed` with TLS and the REST API, 40 | 31006 | 585,199 | 1,805,324 | 510 | 3.5 |
+| 112 | bfddabe6 | `overload`, 6 | 31007 | 1,196,898 | 2,271,941 | 406 | 12.4, after a kill of two replicas |
+| 113 | 62627397 | `zones`, 4,000 | 9111 | 601,373 | 2,991,296 | 406 | 16.7, without a quorum |
+| 114 | 7c915316 | `zones`, 4,000 | 31009 | 451,226 | 1,749,575 | 264 | 15.8, without a quorum |
+| 115 | 91ed1e68 | `mixed` with TLS and the REST API, 6 | 31010 | 638,501 | 1,894,788 | 604 | 4.6 |
+
+These cases were also correct on real processes:
+
+- The 21 scripts for the known wrong results and restore faults of earlier releases, five of them with the [added confirmation](adapted-scripts.md).
+- Six consecutive losses of a recall on two journal groups, by old disks, restores and `declare-lost`. So were an owner that ran through `declare-lost`, and one that was paused through a restore.
+- About 50 funds commands with the wrong key, or with amounts that overflow or are not exact.
+- An owner that was killed, and one that was paused, during an uncross of 40,000 trades.
+- An auction's end and a cancel deadline on idle pairs, which came within 45 ms of their time after a migration or a takeover.
+- Two upgrades at once, and an attempt to go back after the finalization.
+
+### Findings
+
+36. Fixed and retested: on a path with a constant delay, a FIX client's second abandoned `Logon` ended its working login, and cancelled its orders.
+37. **Open on 584c18a5.** With 4,000 pairs and 256 MiB of direct memory, one session's orders ended both partitions with `OutOfMemoryError`: at 36 orders per pair, and after a first fix at 129.
+    After a second fix, the full books refuse orders. But a partition that restarted with them ended in the same way at the next login.
+    A third fix, 87da79d2, was not retested here.
+38. Fixed and retested: while a pair had no owner, neither a halt nor a later end time stopped its auction's uncross.
+39. Fixed and retested: with the sink stopped, the REST API served a fill that a restore had discarded.
+40. Fixed and retested: an account stream accepted a cursor beyond the pair's end, and omitted a later fill.
+41. A restore of a backup from before `pair set --funds-check` leaves the pair without the check, unless a copy of the catalog survives. `access show` now lists the funded pairs.
+42. Documented: without a leader, the `status` channel still says `auction` after the auction has ended.
+
+### Changed checks
+
+| Check | Review |
+|---|---|
+| The funds rules of the reference matcher; silence of market data | No strictness was lost. |
+| A FIX session may forget a closed order | It could do so after 3,334 heartbeats. The check now counts released identifiers. |
+| A cancellation is timed by its first report | An order could trade between two reports. That is now `not_cancelled`. |
+| A ticker's day without trades | It could have a volume. That is now a violation, as is a trade that reaches no candle. |
+| `late_cancellation` | Run 110 had 37, of about 9 s. The journal had no quorum, the owner sequenced only cancels and ends of logins, and the cancellation preceded every further order. Such time no longer counts, and the same recording passes with 2.4 s. |
+
+### Gaps
+
+- The recorded auctions were small: no recorded command met a running uncross, and no uncross is known to have met a migration.
+- The upgrade was not interrupted inside a drain, did not use systemd, and was finalized only under one session's orders.
+- Not run: the profiles `retention` and `operations`, separate machines, and power loss.
+- In run 113, the cluster was ready only 57 s after a zone's simulated power loss, restart included.
