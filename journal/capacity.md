@@ -102,3 +102,7 @@ I expected checkpoints to cause most refusals. Some began with one, but others c
 recover from any stall, and 4M/s needs [another layout](matcher-speed.md#fifth-round).
 
 Releases 0.2.0 and 0.3.0 also had a median of 1.8M/s up to the first failing step. Aeron Cluster, run alternately with 0.2.0, had a median of 2.0M/s and a worst run of 1.5M/s; its next step is 3.0M/s.
+
+Commit 62627397 also ran on the Xeon machine, at load averages of 40 and more. One run of `capacity` refused nothing up to its last step of 3.0M/s, with a worst window of 24 ms. Aeron Cluster
+then held 2.0M/s, and answered 2.6M/s of 3.0M/s. A second run refused 21% of all commands, from 0.6M/s on; other work on the machine is the likely cause, which was not confirmed. `capacity-high` refused 0.1% at
+2.4M/s and nothing at 2.8M/s, and its goodput above that was 2.6M to 2.9M/s.
