@@ -73,6 +73,16 @@ class OrderBurstTest {
                 .hasSizeLessThanOrEqualTo(6);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {20, 28})
+    void shouldRefuseNoOrderOfASecondBurstOnAFastPartition(int delayMillis) {
+        for (long seed = 1; seed <= 200; seed++) {
+            run = new ScriptedRun(seed);
+            sendBurst(5_000, MICROSECOND, 4_000, delayMillis);
+            assertThat(run.trader.getRefusalCount()).as("seed=%d", seed).isZero();
+        }
+    }
+
     /** The later orders exceed the credits, so they wait in the gateway. */
     private long countShortBacklogRefusals(long seed) {
         run = new ScriptedRun(seed);
