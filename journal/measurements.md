@@ -472,3 +472,22 @@ Each cell has the runs in order. No run had a violation. Steal time was at most 
 | 27e646e5 | `slice`: pause | 0.712, 0.578, 0.798, 0.463, 0.522 | 0.428, 0.836, 0.232, 0.24, 1.69 |
 | 27e646e5 | `choke`: response | 11.5, 22, 25, 9.09, 13.4 | 32.6, 19.3, 22.9, 28.8, 20.2 |
 | 27e646e5 | `choke`: worst | 55.6, 39.9, 22.7, 81.4, 11.4 | 25.3, 22.8, 25.3, 19.5, 14.1 |
+
+## a7149f51 against d5ccac89
+
+The two commits alternated on one EPYC machine. The first `zone-loss` run of a7149f51 was ended by the comparison's time limit, and has no result.
+
+| Measure | a7149f51 | d5ccac89 |
+|---|---|---|
+| `slice`: steal, % | 15, 7, 0 | 1, 4, 0 |
+| `slice`: worst | 586, 25.1, 12.5 | 19.6, 30.7, 16.2 |
+| `slice`: cutover | 20.4, 25.7, 10.7 | 7.68, 9.28, 7.04 |
+| `slice`: p50 | 4.51, 3.95, 2.21 | 2.38, 2.51, 2.4 |
+| `slice`: cores | 13.7, 13.1, 14.6 | 12.8, 12.9, 12.8 |
+| `zone-loss`: recovery after the kill | 467, 403 | 422, 428, 494 |
+| `zone-loss`: recovery after the pause | 635, 565 | 301, 274, 287 |
+| `zone-loss`: later seconds | 197, 78.8 | 142, 146, 79.9 |
+
+Without steal time, the newer commit saves 1.8 cores and has no better worst window. On an idle Xeon machine, its three `slice` runs had worst windows of 50.4, 5.05 and 14.3,
+at 5%, 0% and 1% of steal time. Single runs there gave `long-tail` a worst window of 10.3, a p50 of 1.15 and 2 moves on 10.2 cores, `capacity` a rate of 2.6M/s, and `choke` a
+response of 13.2 and a worst window of 39.2, with 0.15% refused.

@@ -15,3 +15,6 @@ sink: the first report on a new pair waits for it, and a stream ends with `unava
 
 At first the sink marked a discarded history in the database. The independent check stopped the sink with the cluster, restored a backup, and got a discarded fill from the API. Now the API
 has a feed confirm each pair's stored position, and keeps that connection for as long as it relies on the result. A confirmation for each request would cost a maker 500 of them.
+
+In one run of `tools/measure_queries.py` on an overloaded machine, an account's last 50 fills among 10M took 4.1 ms, with a p99 of 11.2. The sink copied the history of `taker-surge` at
+85,000 outcomes/s and 8,300 trades/s, below both floors.
