@@ -7,6 +7,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UsedPairsTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
@@ -103,6 +104,16 @@ class UsedPairsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "only a pair knows whether a session has used it", withExceptions = AssertionError.class)
+    void shouldNotFenceAnUnusedPairForEachKeyAfterARestore() {
+        recordRestore();
+
+        IntStream.rangeClosed(1, 9).forEach(sessionId -> TestClient.createLoggedIn(cluster, sessionId, 1));
+
+        assertThat(cluster.getPair(2).countEntries(EntryType.SESSION_FENCE)).isLessThanOrEqualTo(1);
+    }
+
+    @Test
     void shouldFindThePairsOfALoginFromBeforeTheUpgrade() {
         cluster.featureLevel = 1;
         cluster.gatewayProcesses[0].kill();
@@ -170,5 +181,32 @@ class UsedPairsTest {
         assertThat(restarted.cursors).isEqualTo(client.cursors);
         restarted.sendCancel(1, 1);
         assertThat(restarted.waitForResults()).startsWith("ACCEPTED 1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a registry at feature level 1 cannot skip generations",
+            withExceptions = AssertionError.class)
+    void shouldAcceptTheFirstLoginAfterTheRegistryHasLostLoginsAtFeatureLevel1() {
+        cluster.featureLevel = 1;
+        cluster.gatewayProcesses[0].kill();
+        cluster.startGateway(0);
+        cluster.runForMillis(100);
+        TestClient earlier = new TestClient(cluster, 1);
+        for (int loginIndex = 0; loginIndex < 3; loginIndex++) {
+            earlier.logIn(0);
+            earlier.sendOrders(1, 1);
+            earlier.waitForResults();
+        }
+        cluster.loseRegistry();
+        recordRestore();
+        cluster.gatewayProcesses[1].kill();
+        cluster.startGateway(1);
+        cluster.runForMillis(100);
+
+        TestClient restarted = new TestClient(cluster, 1);
+        restarted.logIn(1);
+
+        assertThat(restarted.takeEvents()).singleElement().asString().startsWith("LOGIN");
     }
 }
