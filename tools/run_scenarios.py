@@ -21,6 +21,7 @@ NO_STANDBY_SETTINGS = "settings: {coordinator: {max_standby_count_per_partition:
 LATENCY_LIMIT_MILLIS = 50
 SIMULTANEOUS_FAULT_SECONDS = 1
 RECOVERY_SECONDS = 2
+SLOW_STAGE_COUNT = 3
 LEGEND = """Times are in ms. errors: violations, unresolved commands and skipped faults. worst: the worst window of each population.
 p50: settled, of the worst population. duration, pause: the highest of all migrations. cutover, response: the same, with the
 takeovers of a run without a kill, pause or cut. rate: the highest offered rate that lasted 2 s with a p99 under 50 ms. recovery, max_latency: the highest of each group of
@@ -100,7 +101,21 @@ def format_report(report: dict[str, Any]) -> str:
     return " ".join(f"{name}={'/'.join(map(format_value, values))}" for name, values in figures.items() if values)
 
 
-def run_scenario(label: str, output_directory: Path) -> str:
+def format_slow_seconds(report: dict[str, Any], limit_millis: float) -> str:
+    """Returns a line for each second with a p99 above limit_millis. A node's seconds start up to 0.5 s earlier or later."""
+    lines = []
+    for second in report["time_series"]:
+        p99_millis = find_maximum(list(second["populations"].values()), "p99_ms") or 0
+        if p99_millis > limit_millis:
+            stages = sorted((stage for stage in report["stage_latencies"] if stage["second"] == second["second"]),
+                            key=lambda stage: -stage["p99_ms"])[:SLOW_STAGE_COUNT]
+            lines.append(f"\n  {second['second']} s: p99={format_value(p99_millis)} lag={format_value(second['send_lag_p99_ms'])} "
+                         + " ".join(f"{stage['stage']}={format_value(stage['p99_ms'])}@{stage['slowest_thread'].partition('/')[0]}"
+                                    for stage in stages))
+    return "".join(lines)
+
+
+def run_scenario(label: str, output_directory: Path, slow_second_millis: float) -> str:
     name, _, variant = label.partition(":")
     scenario_text = (ROOT_DIRECTORY / "scenarios" / f"{name}.yaml").read_text(encoding="utf-8")
     command = [str(ROOT_DIRECTORY / "beacon"), "bench"]
@@ -130,7 +145,7 @@ def run_scenario(label: str, output_directory: Path) -> str:
             shutil.move(report_path, result_directory)
         else:
             report_path.parent.rename(result_directory)
-        return format_report(report)
+        return format_report(report) + format_slow_seconds(report, slow_second_millis)
 
 
 if __name__ == "__main__":
@@ -138,7 +153,9 @@ if __name__ == "__main__":
     parser.add_argument("labels", nargs="+", metavar="SCENARIO[:no-standby|:N-cores|:no-migration]")
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--output", type=Path, default=ROOT_DIRECTORY / "output" / "runs")
+    parser.add_argument("--slow-seconds", type=float, default=math.inf, metavar="MILLIS",
+                        help="also print each second with a higher p99, with the generator's lag and the slowest stages")
     arguments = parser.parse_args()
     arguments.output.mkdir(parents=True, exist_ok=True)
     for scenario_label in arguments.labels * arguments.runs:
-        print(scenario_label, run_scenario(scenario_label, arguments.output), flush=True)
+        print(scenario_label, run_scenario(scenario_label, arguments.output, arguments.slow_seconds), flush=True)
