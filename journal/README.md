@@ -19,6 +19,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [A move must repay its cost](move-gain.md)
 - [Telling a busy partition from a stopped one](process-probes.md)
 - [Evacuating a starved partition](evacuation.md)
+- [Draining a partition whose host withholds its cores](starvation-drain.md)
 - [Zones](zones.md)
 - [Failover with thousands of pairs](failover-at-scale.md)
 

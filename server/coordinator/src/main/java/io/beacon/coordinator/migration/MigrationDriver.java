@@ -110,6 +110,7 @@ public final class MigrationDriver {
         sentNanos.keySet().removeIf(this::handleEnd);
         QuarantineDrain quarantineDrain = ownership.placementInputs.quarantineDrain;
         quarantineDrain.updateDrain();
+        ownership.placementInputs.starvationDrain.updateDrain();
         if (control.policyEnabled || !control.drainingPartitionIds.isEmpty() || quarantineDrain.isActive()) {
             policyCycle.runIfDue(this::applyPolicy);
         }

@@ -40,6 +40,7 @@ public final class PlacementInputs {
     private static final int MAX_LARGEST_PAIR_COUNT = 16;
 
     final QuarantineDrain quarantineDrain;
+    final StarvationDrain starvationDrain;
 
     private final CoordinatorContext context;
     private final ControlState control;
@@ -60,6 +61,7 @@ public final class PlacementInputs {
         this.recoveringPairs = recoveringPairs;
         this.findSuccessor = findSuccessor;
         quarantineDrain = new QuarantineDrain(context, control);
+        starvationDrain = new StarvationDrain(context, control);
     }
 
     /** A takeover's order is repeated, so its partition need not know the pair yet. */
@@ -147,7 +149,9 @@ public final class PlacementInputs {
     }
 
     boolean isDraining(PartitionView partition) {
-        return control.drainingPartitionIds.contains(partition.getId()) || quarantineDrain.isDraining(partition);
+        return control.drainingPartitionIds.contains(partition.getId())
+                || quarantineDrain.isDraining(partition)
+                || starvationDrain.isDraining(partition);
     }
 
     private PartitionLoad createPartitionLoad(PartitionView partition, boolean ready) {
