@@ -30,6 +30,12 @@ public interface LogReader {
     /** While batched, a log with a low rate is read only once per timer interval, which costs far fewer messages. */
     default void setBatched(boolean batched) {}
 
+    /** Requests a response from every replica, for a later {@link #leaveSilentReplica}. */
+    default void probeReplicas() {}
+
+    /** Reads from another replica if that one has responded to a probe and the current one has not. */
+    default void leaveSilentReplica() {}
+
     /** Returns the highest sequence that a replica has reported as committed, or -1 until a replica has answered. */
     long getKnownCommittedSequence();
 

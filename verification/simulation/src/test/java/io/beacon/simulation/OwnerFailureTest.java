@@ -40,6 +40,19 @@ class OwnerFailureTest {
         run.verifyRecovery();
     }
 
+    /** The standby reads from one of the three replicas. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void shouldContinueWithin50MillisecondsWhenAReplicaFailsWithTheOwner(int replicaIndex) {
+        startRun(WITH_STANDBY);
+
+        run.injectFault(run.journals.get(replicaIndex), NodeFault.POWER_LOSS, 100 * SECOND);
+        run.injectFault(run.source, NodeFault.POWER_LOSS, 100 * SECOND);
+
+        assertThat(measureAckNanos()).isLessThan(50 * MILLISECOND);
+        run.verifyRecovery();
+    }
+
     @Test
     void shouldContinueOnTheStandbySoonAfterTheClusterStarts() {
         long maxAckNanos = 0;

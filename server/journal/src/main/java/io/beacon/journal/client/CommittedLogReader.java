@@ -118,6 +118,23 @@ final class CommittedLogReader implements LogReader {
     }
 
     @Override
+    public void probeReplicas() {
+        channel.probeReplicas();
+    }
+
+    @Override
+    public void leaveSilentReplica() {
+        for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
+            if (committedSequences[index] >= 0 && channel.hasRespondedEarlier(index, replicaIndex)) {
+                abandonRequest();
+                replicaIndex = index;
+                requestEntries();
+                return;
+            }
+        }
+    }
+
+    @Override
     public long getKnownCommittedSequence() {
         return knownCommittedSequence;
     }

@@ -98,11 +98,24 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
             activeReaders.remove().onTimer();
         }
         for (int index = 0; index < JOURNAL_GROUP_SIZE && !readersById.isEmpty(); index++) {
-            if (links.isConnected(index)) {
-                message.beginMessage(new JournalPollEncoder()).requestNanos(getNanos());
-                links.sendMessage(index, message);
-                polls.get(index).recordRequest();
+            sendPoll(index);
+        }
+    }
+
+    /** Polls each replica that has no outstanding poll. */
+    void probeReplicas() {
+        for (int index = 0; index < JOURNAL_GROUP_SIZE; index++) {
+            if (!polls.get(index).isWaiting()) {
+                sendPoll(index);
             }
+        }
+    }
+
+    private void sendPoll(int replicaIndex) {
+        if (links.isConnected(replicaIndex)) {
+            message.beginMessage(new JournalPollEncoder()).requestNanos(getNanos());
+            links.sendMessage(replicaIndex, message);
+            polls.get(replicaIndex).recordRequest();
         }
     }
 
@@ -195,6 +208,11 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
 
     boolean isPollOverdue(int replicaIndex) {
         return polls.get(replicaIndex).getWaitNanos() >= TIMER_NANOS / 2;
+    }
+
+    /** Returns whether replicaIndex has responded while the outstanding poll of otherIndex has waited. */
+    boolean hasRespondedEarlier(int replicaIndex, int otherIndex) {
+        return polls.get(replicaIndex).getSilenceNanos() < polls.get(otherIndex).getWaitNanos();
     }
 
     boolean isSlowerThan(int replicaIndex, int otherIndex) {

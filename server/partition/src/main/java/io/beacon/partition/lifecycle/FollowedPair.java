@@ -21,6 +21,7 @@ import io.beacon.protocol.codec.PairRole;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
 import io.beacon.snapshot.CheckpointLoad;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
@@ -323,6 +324,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                             context.getPartitionId(),
                             context.getIncarnation(),
                             writerEvents);
+            Objects.requireNonNull(reader).probeReplicas();
             return false;
         }
         // The adopted tail arrives through the reader, which delivers it once EPOCH_START has committed.
@@ -347,6 +349,10 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     public void onCommit(long committedSequence) {
         // The reader delivers the entries, and may have delivered EPOCH_START already.
         transitions.scheduleRound();
+        if (reader != null) {
+            // A quorum has completed three round trips since the probe. A replica may have failed with the owner.
+            reader.leaveSilentReplica();
+        }
     }
 
     @Override
