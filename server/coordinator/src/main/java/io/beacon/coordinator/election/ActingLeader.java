@@ -11,6 +11,7 @@ import io.beacon.coordinator.detection.PartitionVerdicts;
 import io.beacon.coordinator.migration.Placements;
 import io.beacon.coordinator.takeover.OwnershipReconciler;
 import io.beacon.coordinator.view.NodeView;
+import io.beacon.coordinator.view.PairView;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.protocol.codec.LeaderStatusEncoder;
@@ -45,6 +46,7 @@ public final class ActingLeader {
     private @Nullable OwnershipReconciler ownership;
 
     private LeaderContact reportedContact = LeaderContact.HEARD;
+    private boolean warmedUp;
     private boolean leaderDown;
     private long leaderDownNanos;
 
@@ -75,17 +77,14 @@ public final class ActingLeader {
         }
         if (leading || !isLeaderMissing() || !(context.openingCatalogLog || isChosen())) {
             ownership = null;
-
+            warmUpOnce();
             return;
         }
         if (ownership == null) {
             LOG.warn(
                     "no leader is heard, so this coordinator orders takeovers: coordinator={}",
                     context.member.getName());
-            ownership = new OwnershipReconciler(
-                    context,
-                    new ControlState(store, Map.of()),
-                    new Placements(context, store, Map.of(), store, Map.of()));
+            ownership = createReconciler();
         }
         Map<Integer, Boolean> inUseByGroup = new HashMap<>();
         // An owner on restored disks would accept revoked keys until a leader has suspended the logins.
@@ -93,6 +92,20 @@ public final class ActingLeader {
                 pair -> pair.lastOwner != null
                         || inUseByGroup.computeIfAbsent(pair.definition.journalGroup(), this::isGroupInUse),
                 context.view.confirmedDiskGeneration);
+    }
+
+    private OwnershipReconciler createReconciler() {
+        return new OwnershipReconciler(
+                context, new ControlState(store, Map.of()), new Placements(context, store, Map.of(), store, Map.of()));
+    }
+
+    /** A coordinator's first takeover order otherwise waits about 30 ms for class loading and linking. */
+    private void warmUpOnce() {
+        List<PairView> pairs = context.view.pairs;
+        if (!warmedUp && !pairs.isEmpty() && pairs.get(0).lastOwner != null) {
+            warmedUp = true;
+            createReconciler().planTakeover(pairs.get(0));
+        }
     }
 
     /**

@@ -132,6 +132,11 @@ public final class OwnershipReconciler {
         }
     }
 
+    /** Chooses a successor for pair, and discards the result. It changes no state outside this object. */
+    public void planTakeover(PairView pair) {
+        chooseSuccessor(pair, null, new MemoryReservations(context, List.of(pair), this::findSuccessor));
+    }
+
     /** Returns whether the pair needs no further action until one of its reports or verdicts changes. */
     private boolean reconcilePair(PairView pair) {
         if (context.losses.findStopReason(pair) != null) {
