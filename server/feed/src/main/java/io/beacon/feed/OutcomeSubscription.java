@@ -37,8 +37,8 @@ final class OutcomeSubscription {
 
     private long reportedTimestampNanos;
 
-    /** For how long the subscriber may have lacked an outcome through no fault of its own. */
-    private long waitNanos;
+    /** Since when the subscriber may have lacked an outcome through no fault of its own. Valid while monitored. */
+    private long waitStartNanos;
 
     /** Set until a drop copy from sequence 0 has its start. */
     private @Nullable DropCopyStart start;
@@ -86,6 +86,7 @@ final class OutcomeSubscription {
         subscriber.subscriptions.queueSubscription(this);
         if (!monitored) {
             monitored = true;
+            restartWait();
             server.monitoredSubscriptions.add(this);
         }
     }
@@ -123,7 +124,7 @@ final class OutcomeSubscription {
             long searchSequence = start.getSearchSequence();
             nextSequence = start.continueSearch(source);
             if (start.getSearchSequence() < searchSequence) {
-                waitNanos = 0;
+                restartWait();
             }
             hasMoreWork = start.hasWork() || nextSequence > 0;
             if (nextSequence > 0) {
@@ -144,7 +145,7 @@ final class OutcomeSubscription {
             return 0;
         }
         server.readQueue.remove(this);
-        waitNanos = 0;
+        restartWait();
         if (previous.needsComparison()) {
             hasMoreWork = previous.tryMatchOutcome(block, getReadSequence());
             if (!hasMoreWork) {
@@ -189,6 +190,10 @@ final class OutcomeSubscription {
         }
     }
 
+    private void restartWait() {
+        waitStartNanos = server.environment.getMonotonicNanos();
+    }
+
     private boolean isConfirmedWatch() {
         return watchOnly && !previous.needsComparison();
     }
@@ -199,7 +204,6 @@ final class OutcomeSubscription {
 
     private void stopMonitoring() {
         monitored = false;
-        waitNanos = 0;
         server.monitoredSubscriptions.remove(this);
     }
 
@@ -215,12 +219,11 @@ final class OutcomeSubscription {
             activate(); // The journal can end a stream's staleness gradually, without an event.
         }
         String cause = findWaitCause(stream);
-        if (cause != null) {
-            waitNanos += WAIT_CHECK_NANOS;
-        } else {
-            waitNanos = stream.isHealthy() || canReadOutcome() ? 0 : stream.getStalenessNanos();
+        long nowNanos = server.environment.getMonotonicNanos();
+        if (cause == null) {
+            waitStartNanos = nowNanos - (stream.isHealthy() || canReadOutcome() ? 0 : stream.getStalenessNanos());
         }
-        boolean timedOut = waitNanos > LiveSource.MAX_STALENESS_NANOS;
+        boolean timedOut = nowNanos - waitStartNanos > LiveSource.MAX_STALENESS_NANOS;
         if (previous.pollAbsence(stream, server.streams.getLinks(), nextSequence - 1) && timedOut) {
             subscriber.disconnectAfterLoss(pairId);
         } else if (timedOut) {
@@ -236,6 +239,7 @@ final class OutcomeSubscription {
         stream = server.streams.findStream(pairId);
         activate();
         if (stream != null) {
+            restartWait();
             stream.addSubscription(this);
             if (start != null) {
                 start.beginSearch(stream);

@@ -164,6 +164,18 @@ class SubscriberSilenceTest {
         assertRetryableDisconnect(subscriber, "lastSequence=" + fixture.partition.outcomes.size());
     }
 
+    @Test
+    void shouldDisconnectWithinThreeSecondsWhileTheFeedsRoundsAreLong() {
+        fixture.startFeed();
+        TestConnection subscriber = subscribeFrom(PAIR, 1_000_000);
+        fixture.runMillis(50);
+
+        fixture.feedProcess.setCpuCost(frameCount -> 400_000_000);
+        fixture.runMillis(2950);
+
+        assertRetryableDisconnect(subscriber, "pairId=1");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 250, 500, 750})
     void shouldDisconnectWithinThreeSecondsOfACut(int delayMillis) {
