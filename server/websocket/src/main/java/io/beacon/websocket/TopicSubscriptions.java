@@ -1,6 +1,7 @@
 package io.beacon.websocket;
 
 import io.beacon.cluster.DecimalPair;
+import io.beacon.runtime.Connection;
 import io.beacon.websocketprotocol.MessageException;
 import io.beacon.websocketprotocol.WebSocketStream;
 import java.util.Arrays;
@@ -76,6 +77,12 @@ final class TopicSubscriptions {
                 sendListener.run();
                 position.queueChanges();
             }
+        }
+        Connection connection = stream.getConnection();
+        if (sentBytes > 0 && connection != null) {
+            // A deferred write would age behind those of all other subscribers, and take the books' share of the
+            // thread.
+            connection.flush();
         }
         queued = !changedPositions.isEmpty();
         return sentBytes;

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Topics {
     static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** The round's end writes to this many sockets, so the books and the next sample wait only about 2 ms. */
+    /** A poll writes to this many sockets, so the books and the next sample wait only about 2 ms. */
     private static final int MAX_CONNECTIONS_PER_POLL = 256;
 
     private static final int MAX_BYTES_PER_POLL = 1 << 20;
