@@ -1,6 +1,7 @@
 package io.beacon.sink;
 
 import io.beacon.client.Report;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Side;
@@ -91,6 +92,11 @@ final class Batch {
         trades.add(new Trade(maker, taker));
         addFill(cursor, maker);
         addFill(cursor, taker);
+        if (maker.getFee() != 0 || taker.getFee() != 0) {
+            boolean takerBuys = taker.side() == Side.BUY;
+            addAccount(taker.pairId(), Records.FEE_ACCOUNT_ID, cursor)
+                    .addFunds((takerBuys ? taker : maker).getFee(), (takerBuys ? maker : taker).getFee());
+        }
     }
 
     private void addFill(Cursor cursor, Report fill) {

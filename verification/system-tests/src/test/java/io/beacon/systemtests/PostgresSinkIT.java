@@ -98,6 +98,7 @@ class PostgresSinkIT {
             verifyPair("BTC-USD");
             verifyPair("ETH-USD");
             verifyAllowances();
+            verifyAccountTotals();
             verifyRequotesHaveNoRows();
             verifyMigrationFromSchema1();
             verifyStopAtADiscardedHistory();
@@ -139,6 +140,22 @@ class PostgresSinkIT {
                             ) changes WHERE account_id =""" + accountId).get(0).split(",", -1);
             assertThat(new BigDecimal(totals[0])).isEqualByComparingTo(sumFunds(account, "base"));
             assertThat(new BigDecimal(totals[1])).isEqualByComparingTo(sumFunds(account, "quote"));
+        }
+    }
+
+    /** Account 0 has the fees. */
+    private void verifyAccountTotals() throws Exception {
+        for (String accountId : List.of("0", "1", "2")) {
+            JsonNode account = new ObjectMapper()
+                    .readTree(runCommand("funds", "show", "BTC-USD", "--account", accountId, "--json"))
+                    .requiredAt("/accounts/0");
+            for (String asset : List.of("base", "quote")) {
+                assertThat(database.queryRows("SELECT " + asset
+                                + " FROM beacon.account_pairs WHERE pair_id = 1 AND account_id = " + accountId))
+                        .map(BigDecimal::new)
+                        .usingElementComparator(BigDecimal::compareTo)
+                        .containsExactly(sumFunds(account, asset));
+            }
         }
     }
 

@@ -35,6 +35,8 @@ FROM (
     UNION ALL
     SELECT account_id, pair_id, -base, -quote FROM beacon.transfers WHERE type = 'RECALL'
     UNION ALL
+    SELECT 0, pair_id, CASE side WHEN 'BUY' THEN fee ELSE 0 END, CASE side WHEN 'BUY' THEN 0 ELSE fee END FROM beacon.fills WHERE fee <> 0
+    UNION ALL
     -- A trade moved funds exactly if it follows the pair's first transfer.
     SELECT account_id, pair_id, CASE side WHEN 'BUY' THEN quantity - fee ELSE -quantity END,
         CASE side WHEN 'BUY' THEN -price * quantity ELSE price * quantity - fee END
