@@ -59,3 +59,15 @@ In three runs beside `slice`, at a load average of about 60 on 32 cores, none cl
 at 158,000 to 186,000 messages/s.
 I assumed that sending starved the book: a round applied about 500 changes and then wrote to 256 sockets. The books now come first, and a book without subscribers of its updates encodes none.
 Neither gain was measured, and the refusals continued. In the one run that showed their time, the book had not loaded within `timeout_seconds`, so the tool now waits for it first.
+
+### Writing at once
+
+The runtime defers a client's write to a queue that takes four fifths of a saturated thread. The topics filled that queue with all 10,000 connections, so a message aged in it, and
+the book got a fifth of the thread although it came first. A connection is now written when its turn comes, with the newest sample. One run each beside `slice` on a 32-core Xeon machine:
+
+| Version | Other work | Messages/s | p50 age | p99 age |
+|---|---|---|---|---|
+| Deferred writes | Load average 84 | 125,682 | 236 | 851 |
+| Written at once | Builds suspended, other clusters running | 151,480 | 59 | 122 |
+
+The other work differed, so these runs overstate the gain. One thread's 100,000 writes a second remain the limit. Beyond it, subscribers get fewer messages, not older ones.

@@ -10,3 +10,17 @@
 
 With the cluster, the sink and the database on five shared cores of an overloaded machine, a catch-up read 139,000 to 157,000 outcomes/s in three runs, and stored
 28,000 trades/s in one with more trades. An outcome cost about 5 µs of CPU time in the sink and 6 in PostgreSQL. The floors of 500,000 and 30,000 are not shown.
+
+## The limit of one pair
+
+A pair's rows share a transaction with its cursor, so they use one PostgreSQL process. In a catch-up of `taker-surge`, the upsert of `orders` took 88% of the statements' time. For 400,000 of those rows,
+one run each on a loaded machine:
+
+| Statement | µs per row |
+|---|---|
+| Upsert | 8.6 |
+| **Plain insert, for an order that began in the batch** | 5.7 |
+| The same without the two indexes by account, which the REST API needs | 2.2 |
+
+One pair is thus limited to about 175,000 changed orders a second. Dividing a pair's orders among connections would need prepared transactions, which PostgreSQL disables by default, or a cursor for each
+part, so that no table would be complete up to one sequence. Neither was built.

@@ -61,36 +61,15 @@ final class BatchWriter {
             .addColumn("taker_client_order_id", trade -> trade.taker().clientOrderId())
             .addColumn("taker_fee", trade -> trade.taker().getFee());
 
-    private static final BulkStatement<OrderChange> UPSERT_ORDERS = new BulkStatement<OrderChange>("""
-                    INSERT INTO beacon.orders
-                    SELECT pair_id, order_id, account_id, client_order_id, %s, %s, nullif(price, 0) * tick_size,
-                        quantity * lot_size, filled_quantity * lot_size,
-                        CASE WHEN cancelled = 1 THEN 'CANCELLED' WHEN filled_quantity = quantity THEN 'FILLED' ELSE 'OPEN' END,
-                        CASE cancelled WHEN 1 THEN %s END,
-                        beacon.convert_to_time(first_timestamp_nanos), beacon.convert_to_time(timestamp_nanos), sequence
-                    FROM input JOIN beacon.pairs USING (pair_id)
-                    ON CONFLICT (pair_id, order_id) DO UPDATE SET
-                        (client_order_id, price, quantity, filled_quantity, status, cancel_reason, updated_time, sequence)
-                        = (excluded.client_order_id, coalesce(excluded.price, orders.price), excluded.quantity,
-                            excluded.filled_quantity, excluded.status, excluded.cancel_reason, excluded.updated_time, excluded.sequence)
-                    """.formatted(
-                            formatEnumName("side", Side.values()),
-                            formatEnumName("order_type", OrderType.values()),
-                            formatEnumName("reason", OutcomeReason.values())))
-            .addColumn("pair_id", order -> order.lastOutcome().pairId())
-            .addColumn("order_id", order -> order.lastOutcome().orderId())
-            .addColumn("account_id", order -> order.lastOutcome().accountId())
-            .addColumn("client_order_id", OrderChange::getClientOrderId)
-            .addColumn("side", order -> getOrdinal(order.lastOutcome().side()))
-            .addColumn("order_type", order -> getOrdinal(order.lastOutcome().orderType()))
-            .addColumn("price", OrderChange::price)
-            .addColumn("quantity", OrderChange::getQuantity)
-            .addColumn("filled_quantity", order -> order.lastOutcome().filledQuantity())
-            .addColumn("cancelled", order -> order.isCancelled() ? 1 : 0)
-            .addColumn("reason", order -> getOrdinal(getCancelReason(order.lastOutcome())))
-            .addColumn("first_timestamp_nanos", OrderChange::firstTimestampNanos)
-            .addColumn("timestamp_nanos", order -> order.lastOutcome().timestampNanos())
-            .addColumn("sequence", order -> order.lastOutcome().sequence());
+    /** A new order has no row, and a plain insert takes two thirds of the time of an upsert. */
+    private static final BulkStatement<OrderChange> INSERT_ORDERS = createOrderStatement("");
+
+    private static final BulkStatement<OrderChange> UPSERT_ORDERS = createOrderStatement("""
+            ON CONFLICT (pair_id, order_id) DO UPDATE SET
+                (client_order_id, price, quantity, filled_quantity, status, cancel_reason, updated_time, sequence)
+                = (excluded.client_order_id, coalesce(excluded.price, orders.price), excluded.quantity,
+                    excluded.filled_quantity, excluded.status, excluded.cancel_reason, excluded.updated_time, excluded.sequence)
+            """);
 
     private static final BulkStatement<OrderKey> DELETE_ORDERS = new BulkStatement<OrderKey>("""
                     DELETE FROM beacon.orders USING input WHERE (orders.pair_id, orders.order_id) = (input.pair_id, input.order_id)
@@ -165,10 +144,44 @@ final class BatchWriter {
         INSERT_TRADES.executeUpdate(connection, batch.trades);
         UPSERT_CANDLES.executeUpdate(connection, batch.trades);
         UPSERT_ACCOUNTS.executeUpdate(connection, List.copyOf(batch.accounts.values()));
-        UPSERT_ORDERS.executeUpdate(connection, orders);
+        INSERT_ORDERS.executeUpdate(
+                connection, orders.stream().filter(OrderChange::inserted).toList());
+        UPSERT_ORDERS.executeUpdate(
+                connection, orders.stream().filter(order -> !order.inserted()).toList());
         DELETE_ORDERS.executeUpdate(connection, batch.deletedOrders);
         INSERT_TRANSFERS.executeUpdate(connection, batch.transfers);
         connection.commit();
+    }
+
+    private static BulkStatement<OrderChange> createOrderStatement(String conflictClause) {
+        return new BulkStatement<OrderChange>("""
+                    INSERT INTO beacon.orders
+                    SELECT pair_id, order_id, account_id, client_order_id, %s, %s, nullif(price, 0) * tick_size,
+                        quantity * lot_size, filled_quantity * lot_size,
+                        CASE WHEN cancelled = 1 THEN 'CANCELLED' WHEN filled_quantity = quantity THEN 'FILLED' ELSE 'OPEN' END,
+                        CASE cancelled WHEN 1 THEN %s END,
+                        beacon.convert_to_time(first_timestamp_nanos), beacon.convert_to_time(timestamp_nanos), sequence
+                    FROM input JOIN beacon.pairs USING (pair_id)
+                    %s
+                    """.formatted(
+                                formatEnumName("side", Side.values()),
+                                formatEnumName("order_type", OrderType.values()),
+                                formatEnumName("reason", OutcomeReason.values()),
+                                conflictClause))
+                .addColumn("pair_id", order -> order.lastOutcome().pairId())
+                .addColumn("order_id", order -> order.lastOutcome().orderId())
+                .addColumn("account_id", order -> order.lastOutcome().accountId())
+                .addColumn("client_order_id", OrderChange::getClientOrderId)
+                .addColumn("side", order -> getOrdinal(order.lastOutcome().side()))
+                .addColumn("order_type", order -> getOrdinal(order.lastOutcome().orderType()))
+                .addColumn("price", OrderChange::price)
+                .addColumn("quantity", OrderChange::getQuantity)
+                .addColumn("filled_quantity", order -> order.lastOutcome().filledQuantity())
+                .addColumn("cancelled", order -> order.isCancelled() ? 1 : 0)
+                .addColumn("reason", order -> getOrdinal(getCancelReason(order.lastOutcome())))
+                .addColumn("first_timestamp_nanos", OrderChange::firstTimestampNanos)
+                .addColumn("timestamp_nanos", order -> order.lastOutcome().timestampNanos())
+                .addColumn("sequence", order -> order.lastOutcome().sequence());
     }
 
     private static OutcomeReason getCancelReason(Report outcome) {
