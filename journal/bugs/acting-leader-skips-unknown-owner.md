@@ -10,7 +10,7 @@
   any takeover appends to it, and an acting leader reads no record. It is irrelevant that the seed's pair was added at run time.
 - **Recovery:** A leader replaces the owner once ZooKeeper and journal group 0 are reachable.
 - **Failed attempt:** Without the condition, the seed and both tests pass. But a cluster that starts on old journal disks without ZooKeeper
-  then appends to logs that have lost committed entries. `LostEntriesTest.shouldAppendToNoLogIfTheClusterStartsWithoutZooKeeper` shows that.
+  then appends to logs that have lost committed entries. `OldDiskAppendTest.shouldAppendToNoLogIfTheClusterStartsWithoutZooKeeper` shows that.
 - **Not tried:** An elected coordinator has the store's `newest-entries` record, and could send that entry with each takeover order. It
   lacks the log's `known-entries`, which detects a group that a restore left out. Without ZooKeeper it has neither.
 - **Test:** `UnknownOwnerTest.shouldReplaceAnUnknownOwnerWithoutTheCatalogLog` and `shouldReplaceAnUnknownOwnerWithoutZooKeeper` are

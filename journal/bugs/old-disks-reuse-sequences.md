@@ -6,7 +6,7 @@
 - **Fix:** The leader stores each group's newest reported entry in ZooKeeper once a second, and looks it up at a start. The stored epochs
   would not do: they show only a loss that includes a takeover or a migration. A replica that knows it was restored
   also refuses `declare-lost` without `--accept-data-loss`.
-- **Test:** `LostEntriesTest.shouldAppendToNoLogOfGroupUntilNewerDisksReturn`, with `ZOOKEEPER`, and `DiscardedHistoryTest.shouldRequireConsentToDeclareLostOnRestoredDisk`.
+- **Test:** `OldDiskAppendTest.shouldAppendToNoLogOfGroupUntilNewerDisksReturn`, with `ZOOKEEPER`, and `DiscardedHistoryTest.shouldRequireConsentToDeclareLostOnRestoredDisk`.
 - **Changed tests:** three cases of `LostEntriesTest` and `SimulationTest.shouldReportViolationWhenAllJournalDisksAreLost` need a loss that goes
   undetected at first. They now also remove this record, and no other; their assertions are the same.
 - **Limit:** without any newer data, in ZooKeeper, a feed, a checkpoint or a running node, old disks cannot be told from current ones.

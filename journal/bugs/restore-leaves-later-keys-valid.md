@@ -7,7 +7,7 @@
   every identifier that can have been issued since, and continues above them. A node's newer copy is
   merged. Restored replicas share one generation; otherwise the next leader saw a second restore.
   The keys that such a copy covers stay valid and revocable, with their revocations.
-- **Test:** `LostEntriesTest.shouldRevokeKeysCreatedAfterBackupAndNotReuseTheirSessions` and `shouldRecoverKeysAndRevocationsFromCopyThatReturnsAfterRestore`.
+- **Test:** `RestoredAccessTest.shouldRevokeKeysCreatedAfterBackupAndNotReuseTheirSessions` and `shouldRecoverKeysAndRevocationsFromCopyThatReturnsAfterRestore`.
 - **Cost:** each restore uses 1,000,000 of the 500,000,000 identifiers.
 - **Second restore:** a restore from a backup that predates an earlier restore knows nothing of that, and no range can cover the keys created in between.
   So a key's signed nonce starts with the time of the last restore, and a key above a lost range must name at least that range's

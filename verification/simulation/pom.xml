@@ -74,6 +74,8 @@
                     <include>**/GatewayLossTest.java</include>
                     <include>**/HandoffFaultTest.java</include>
                     <include>**/LostEntriesTest.java</include>
+                    <include>**/OldDiskAppendTest.java</include>
+                    <include>**/RestoredAccessTest.java</include>
                     <include>**/LostLoginTest.java</include>
                     <include>**/PartialCutTest.java</include>
                     <include>**/ReliefTest.java</include>
