@@ -38,6 +38,24 @@ disable by the two leaders' clocks, so a slow clock dropped a later disable.
 Disks of the other history can still be put back later. The import then revokes both keys of a shared session, halts a pair whose log is shared, and takes every
 restriction of a history whose restore it does not know. Before, the registered key stayed valid.
 
-**What cannot be decided.** Two histories that exchange no message have no order except their clocks. For a revoked range, the safe side would revoke every key that
-the log creates in the next 23 days, so the clock still decides which keys it spares. Old disks that were copied by hand and never met a newer copy record no restore,
-so their history looks like the original, whose commands are the earlier ones.
+## Ordering without clocks
+
+**Problem.** Two decisions still compared the leaders' clocks: which keys a copy's revoked range spares, and whether an enable follows the disable of a history that ran on old disks
+without a recorded restore. A slow clock dropped the restriction.
+
+| Option | Result |
+|---|---|
+| The union of all restrictions | Safe, but a late copy revokes a key that was created a moment ago, and undoes an enable that followed a restore. That was the defect of the merge. |
+| A margin for the clocks' difference | Only moves the limit. |
+| **A command is later only if the present leader appended it, or after a restore that the copy lacks** | Chosen. Two histories of a cluster do not run at once, so the present term follows every change of a copy. Every other case takes the union. |
+
+The cost is that a copy which arrives after a change of the leader can revoke a newer key or repeat a restriction. `LateCatalogCopyTest` has both sides.
+
+**What cannot be decided.** After a restore, a copy of the original history and a copy of a later run on old disks, which nothing recognized, have the same form: both lack the restore. The first must not
+undo an enable, and the second may follow it. Only the clocks separate them. This takes a restore, then an exchange of every disk by hand, the exchange back, and a clock that is wrong by more than that took.
+
+## A lost funds check
+
+A backup from before `pair set --funds-check` restores the pair without its check, and nothing remains of the command. Turning the check on for every pair would cancel their orders for good, and halting
+every pair would make each restore a command per pair. So `access confirm` refuses in a cluster that uses funds until the operator states the number of unfunded pairs, and the refusal names them. The
+evidence is a funded pair, in the catalog or the cluster file, or a transfer key. A backup from before all of these equals one of a venue without funds; the ledger's transfer key is then invalid, so the loss shows at its first login.

@@ -11,6 +11,7 @@ import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.KeySummary;
 import io.beacon.runtime.security.ClusterSecrets;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +50,11 @@ class CatalogCheckpointTest {
     }
 
     @Test
-    void shouldKeepTheCatalogRecordsAndCommandsThatPrecedeTheCheckpoint() {
+    void shouldKeepTheCatalogRecordsAndCommandsThatPrecedeTheCheckpoint() throws IOException {
         restartCoordinators();
         Catalog lostCopy = getCatalog().withVersion(getCatalog().version() + 1).withDisabledAccounts(List.of(7, 9));
+        cluster.markJournalRestored();
+        cluster.confirmRestore();
         cluster.completeRequest(admin -> admin.setAccountDisabled(7, false));
         cluster.completeRequest(admin -> admin.setAccountDisabled(8, true));
         cluster.completeRequest(admin -> admin.setPolicyEnabled(false));

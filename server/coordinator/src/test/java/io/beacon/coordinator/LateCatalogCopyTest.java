@@ -16,6 +16,8 @@ import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.coordinator.admin.AdminMessages.ConfirmAccessRequest;
+import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.KeyRegistry;
@@ -84,7 +86,7 @@ class LateCatalogCopyTest {
     void shouldNotReviveALostKeyAfterTheConfirmation(String command) throws IOException {
         int sessionId = KeyRegistry.FIRST_SESSION_ID + 1;
         Catalog lost = createLostVersion();
-        markJournalRestored();
+        cluster.markJournalRestored();
         cluster.confirmRestore();
         switch (command) {
             case "revoke" -> cluster.completeRequest(admin -> admin.revokeKey(sessionId));
@@ -225,6 +227,71 @@ class LateCatalogCopyTest {
                 "an earlier revocation covers the registered sessionId=" + sessionId);
     }
 
+    /** The copy's history ran between two terms of the log, with a slow clock, so its later commands have lower versions. */
+    @Test
+    void shouldRevokeAKeyOfAnEarlierTermWhateverTheCopysClock() {
+        Catalog lost = createLostVersion();
+        SessionIdRange range = new SessionIdRange(KeyRegistry.FIRST_SESSION_ID, KeyRegistry.FIRST_SESSION_ID + 100_000);
+        int sessionId = cluster.completeRequest(admin -> admin.createKey(ACCOUNT_ID, false))
+                .sessionId();
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.waitUntilReady();
+
+        offerCopy(
+                lost.withKeys(lost.keys().withLostRange(new LostRange(range, 1)).revokeUnregisteredKeysAfter(0)));
+
+        assertThat(AccessLists.copyFromCatalog(getCatalog()).isRevoked(sessionId))
+                .isTrue();
+    }
+
+    /** Without a restore in the log, the copy may be from old disks that ran after the log's commands, with a slow clock. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepAnEnableAndAResumeOfAnEarlierTermOnlyAfterARestore(boolean restored) throws IOException {
+        Catalog lost = createLostVersion();
+        if (restored) {
+            cluster.markJournalRestored();
+            cluster.confirmRestore();
+        }
+        cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, false));
+        cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.OPEN));
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.waitUntilReady();
+
+        offerCopy(CatalogAdditions.setAccountDisabled(lost, ACCOUNT_ID, true)
+                .withTradingStatuses(Map.of(1, TradingStatus.HALTED), Map.of(1, lost.version())));
+
+        assertThat(getCatalog().disabledAccountIds().contains(ACCOUNT_ID)).isEqualTo(!restored);
+        assertThat(cluster.getLog(1).tradingStatus).isEqualTo(restored ? TradingStatus.OPEN : TradingStatus.HALTED);
+    }
+
+    /** The lost entries may have turned the check on for further pairs. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRequireTheUnfundedPairCountOnceTheClusterUsesFunds(boolean hasFundedPair) throws IOException {
+        if (hasFundedPair) {
+            PairSettings funded = PairSettings.createFromMap(Map.of(PairSettings.FUNDS_CHECK_KEY, 1L));
+            var unused = cluster.callAdmin(admin -> admin.changePairSettings(1, funded));
+            cluster.runMillis(500);
+        } else {
+            cluster.completeRequest(admin -> admin.createKey(new CreateKeyRequest(ACCOUNT_ID, false, false, true)));
+        }
+        cluster.markJournalRestored();
+        cluster.runMillis(3_000);
+        int unfundedPairCount = ScriptedCluster.PAIR_COUNT - (hasFundedPair ? 1 : 0);
+
+        assertThatThrownBy(() -> cluster.completeRequest(AdminService::confirmAccess))
+                .hasMessageContaining("--unfunded-pairs " + unfundedPairCount);
+        assertThatThrownBy(() -> cluster.completeRequest(
+                        admin -> admin.confirmAccess(new ConfirmAccessRequest(unfundedPairCount - 1))))
+                .hasMessageContaining("--unfunded-pairs " + unfundedPairCount);
+        assertThat(getCatalog().keys().loginsSuspended()).isTrue();
+
+        cluster.completeRequest(admin -> admin.confirmAccess(new ConfirmAccessRequest(unfundedPairCount)));
+
+        assertThat(getCatalog().keys().loginsSuspended()).isFalse();
+    }
+
     @Test
     void shouldKeepTwoMembersThatWereAddedWithOneName() {
         Catalog lost = createLostVersion();
@@ -274,7 +341,7 @@ class LateCatalogCopyTest {
 
     @Test
     void shouldSuspendLoginsAcrossTermsUntilTheConfirmation() throws IOException {
-        markJournalRestored();
+        cluster.markJournalRestored();
         cluster.restartMembers(Role.COORDINATOR);
         cluster.runMillis(10_000);
 
@@ -307,7 +374,7 @@ class LateCatalogCopyTest {
                                     }
                                 })));
 
-        markJournalRestored();
+        cluster.markJournalRestored();
 
         assertThat(receivedCatalogs).hasSizeGreaterThan(1).allMatch(catalog -> catalog.keys()
                 .loginsSuspended());
@@ -318,7 +385,7 @@ class LateCatalogCopyTest {
     void shouldNotReuseThePairIdOfACopyThatReturnsAfterTheConfirmation(String addedSymbol) throws IOException {
         Catalog lost =
                 CatalogAdditions.addPair(createLostVersion(), PairDefinition.createDefault(ADDED_PAIR_ID, "OLD", 0, 0));
-        markJournalRestored();
+        cluster.markJournalRestored();
         cluster.confirmRestore();
         addPair(addedSymbol);
 
@@ -335,7 +402,7 @@ class LateCatalogCopyTest {
     @Test
     void shouldImportRestrictionsAfterTheConfirmationExceptWhereALaterCommandLiftedThem() throws IOException {
         Catalog lost = createLostVersion();
-        markJournalRestored();
+        cluster.markJournalRestored();
         cluster.confirmRestore();
         cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, false));
         cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.OPEN));
@@ -365,7 +432,7 @@ class LateCatalogCopyTest {
                 .members();
         cluster.fileCatalog = CatalogAdditions.addPair(
                 cluster.fileCatalog, PairDefinition.createDefault(ADDED_PAIR_ID, "FILE", 0, 0));
-        markJournalRestored();
+        cluster.markJournalRestored();
         cluster.completeRequest(AdminService::confirmAccess);
         cluster.restartMembers(Role.COORDINATOR);
         cluster.runMillis(10_000);
@@ -386,22 +453,6 @@ class LateCatalogCopyTest {
     private boolean isRevokedByCommand(int sessionId) {
         return getCatalog().revokedSessionIds().contains(sessionId)
                 || getCatalog().keys().revokedRanges().stream().anyMatch(range -> range.containsSession(sessionId));
-    }
-
-    /** Marks the disks as `journal restore` does, and waits until the leader has recorded that. */
-    private void markJournalRestored() throws IOException {
-        for (Member replica : cluster.fileCatalog.getMembers(Role.JOURNAL)) {
-            cluster.world
-                    .getHost(replica.host())
-                    .getDisk()
-                    .openDisk()
-                    .openFile("journal/wal/restored")
-                    .close();
-        }
-        cluster.restartMembers(Role.JOURNAL);
-        cluster.restartMembers(Role.COORDINATOR);
-        cluster.waitUntil(
-                "a lost range", () -> !getCatalog().keys().lostRanges().isEmpty());
     }
 
     private static AddMembersRequest createGatewayRequest(String host) {

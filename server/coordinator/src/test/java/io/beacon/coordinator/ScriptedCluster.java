@@ -21,6 +21,7 @@ import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.simulatedruntime.InMemoryEnsemble;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -275,6 +276,22 @@ public final class ScriptedCluster {
             pairs.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, (pairId - 1) / 3));
         }
         return new Catalog(0, members, pairs, 1, List.of(), List.of());
+    }
+
+    /** Marks the disks as `journal restore` does, and waits until the leader has recorded that. */
+    public void markJournalRestored() throws IOException {
+        for (Member replica : fileCatalog.getMembers(Role.JOURNAL)) {
+            world.getHost(replica.host())
+                    .getDisk()
+                    .openDisk()
+                    .openFile("journal/wal/restored")
+                    .close();
+        }
+        restartMembers(Role.JOURNAL);
+        restartMembers(Role.COORDINATOR);
+        waitUntil(
+                "a lost range",
+                () -> !gatewayShards.get(0).getCatalog().keys().lostRanges().isEmpty());
     }
 
     /** Waits for the suspension of logins that follows a restore, and ends it. */

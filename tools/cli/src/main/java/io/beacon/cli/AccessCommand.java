@@ -2,11 +2,14 @@ package io.beacon.cli;
 
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
+import io.beacon.coordinator.admin.AdminMessages.ConfirmAccessRequest;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(name = "access", description = "Review and confirm the keys and disabled accounts after a restore.")
 final class AccessCommand {
@@ -19,8 +22,16 @@ final class AccessCommand {
     }
 
     @Command(name = "confirm", description = "Accept logins again, with the current keys and disabled accounts.")
-    int confirmAccess(@Mixin AdminOptions options) {
-        return options.runRequest(AdminClient::confirmAccess);
+    int confirmAccess(
+            @Option(
+                            names = "--unfunded-pairs",
+                            paramLabel = "COUNT",
+                            description =
+                                    "The number of pairs that you expect to have no funds check. A cluster that uses funds requires it.")
+                    @Nullable
+                    Integer unfundedPairCount,
+            @Mixin AdminOptions options) {
+        return options.runRequest(admin -> admin.confirmAccess(new ConfirmAccessRequest(unfundedPairCount)));
     }
 
     private static String formatSummary(AccessSummary summary) {

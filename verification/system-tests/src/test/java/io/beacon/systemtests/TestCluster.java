@@ -13,6 +13,7 @@ import io.beacon.systemtests.TestCommands.CommandResult;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A cluster of real processes on free loopback ports, and the beacon command for it. */
 final class TestCluster implements AutoCloseable {
@@ -37,8 +38,8 @@ final class TestCluster implements AutoCloseable {
         processes.awaitReady(admin::getNotReadyReason, Duration.ofMinutes(3));
     }
 
-    /** Starts the stopped members, requires that only the confirmation of a restore is missing, and confirms it. */
-    void confirmRestore() {
+    /** Starts the stopped members, requires that only the confirmation of a restore is missing, and confirms it with options. */
+    void confirmRestore(String... options) {
         processes.start();
         processes.awaitReady(
                 () -> {
@@ -48,7 +49,10 @@ final class TestCluster implements AutoCloseable {
                             : "expected suspended logins: problems=" + reason;
                 },
                 Duration.ofMinutes(3));
-        CommandResult result = TestCommands.runCommand(file, "access", "confirm");
+        CommandResult result = TestCommands.runCommand(
+                file,
+                Stream.concat(Stream.of("access", "confirm"), Stream.of(options))
+                        .toArray(String[]::new));
         assertThat(result.exitCode()).as(result.output()).isZero();
         start();
     }

@@ -1,6 +1,7 @@
 package io.beacon.coordinator.access;
 
 import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
@@ -12,12 +13,18 @@ import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.api.PendingRequests;
 import io.beacon.coordinator.catalog.CatalogKeeper;
 import io.beacon.coordinator.catalog.CatalogLog;
+import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's review of the keys and disabled accounts after a restore, which ends the suspension of logins. */
 public final class RestoreConfirmation {
+    private static final int MAX_LISTED_SYMBOL_COUNT = 20;
+
     private record CommittedRequest(long version, CompletableFuture<Acknowledgement> result) {}
 
     private final CoordinatorContext context;
@@ -52,13 +59,13 @@ public final class RestoreConfirmation {
                         .map(node -> node.member.getName())
                         .toList(),
                 catalog.pairs().stream()
-                        .filter(pair -> pair.rules().getFundsOrNone().fundsCheck())
+                        .filter(RestoreConfirmation::hasFundsCheck)
                         .map(PairDefinition::symbol)
                         .toList());
     }
 
     /** Completes once every running gateway and feed accepts logins. A repeated request succeeds too. */
-    public CompletableFuture<Acknowledgement> confirmAccess() {
+    public CompletableFuture<Acknowledgement> confirmAccess(@Nullable Integer expectedUnfundedPairCount) {
         if (context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
             throw new AdminException(
                     Kind.CONFLICT,
@@ -67,6 +74,7 @@ public final class RestoreConfirmation {
         if (catalogs.isRestorePending()) {
             throw new AdminException(Kind.UNAVAILABLE, "the leader is recording the restore");
         }
+        requireUnfundedPairCount(expectedUnfundedPairCount);
         CompletableFuture<Acknowledgement> result =
                 requests.addRequest("the journal, and every running gateway and feed");
         catalogs.confirmRestore(() -> committedRequests.addLast(
@@ -85,6 +93,38 @@ public final class RestoreConfirmation {
                             + summary.revokedKeyCount() + ", disabledAccountCount="
                             + summary.disabledAccountIds().size());
         }
+    }
+
+    /** Lost entries may have turned a funds check on, so a cluster that uses funds accepts no login without this statement. */
+    private void requireUnfundedPairCount(@Nullable Integer expectedCount) {
+        Catalog catalog = catalogs.getLatest();
+        List<String> symbols = catalog.getTradingPairs().stream()
+                .filter(pair ->
+                        !hasFundsCheck(pair) && catalog.getTradingStatus(pair.pairId()) != TradingStatus.DELISTED)
+                .map(PairDefinition::symbol)
+                .toList();
+        boolean confirmed = expectedCount == null
+                ? symbols.isEmpty() || !catalog.keys().loginsSuspended() || !usesFunds(catalog)
+                : expectedCount == symbols.size();
+        if (!confirmed) {
+            throw new AdminException(
+                    Kind.CONFLICT,
+                    "a restore can lose a pair's funds check, and these pairs have none: unfundedPairCount="
+                            + symbols.size()
+                            + ", firstSymbols=" + symbols.subList(0, Math.min(symbols.size(), MAX_LISTED_SYMBOL_COUNT))
+                            + "; run `beacon pair set PAIR --funds-check` for each that needs it, or, if none does,"
+                            + " `beacon access confirm --unfunded-pairs " + symbols.size() + "`");
+        }
+    }
+
+    private boolean usesFunds(Catalog catalog) {
+        return Stream.concat(catalog.pairs().stream(), context.fileCatalog.pairs().stream())
+                        .anyMatch(RestoreConfirmation::hasFundsCheck)
+                || log.getKeys().streamKeysAfter(0).anyMatch(ApiKeys.Identity::transfer);
+    }
+
+    private static boolean hasFundsCheck(PairDefinition pair) {
+        return pair.rules().getFundsOrNone().fundsCheck();
     }
 
     private boolean isVersionInEffect(long version) {

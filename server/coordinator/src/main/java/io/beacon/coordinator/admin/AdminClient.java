@@ -14,6 +14,7 @@ import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import io.beacon.coordinator.admin.AdminMessages.ConfirmAccessRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
@@ -210,8 +211,8 @@ public final class AdminClient {
     }
 
     /** Ends the suspension of logins that follows a restore. */
-    public Acknowledgement confirmAccess() {
-        return transport.callLeader("POST", "/v1/access/confirm", null, Acknowledgement.class);
+    public Acknowledgement confirmAccess(ConfirmAccessRequest request) {
+        return transport.callLeader("POST", "/v1/access/confirm", request, Acknowledgement.class);
     }
 
     /** Returns once the owner has applied the status. */

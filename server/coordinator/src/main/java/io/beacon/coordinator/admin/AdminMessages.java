@@ -103,6 +103,9 @@ public final class AdminMessages {
             List<String> outdatedMembers,
             List<String> fundedSymbols) {}
 
+    /** unfundedPairCount is the number of listed pairs that the operator expects to have no funds check, or null if it is not stated. */
+    public record ConfirmAccessRequest(@Nullable Integer unfundedPairCount) {}
+
     public record CreateKeyRequest(
             int accountId,
             boolean privileged,

@@ -7,6 +7,7 @@ import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import io.beacon.coordinator.admin.AdminMessages.ConfirmAccessRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.MigrateRequest;
 import io.beacon.coordinator.admin.AdminMessages.PolicyRequest;
@@ -98,7 +99,7 @@ final class AdminRoutes {
                     case "POST /v1/keys" -> admin.createKey(parseBody(body, CreateKeyRequest.class));
                     case "POST /v1/keys/revoke-unregistered" -> admin.revokeUnregisteredKeys();
                     case "GET /v1/access" -> admin.getAccessSummary();
-                    case "POST /v1/access/confirm" -> admin.confirmAccess();
+                    case "POST /v1/access/confirm" -> admin.confirmAccess(parseBody(body, ConfirmAccessRequest.class));
                     case "GET /v1/secret" -> admin.getSecretStatus();
                     case "POST /v1/keys/{id}/revoke" -> admin.revokeKey(shortId);
                     case "POST /v1/keys/{id}/revoke-after" -> admin.revokeKeysAfter(shortId);

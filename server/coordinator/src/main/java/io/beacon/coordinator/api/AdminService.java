@@ -20,6 +20,7 @@ import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPartitionRequest;
+import io.beacon.coordinator.admin.AdminMessages.ConfirmAccessRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
@@ -266,7 +267,11 @@ public final class AdminService {
     }
 
     public CompletableFuture<Acknowledgement> confirmAccess() {
-        return requireLeader().restoreConfirmation.confirmAccess();
+        return confirmAccess(new ConfirmAccessRequest(null));
+    }
+
+    public CompletableFuture<Acknowledgement> confirmAccess(ConfirmAccessRequest request) {
+        return requireLeader().restoreConfirmation.confirmAccess(request.unfundedPairCount());
     }
 
     public SecretStatus getSecretStatus() {

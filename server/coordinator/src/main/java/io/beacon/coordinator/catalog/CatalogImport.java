@@ -21,35 +21,45 @@ import java.util.stream.Stream;
 final class CatalogImport {
     private CatalogImport() {}
 
-    /** The result descends from copy, so that its holder replaces it. registry and commands are those of the log. */
-    static Catalog importCopy(Catalog stored, Catalog copy, KeyRegistry registry, CommandHistory commands) {
-        return new PairImport(importMembers(stored, copy), copy, commands)
+    /** The result descends from copy, so that its holder replaces it. registry, commands and termStart are those of the log. */
+    static Catalog importCopy(
+            Catalog stored, Catalog copy, KeyRegistry registry, CommandHistory commands, TermStart termStart) {
+        return new PairImport(importMembers(stored, copy), copy, commands, termStart)
                 .importPairs()
                 .withRevokedSessions(
                         Stream.concat(stored.revokedSessionIds().stream(), copy.revokedSessionIds().stream())
                                 .distinct()
                                 .toList())
-                .withAccountDisables(importDisabledAccounts(stored, copy, commands))
-                .withKeys(KeyImport.importKeys(stored.keys(), copy, registry))
+                .withAccountDisables(importDisabledAccounts(stored, copy, commands, termStart))
+                .withKeys(KeyImport.importKeys(stored.keys(), copy, registry, termStart))
                 .withMinFeatureLevel(copy.featureLevel())
                 .withSkippedVersions(SkippedVersions.computeIntersection(stored, copy))
                 .withVersion(Math.max(stored.version(), copy.version()));
     }
 
     /**
-     * Returns whether the change of copy with changeVersion may be earlier or later than any command of the log. That is so after
-     * a restore that the log does not know, because only the two leaders' clocks relate their versions.
+     * Returns whether the change of copy with changeVersion may be later than the log's command with commandVersion, although its
+     * version is lower. Versions of two histories follow two clocks, so the command counts as later only if this leader has appended
+     * it, or if the log has continued from a restore of the copy's history.
      */
-    static boolean isConcurrentChange(Catalog stored, Catalog copy, long changeVersion) {
-        return !stored.includesVersion(changeVersion)
-                && !copy.keys().lostRanges().stream().allMatch(stored.keys()::includesRestore);
+    static boolean isConcurrentChange(
+            Catalog stored, Catalog copy, long changeVersion, long commandVersion, TermStart termStart) {
+        boolean commandLater = commandVersion > termStart.version() || hasUnknownRestore(stored, copy);
+        return !stored.includesVersion(changeVersion) && (hasUnknownRestore(copy, stored) || !commandLater);
     }
 
-    private static List<DisabledAccount> importDisabledAccounts(Catalog stored, Catalog copy, CommandHistory commands) {
-        Stream<DisabledAccount> imported = copy.listDisabledAccounts().stream()
-                .filter(account ->
-                        account.version() > commands.getLastVersion(CommandType.ENABLE_ACCOUNT, account.accountId())
-                                || isConcurrentChange(stored, copy, account.version()));
+    /** Returns whether catalog has recorded a restore that other has not. */
+    private static boolean hasUnknownRestore(Catalog catalog, Catalog other) {
+        return !catalog.keys().lostRanges().stream().allMatch(other.keys()::includesRestore);
+    }
+
+    private static List<DisabledAccount> importDisabledAccounts(
+            Catalog stored, Catalog copy, CommandHistory commands, TermStart termStart) {
+        Stream<DisabledAccount> imported = copy.listDisabledAccounts().stream().filter(account -> {
+            long enableVersion = commands.getLastVersion(CommandType.ENABLE_ACCOUNT, account.accountId());
+            return account.version() > enableVersion
+                    || isConcurrentChange(stored, copy, account.version(), enableVersion, termStart);
+        });
         Map<Integer, DisabledAccount> accountsById = new LinkedHashMap<>();
         Stream.concat(stored.listDisabledAccounts().stream(), imported)
                 .forEachOrdered(account -> accountsById.merge(

@@ -36,6 +36,7 @@ public final class CatalogKeeper {
     private final RestoreDetector restores;
     private final TradingStatusPublisher statusPublisher = new TradingStatusPublisher();
     private final long termStartNanos;
+    private final TermStart termStart;
 
     private List<String> problems = List.of();
     /** Is null once the log has a catalog. */
@@ -61,6 +62,7 @@ public final class CatalogKeeper {
         restores = new RestoreDetector(context, log);
         termStartNanos = context.clock.getNanos();
         Catalog stored = log.getCatalog();
+        termStart = new TermStart(stored.version(), log.getKeys().getSessionIdLimit());
         if (!stored.isCommitted()) {
             firstCatalog = new FirstCatalog(context, storeRecords);
         } else if (restores.hasUnrecordedRestore()) {
@@ -195,7 +197,7 @@ public final class CatalogKeeper {
                     "importing a copy of the catalog with changes that the journal lacks: copyVersion={}, journalVersion={}",
                     copy.version(),
                     getLatest().version());
-            result = CatalogImport.importCopy(result, copy, log.getKeys(), log.getCommands());
+            result = CatalogImport.importCopy(result, copy, log.getKeys(), log.getCommands(), termStart);
         }
         return result;
     }

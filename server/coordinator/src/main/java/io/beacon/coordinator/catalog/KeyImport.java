@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 final class KeyImport {
     private KeyImport() {}
 
-    static KeyState importKeys(KeyState stored, Catalog copy, KeyRegistry registry) {
+    static KeyState importKeys(KeyState stored, Catalog copy, KeyRegistry registry, TermStart termStart) {
         int storedLimit = Math.max(stored.sessionIdLimit(), registry.getSessionIdLimit());
         KeyState result = stored.withSessionIdLimit(
                         Math.max(stored.sessionIdLimit(), copy.keys().sessionIdLimit()))
@@ -22,7 +22,7 @@ final class KeyImport {
                 .withAccessRevision(
                         Math.max(stored.accessRevision(), copy.keys().accessRevision()))
                 .addEarlierSecretDigests(copy.keys().earlierSecretDigests().streamDigests())
-                .addRevokedRanges(streamRevokedRanges(copy, registry));
+                .addRevokedRanges(streamRevokedRanges(copy, registry, termStart));
         for (LostRange lost : copy.keys().lostRanges()) {
             SessionIdRange range = lost.sessionIds();
             boolean unknownRestore = !stored.includesRestore(lost);
@@ -63,9 +63,9 @@ final class KeyImport {
         return sessionId;
     }
 
-    /** A revoked range of copy does not cover the registered keys that were created after its last change. */
-    private static Stream<SessionIdRange> streamRevokedRanges(Catalog copy, KeyRegistry registry) {
-        SessionIdRange laterKeys = registry.findRangeCreatedAfter(copy.version());
+    /** A revoked range of copy spares only the keys that this leader has created after the copy's last change. */
+    private static Stream<SessionIdRange> streamRevokedRanges(Catalog copy, KeyRegistry registry, TermStart termStart) {
+        SessionIdRange laterKeys = registry.findRangeCreatedAfter(copy.version(), termStart.sessionIdLimit());
         return copy.keys().revokedRanges().stream()
                 .flatMap(range -> laterKeys.isEmpty()
                         ? Stream.of(range)

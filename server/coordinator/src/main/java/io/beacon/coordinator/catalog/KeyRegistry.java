@@ -84,15 +84,15 @@ public final class KeyRegistry {
         return sessionIds.isEmpty() ? FIRST_SESSION_ID : sessionIds.getInt(sessionIds.size() - 1) + 1;
     }
 
-    /** Returns the range of the newest keys that were all created after epochMillis. It may be empty. */
-    SessionIdRange findRangeCreatedAfter(long epochMillis) {
+    /** Returns the range of the newest keys from minSessionId on that were all created after epochMillis. It may be empty. */
+    SessionIdRange findRangeCreatedAfter(long epochMillis, int minSessionId) {
         int firstSessionId = getSessionIdLimit();
         for (int index = sessionIds.size() - 1;
                 index >= 0 && createdEpochMillis.getLong(index) > epochMillis;
                 index--) {
             firstSessionId = sessionIds.getInt(index);
         }
-        return new SessionIdRange(firstSessionId, getSessionIdLimit());
+        return new SessionIdRange(Math.max(firstSessionId, minSessionId), getSessionIdLimit());
     }
 
     public boolean containsSession(int sessionId) {

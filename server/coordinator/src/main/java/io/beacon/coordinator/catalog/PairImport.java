@@ -27,16 +27,18 @@ final class PairImport {
     private final Catalog stored;
     private final Catalog copy;
     private final CommandHistory commands;
+    private final TermStart termStart;
     private final TreeMap<Integer, PairDefinition> pairsById = new TreeMap<>();
     private final Map<String, PairDefinition> storedPairsBySymbol = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<Integer, List<Integer>> feedIndexesByPairId;
     private final Map<Integer, TradingStatus> statusesByPairId;
     private final Map<Integer, Long> statusRevisionsByPairId;
 
-    PairImport(Catalog stored, Catalog copy, CommandHistory commands) {
+    PairImport(Catalog stored, Catalog copy, CommandHistory commands, TermStart termStart) {
         this.stored = stored;
         this.copy = copy;
         this.commands = commands;
+        this.termStart = termStart;
         feedIndexesByPairId = new TreeMap<>(stored.feedIndexesByPairId());
         statusesByPairId = new TreeMap<>(stored.tradingStatusesByPairId());
         statusRevisionsByPairId = new TreeMap<>(stored.statusRevisionsByPairId());
@@ -127,10 +129,13 @@ final class PairImport {
         // A status of release 0.2.0 has no version. It is later than a command only if the copy has seen that command.
         boolean laterThanOpening =
                 revision == LEGACY_REVISION ? copy.includesVersion(openVersion) : revision > openVersion;
-        if (laterThanOpening && revision >= stored.getStatusRevision(pairId)) {
+        long commandVersion = Math.max(openVersion, stored.getStatusRevision(pairId));
+        if (CatalogImport.isConcurrentChange(stored, copy, revision, commandVersion, termStart)) {
+            // The pair's log may have a resume that the catalog does not list yet, so the revision exceeds every
+            // request's.
+            setStatus(pairId, status, Math.max(revision, stored.version() + 1));
+        } else if (laterThanOpening && revision >= stored.getStatusRevision(pairId)) {
             setStatus(pairId, status, revision);
-        } else if (CatalogImport.isConcurrentChange(stored, copy, revision)) {
-            setStatus(pairId, status, stored.version() + 1);
         }
     }
 

@@ -210,7 +210,7 @@ class CatalogImportTest {
     /** The log has one change, from ancestor to stored. */
     private Catalog importIntoLog(Catalog ancestor, Catalog stored, Catalog copy) {
         commands.recordImpliedCommands(ancestor, CatalogChange.computeChange(ancestor, stored), stored);
-        return CatalogImport.importCopy(stored, copy, registry, commands);
+        return CatalogImport.importCopy(stored, copy, registry, commands, new TermStart(ANCESTOR.version(), FIRST_ID));
     }
 
     private static boolean isKeyValid(Catalog catalog, int sessionId, long keyGeneration) {
