@@ -15,29 +15,27 @@ decides anything by cluster any more. [The manual](../docs/cluster-identity.md) 
 
 | Option for its source | Result |
 |---|---|
-| A mandatory `cluster_id`, or a format command | The only one without a gap, but every documented set-up on several machines would stop starting. Kept as the recommended key. |
+| A mandatory `cluster_id`, or a format command | The only one without a gap, but every documented set-up on several machines would stop starting. |
 | In or beside the secret file | Clusters that share a secret would share it, and systemd mounts that directory read-only. |
 | Always a hash of the secret and the addresses | A cluster that is deleted and created again on one machine would accept its predecessor's disks, which 0.3.0 refused. |
-| Always random, stored in the data directory | Machines that start separately would never agree. |
-| Random where one command sees the whole cluster, and otherwise the hash | Chosen. |
-
-`secret stage` appends the first secret's fingerprint to the new secret, so a replacement machine computes the same hash after a rotation.
+| Random where one command sees the whole cluster, and otherwise the hash | Built first, and removed: see below. |
+| `cluster_id`, and otherwise random | Chosen. |
 
 `cluster start MEMBER` on a machine without any data copies the identifier from the leader's committed catalog, as an operator would. This
 keeps `member add` working for a cluster that `cluster start` created. A foreign coordinator cannot be that leader, because it links with
-no replica. `beacon node` never asks.
+no replica. `beacon node` does the same for members on several hosts, so the replacement machine of a running cluster needs no edit of its file.
 
-## What cannot be decided
+## Why the hash was removed
 
-Without `cluster_id`, a new machine's only inputs are the cluster file and the secret. If two clusters that were both created with
-`beacon node` have the same of both, no rule can give their machines different identifiers and still give one cluster's machines the same
-one. Release 0.3.0 told such clusters apart once their members had data. To keep that, a new cluster's catalog records its creation time, and the
-handshake refuses two different ones. The value never admits a peer, and an empty member has none.
+Without `cluster_id`, a new machine's only inputs are the cluster file and the secret. If two clusters have the same of both, no rule can give their machines different
+identifiers and still give one cluster's machines the same one. The hash chose the second property, so that every set-up of 0.3.0 kept starting, and an empty member
+could then link with a leftover machine of an earlier cluster. A random value chooses the first: separate machines without `cluster_id` refuse each other, which costs a
+failed first start instead of foreign orders. It also deleted the fingerprint that `secret stage` had to carry forward.
 
-No further rule helps. Take an empty machine that reaches members of an old and a new cluster. In one run the operator meant it for the new cluster, and in
-another for the old one, which was started again beside an abandoned attempt. Its file, secret and messages are the same in both, so any choice is wrong in one. Only a
-further input decides, which is `cluster_id`. Requiring it would stop every set-up that follows the manual of 0.3.0.
-`MachineIdentityTest.shouldDistinguishTwoClustersWithOneSecretAndOneClusterFile` records the limit.
+Commands refuse at once if the members are on several hosts. `beacon node` only warns: members in containers or network namespaces have different hosts and one
+data directory, and it cannot tell them from separate machines. Every reproduction script that cuts the network is such a set-up.
+
+A new cluster's catalog still records its creation time, and the handshake refuses two different ones, for an operator who reuses a `cluster_id`.
 
 ## Files without their directory
 
@@ -58,7 +56,7 @@ same sequences, which passes every checksum and the continuity check.
 ## Restored copies
 
 A copy kept the original's identifier and secret, so only its addresses kept its gateway out of the original. A restore at entirely new
-addresses now gets the hash as its identifier, which the copy's other machines compute too. The leader appends it to the restored log.
+addresses now gets a new identifier. The leader appends it to the restored log.
 
 ## Tests
 

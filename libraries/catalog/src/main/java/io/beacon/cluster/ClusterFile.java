@@ -173,9 +173,18 @@ public final class ClusterFile {
                 : new ClusterIdFile(getDataDirectory()).readClusterId();
     }
 
-    /** Returns the clusterId of a machine that has only this file, without cluster_id, and the secret. */
-    public String deriveClusterId() {
-        return ClusterIds.deriveId(readSecret(), declaredCatalog.getMembers(Role.COORDINATOR));
+    /**
+     * Returns a random clusterId for a command that creates this machine's part of a cluster. Throws ConfigurationException if the
+     * members are on several hosts, because each machine would get another value.
+     */
+    public String createClusterId() {
+        if (listHosts().size() > 1) {
+            throw new ConfigurationException(
+                    sourceName,
+                    "cluster_id",
+                    "required because the members are on several hosts; " + ClusterIds.CONFIGURATION_HINT);
+        }
+        return ClusterIds.createRandomId();
     }
 
     /** Returns the members and pairs as the file lists them, also after {@link #withMembersOf}. */
@@ -211,7 +220,7 @@ public final class ClusterFile {
         Path file = getSecretFile();
         try {
             if (document.secretFile == null) {
-                SecretFiles.createIfAbsent(getDataDirectory(), file, "");
+                SecretFiles.createIfAbsent(getDataDirectory(), file);
             }
             return new ClusterSecrets(SecretFiles.readSecrets(file));
         } catch (IOException e) {
@@ -224,10 +233,6 @@ public final class ClusterFile {
         return document.tls.enabled || document.allowPlaintextOnTrustedNetwork
                 ? null
                 : ListenerOwners.trustOwnersOf(List.of(getSecretFile(), getDataDirectory()));
-    }
-
-    public boolean hasSecretFileKey() {
-        return document.secretFile != null;
     }
 
     public Path getSecretFile() {
@@ -304,11 +309,9 @@ public final class ClusterFile {
         return applySection("processes", document.processes, role.getLabel(), common);
     }
 
-    /** Returns the clusterId of the links that this instance configures. */
+    /** Returns the clusterId of the links that this instance configures. With NONE, every member refuses them. */
     public String resolveClusterId() {
-        String clusterId =
-                catalog.clusterId().equals(ClusterIdentity.NONE) ? findAssignedClusterId() : catalog.clusterId();
-        return clusterId.equals(ClusterIdentity.NONE) ? deriveClusterId() : clusterId;
+        return catalog.clusterId().equals(ClusterIdentity.NONE) ? findAssignedClusterId() : catalog.clusterId();
     }
 
     /** Only a shell expands "~". Either value would silently name a directory beside the cluster file. */

@@ -46,8 +46,7 @@ public final class SecretFiles {
         Path staged = getStagedFile(file);
         if (!Files.exists(staged)) {
             PosixFileAttributes attributes = Files.readAttributes(file, PosixFileAttributes.class);
-            createIfAbsent(
-                    Objects.requireNonNull(file.getParent()), staged, ClusterIds.formatSuccessorSuffix(readFile(file)));
+            createIfAbsent(Objects.requireNonNull(file.getParent()), staged);
             PosixFileAttributeView view = Files.getFileAttributeView(staged, PosixFileAttributeView.class);
             view.setOwner(attributes.owner());
             view.setGroup(attributes.group());
@@ -78,8 +77,8 @@ public final class SecretFiles {
         return secret;
     }
 
-    /** Durably creates a random secret that ends with suffix, with mode 0600. Of several concurrent callers, one succeeds for all. */
-    static void createIfAbsent(Path directory, Path file, String suffix) throws IOException {
+    /** Durably creates a random secret with mode 0600. Of several concurrent callers, one succeeds for all. */
+    static void createIfAbsent(Path directory, Path file) throws IOException {
         if (Files.exists(file)) {
             return;
         }
@@ -93,7 +92,7 @@ public final class SecretFiles {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
         try (FileChannel content = FileChannel.open(temporary, StandardOpenOption.WRITE);
                 FileChannel parent = FileChannel.open(directory)) {
-            content.write(ByteBuffer.wrap((HexFormat.of().formatHex(randomBytes) + suffix + "\n").getBytes(UTF_8)));
+            content.write(ByteBuffer.wrap((HexFormat.of().formatHex(randomBytes) + "\n").getBytes(UTF_8)));
             content.force(true);
             Files.createLink(file, temporary);
             parent.force(true);

@@ -22,7 +22,7 @@ public record DataAdoption(String clusterId, List<String> members) {
     public static DataAdoption adoptData(ClusterFile file, List<String> memberNames) throws IOException {
         MachineIdentity identity = new MachineIdentity(file);
         String knownId = identity.findClusterId();
-        String clusterId = knownId.equals(ClusterIdentity.NONE) ? file.deriveClusterId() : knownId;
+        String clusterId = knownId.equals(ClusterIdentity.NONE) ? file.createClusterId() : knownId;
         List<MemberDirectory> adopted = new ArrayList<>();
         for (MemberDirectory directory : selectDirectories(file, memberNames)) {
             var unused = directory.readClusterId(clusterId);

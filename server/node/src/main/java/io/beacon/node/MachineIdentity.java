@@ -21,9 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides which cluster the members on this machine belong to, before they start. See docs/cluster-identity.md. */
 public final class MachineIdentity {
+    private static final Logger LOG = LoggerFactory.getLogger(MachineIdentity.class);
+
     private interface LockedAction {
         String selectClusterId() throws IOException;
     }
@@ -71,7 +75,7 @@ public final class MachineIdentity {
                     && members.containsAll(file.getCatalog().members())
                     && !hasMemberData();
             String clusterId = createsCluster ? ClusterIds.createRandomId() : findClusterId();
-            clusterId = isKnown(clusterId) ? clusterId : findLeaderClusterId().orElseGet(this::createClusterId);
+            clusterId = isKnown(clusterId) ? clusterId : findLeaderClusterId().orElseGet(file::createClusterId);
             for (Member member : members) {
                 new MemberDirectory(file.getDataDirectory(member)).requireCluster(clusterId);
             }
@@ -103,12 +107,22 @@ public final class MachineIdentity {
 
     private String findOrCreateClusterId() throws IOException {
         String clusterId = findClusterId();
-        return isKnown(clusterId) ? clusterId : createClusterId();
+        if (isKnown(clusterId)) {
+            return clusterId;
+        }
+        return file.listHosts().size() == 1
+                ? file.createClusterId()
+                : findLeaderClusterId().orElseGet(this::createDirectoryClusterId);
     }
 
-    /** Without secret_file, all members share this data directory, so no other machine has to compute the same value. */
-    private String createClusterId() {
-        return file.hasSecretFileKey() ? file.deriveClusterId() : ClusterIds.createRandomId();
+    /** Members on several hosts can share a data directory, as containers do, so a node warns where a command would refuse. */
+    private String createDirectoryClusterId() {
+        LOG.warn(
+                "the cluster file has no cluster_id and no coordinator leads, so this creates a cluster that links only with the"
+                        + " members of directory={}; to join other machines, stop these members, empty that directory, and {}",
+                file.getDataDirectory(),
+                ClusterIds.CONFIGURATION_HINT);
+        return ClusterIds.createRandomId();
     }
 
     /** Only a leader's catalog counts: a quorum of journal group 0 has committed it. A follower may run on a leftover directory. */

@@ -15,8 +15,8 @@ import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.SecretFiles;
 import io.beacon.runtime.disk.FileDisk;
+import io.beacon.runtime.network.FreePorts;
 import io.beacon.runtime.security.ClusterIdentity;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,11 +29,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MachineIdentityTest {
     private static final String OWN_ID = "00000000000000aa";
     private static final String FOREIGN_ID = "00000000000000bb";
+    private static final String SEVERAL_HOSTS =
+            "journals: [127.0.0.1, 127.0.0.2, 127.0.0.3]\ncoordinators: ['127.0.0.1:"
+                    + FreePorts.findRange(Member.PORT_COUNT) + "']\n";
     private static final String SECRET = "a secret with at least thirty-two characters";
 
     @TempDir
@@ -55,16 +57,32 @@ class MachineIdentityTest {
     }
 
     @Test
-    void shouldGiveNewMachinesOneClusterIdThatOutlastsRotations() throws IOException {
-        String clusterId = openMember(createMachine("first", ""), "journal-0");
-        ClusterFile replacement = createMachine("replacement", "");
-        for (int rotation = 0; rotation < 2; rotation++) {
-            SecretFiles.stageSecret(replacement.getSecretFile());
-            assertThat(replacement.deriveClusterId()).isEqualTo(clusterId);
-            SecretFiles.commitSecret(replacement.getSecretFile());
-        }
+    void shouldGiveNewMachinesTheConfiguredClusterIdWhateverTheirSecret() throws IOException {
+        String yaml = SEVERAL_HOSTS + "cluster_id: " + OWN_ID;
+        ClusterFile replacement = createMachine("replacement", yaml);
+        SecretFiles.stageSecret(replacement.getSecretFile());
+        SecretFiles.commitSecret(replacement.getSecretFile());
 
-        assertThat(openMember(replacement, "journal-1")).isEqualTo(clusterId);
+        assertThat(openMember(createMachine("first", yaml), "journal-0")).isEqualTo(OWN_ID);
+        assertThat(openMember(replacement, "journal-1")).isEqualTo(OWN_ID);
+    }
+
+    @Test
+    void shouldGiveTheMembersOfOneDataDirectoryOneClusterId() throws IOException {
+        ClusterFile file = createMachine("machine", SEVERAL_HOSTS);
+
+        assertThat(openMember(file, "journal-0")).isNotEmpty().isEqualTo(openMember(file, "journal-1"));
+    }
+
+    @Test
+    void shouldRequireAClusterIdToAdoptTheDataOfSeveralHosts() throws IOException {
+        ClusterFile file = createMachine("machine", SEVERAL_HOSTS);
+        writePart(file.getDataDirectory().resolve("journal-0"), "journal/wal", ClusterIdentity.NONE);
+
+        assertThatThrownBy(() -> DataAdoption.adoptData(file, List.of()))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("cluster_id");
+        assertThat(file.findAssignedClusterId()).isEmpty();
     }
 
     @Test
@@ -80,9 +98,6 @@ class MachineIdentityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the machines of two such clusters have the same inputs as two machines of one",
-            withExceptions = BrokenPromiseException.class)
     void shouldDistinguishTwoClustersWithOneSecretAndOneClusterFile() throws IOException {
         String clusterId = openMember(createMachine("first-cluster", ""), "journal-0");
 
@@ -148,9 +163,12 @@ class MachineIdentityTest {
                 .isThrownBy(() -> startAllMembers(file))
                 .withMessageContaining("beacon upgrade adopt");
 
-        assertThat(DataAdoption.adoptData(file, List.of()).members()).containsExactly(memberName);
+        DataAdoption adoption = DataAdoption.adoptData(file, List.of());
+        assertThat(adoption.members()).containsExactly(memberName);
 
-        assertThat(openMember(file, memberName)).isEqualTo(openMember(createMachine("empty", ""), "journal-1"));
+        assertThat(openMember(file, memberName))
+                .isEqualTo(adoption.clusterId())
+                .isEqualTo(openMember(file, "journal-1"));
     }
 
     @Test

@@ -200,9 +200,7 @@ final class JournalArchiveCommands {
                 }
             }
             new MachineIdentity(file).assignTo(clusterId);
-            if (file.listHosts().size() > 1
-                    && !clusterId.equals(file.getConfiguredClusterId())
-                    && !clusterId.equals(file.deriveClusterId())) {
+            if (file.listHosts().size() > 1 && !clusterId.equals(file.getConfiguredClusterId())) {
                 LOG.warn(
                         "a machine with an empty data directory needs this line in its cluster file: cluster_id: \"{}\"",
                         clusterId);

@@ -23,13 +23,15 @@ final class RestoredIdentity {
         String machineId = machine.findClusterId();
         boolean assigned = !machineId.equals(ClusterIdentity.NONE);
         if (backupId.equals(ClusterIdentity.NONE)) {
-            return assigned ? machineId : file.deriveClusterId();
+            return assigned ? machineId : file.createClusterId();
         }
         boolean configured = !file.getConfiguredClusterId().equals(ClusterIdentity.NONE);
         boolean hasData = assigned && machine.hasMemberData();
         boolean copy = copyRequested || (!hasData && describesSeparateCopy(file.getDeclaredCatalog(), stored));
-        String unassignedId = copy ? file.deriveClusterId() : backupId;
-        String clusterId = configured || hasData ? machineId : unassignedId;
+        String clusterId = machineId;
+        if (!configured && !hasData) {
+            clusterId = copy ? file.createClusterId() : backupId;
+        }
         if (copy && clusterId.equals(backupId)) {
             throw new IllegalArgumentException(
                     "a separate copy needs another cluster_id than the original: clusterId=" + backupId

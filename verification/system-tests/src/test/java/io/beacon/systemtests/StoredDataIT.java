@@ -149,7 +149,7 @@ class StoredDataIT {
             checkPairs(cluster, expected);
 
             cluster.processes.stop();
-            IoUtil.delete(cluster.file.getDataDirectory().toFile(), false);
+            deleteMemberDirectories(cluster);
             String backup =
                     directory.resolve(StoredDataFixture.BACKUP_DIRECTORY).toString();
             assertThat(TestCommands.runCommand(cluster.file, "journal", "restore", backup)
@@ -170,11 +170,7 @@ class StoredDataIT {
                             .exitCode())
                     .isZero();
             cluster.processes.stop();
-            cluster.file
-                    .getCatalog()
-                    .members()
-                    .forEach(member ->
-                            IoUtil.delete(cluster.file.getDataDirectory(member).toFile(), false));
+            deleteMemberDirectories(cluster);
             Path secretFile = cluster.file.getSecretFile();
             byte[] backupSecret = Files.readAllBytes(secretFile);
             SecretFiles.stageSecret(secretFile);
@@ -246,6 +242,12 @@ class StoredDataIT {
             adoptData(cluster);
         }
         return cluster;
+    }
+
+    private static void deleteMemberDirectories(TestCluster cluster) {
+        for (Member member : cluster.file.getCatalog().members()) {
+            IoUtil.delete(cluster.file.getDataDirectory(member).toFile(), false);
+        }
     }
 
     private static void adoptData(TestCluster cluster) {
