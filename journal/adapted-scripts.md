@@ -1,7 +1,7 @@
 # Bug scripts that need a further step
 
-**A restore suspends logins until `beacon access confirm`.** Eight scripts are unchanged, and hold with a wrapper around the `beacon` command that adds that step after `cluster start` or `accept-loss`:
-admin/delist_hits_wrong_pair, public/market_data_resumes_beyond_log_end, fix/fix_session_unusable_after_accept_loss, restore/{accepted_loss_revives_disabled_orders,failed_backup_mixes_groups,restore_leaves_irrevocable_key,restore_locks_out_fix_session}
+**A restore suspends logins until `beacon access confirm`.** Nine scripts are unchanged, and hold with a wrapper around the `beacon` command that adds that step after `cluster start` or `accept-loss`:
+admin/delist_hits_wrong_pair, public/market_data_resumes_beyond_log_end, fix/fix_session_unusable_after_accept_loss, relay/declared_replica_returns_with_divergent_log, restore/{accepted_loss_revives_disabled_orders,failed_backup_mixes_groups,restore_leaves_irrevocable_key,restore_locks_out_fix_session}
 and triage/stale_cursor_continues_after_restore.
 
 **Old journal disks stop their pairs.** leads/running_feed_serves_lost_outcomes expects the pair to trade on old disks, and so ends with an error before its trigger, as it does on 0.3.0. A copy that runs

@@ -99,3 +99,21 @@ and the gateway resent it on a new link. The first copy arrived 235 ms later on 
 seen. The client had logged in again meanwhile, so the registry took that copy for a third login. No result was wrong.
 
 An owner now keeps only the newest subscription of each gateway, in either order of arrival (`StaleSubscriptionTest`).
+
+## The sweep of release 0.3.0
+
+`./beacon simulate --seed 54000000 --count 30000` ran at commit 27e646e5 on 8 threads with JDK 17, in 10 minutes. One seed failed
+the liveness check, through a [defect of the acting leader](bugs/acting-leader-skips-unknown-owner.md). A seed can still fail that check if it
+loads a slow partition [just below its capacity](liveness-check.md#an-overload-that-is-not-proven), as 55083481 does on release 0.3.0.
+
+| Reached in the 30,000 seeds | Count |
+|---|---|
+| Combinations of 5 phases, 3 participants and 7 faults | 105 of 105 |
+| Completed migrations | 205,080 |
+| Migrations aborted after the seal by an unconfirmed handoff | 8,115 |
+| Epochs | 319,279 |
+| Commands | 17,607,181 |
+| Logins | 252,868 |
+| Simulated hours | 51 |
+
+On commit 54e1128, `tools/check_mutations.py` detected all 22 defects within 132 seeds, in 9 minutes with `--threads 8`.
