@@ -6,3 +6,8 @@ and triage/stale_cursor_continues_after_restore.
 
 **Old journal disks stop their pairs.** leads/running_feed_serves_lost_outcomes expects the pair to trade on old disks, and so ends with an error before its trigger, as it does on 0.3.0. A copy that runs
 `journal accept-loss` and `access confirm` before it waits for the owner holds: the feed serves none of the 100 lost outcomes.
+
+**A book's memory limit falls as its neighbor grows.** partition/sweep_of_full_book_stops_pair cancels 50,000 orders of a full book, fills another pair, and then expects the first to take orders. It does not, also on 0.3.0,
+so the script ends with an error before its trigger. A copy that cancels 400,000 holds, with the same sweep of 2,000,000 orders.
+
+The other 123 cases hold unchanged. review/migration_history_exhausts_zookeeper_heap needs 47 migrations per second, and ends with an error on an overloaded machine.
