@@ -22,12 +22,13 @@ event loop paused, the partition still had pairs after 7 s in three of three see
 | Optional takeovers | Each needs a token, and the budget has two for each partition, which may own hundreds of pairs. |
 | **A drain, for one token** | Chosen. It moves 8 pairs at a time, and the source keeps serving if a migration fails. |
 
-A partition's own long rounds make its reports overdue too. The drain then ends as soon as enough pairs have left, and if one pair causes the delay on each
-owner, the confirmation time doubles up to 128 s.
+A partition's own long rounds make its reports overdue too. I assumed that such a drain would be harmless, because it ends with the delay, but four cases of
+`OverloadRecoveryTest` then exceeded their 20 moves. The busy time does not tell the two apart, since it includes the time without a core, and a guest kernel may charge
+steal time to a thread's CPU time. Each partition therefore reports its machine's steal time from `/proc/stat`, and a drain starts only with that evidence.
 
 The first version took its token at the priority of optional takeovers. If the whole process paused, those had already spent it, and 20 of the 30 pairs stayed.
 
 ## Result
 
 In all four cases the partition is empty within 7 s, and the slowest command of the next 2 s takes under 15 simulated ms. No pair moves if all partitions are
-starved, or if one is for a second. The drain has not run on separate machines.
+starved, or if one is for a second. On separate machines, the version without the steal time drained a partition 4 s after it had lost two cores, and the p99 fell from 954 to 168 ms (one run).

@@ -409,6 +409,8 @@
     <!-- Whether pairs lists every copy, as in a connection's first report. Otherwise it lists the copies that have changed
          since the previous report on this connection, and a released copy has no role. -->
     <field name="complete" id="121" type="BooleanType"/>
+    <!-- The part of its machine's CPU time that the host withheld in the last second. -->
+    <field name="stealPercent" id="140" type="uint8"/>
     <group name="pairs" id="5">
       <field name="pairId" id="6" type="int32"/>
       <field name="role" id="7" type="PairRole"/>

@@ -33,6 +33,9 @@ public interface Environment extends LatencyRecorder {
     /** Returns the total time that this thread has spent working instead of waiting for events. */
     long getBusyNanos();
 
+    /** Returns the fraction of the machine's CPU time that its host has withheld since the previous call. It reads a file. */
+    double sampleStealFraction();
+
     /** Returns how many connections of the whole process have passed {@link Connection#tryAdmit} and are open. */
     default int getAdmittedConnectionCount() {
         return 0;

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +51,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     private final @Nullable Path dataDirectory;
     private @Nullable FileDisk ownedDisk;
     private @Nullable Disk disk;
+    private CpuTimes cpuTimes = new CpuTimes(0, 0);
 
     private NettyEnvironment(String threadName, @Nullable Path dataDirectory, @Nullable Disk disk) {
         this.threadName = threadName;
@@ -184,6 +186,13 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     @Override
     public long getBusyNanos() {
         return loop.getBusyNanos();
+    }
+
+    @Override
+    public double sampleStealFraction() {
+        CpuTimes previous = cpuTimes;
+        cpuTimes = CpuTimes.readTimes();
+        return Objects.requireNonNullElse(cpuTimes.computeStealFraction(previous), 0.0);
     }
 
     @Override

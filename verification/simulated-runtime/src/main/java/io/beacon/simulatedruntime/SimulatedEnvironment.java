@@ -57,6 +57,11 @@ final class SimulatedEnvironment implements Environment {
     }
 
     @Override
+    public double sampleStealFraction() {
+        return process.getStealFraction();
+    }
+
+    @Override
     public long getBusyNanos() {
         return busyNanos;
     }

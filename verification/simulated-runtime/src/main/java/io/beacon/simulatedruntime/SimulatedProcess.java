@@ -13,6 +13,7 @@ public final class SimulatedProcess {
     private boolean alive = true;
     private boolean paused;
     private long roundDelayNanos;
+    private double stealFraction;
 
     SimulatedProcess(SimulatedWorld world, SimulatedHost host) {
         this.world = world;
@@ -57,6 +58,15 @@ public final class SimulatedProcess {
     /** Applies to the first environment. */
     public void setCpuCost(CpuCost cost) {
         environments.get(0).setCpuCost(cost);
+    }
+
+    /** Sets only what the process measures. It delays nothing. */
+    public void setStealFraction(double fraction) {
+        stealFraction = fraction;
+    }
+
+    double getStealFraction() {
+        return stealFraction;
     }
 
     long getRoundDelayNanos() {

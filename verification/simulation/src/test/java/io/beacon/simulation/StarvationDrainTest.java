@@ -45,6 +45,7 @@ class StarvationDrainTest {
     void shouldMoveAllPairsWhileTheWholeProcessIsDescheduled() {
         startTrading(4);
 
+        run.cluster.getProcess(run.source).setStealFraction(0.5);
         schedulePauses(pauseNanos -> run.injectFault(run.source, NodeFault.PAUSE, pauseNanos));
 
         assertPairsLeaveSource();
@@ -120,6 +121,7 @@ class StarvationDrainTest {
 
     /** The thread that answers probes runs on another core. */
     private void starveEventLoop(Member partition) {
+        run.cluster.getProcess(partition).setStealFraction(0.5);
         AtomicLong pauseEndNanos = new AtomicLong();
         run.cluster
                 .getProcess(partition)

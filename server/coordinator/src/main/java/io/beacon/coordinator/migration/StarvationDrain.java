@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class StarvationDrain {
     private static final Logger LOG = LoggerFactory.getLogger(StarvationDrain.class);
     private static final double MIN_LATE_FRACTION = 0.1;
+    private static final int MIN_STEAL_PERCENT = 5;
     private static final long CONFIRMATION_MILLIS = 2_000;
 
     /** A candidate must have delayed most gateways' commands within this time. */
@@ -68,6 +69,7 @@ final class StarvationDrain {
         // Optional takeovers from the same partition may have spent the tokens of a lower priority.
         if (latest != null
                 && context.clock.hasElapsed(candidateNanos, CONFIRMATION_MILLIS * backoff.getFactor())
+                && hasOwnStealTime(latest)
                 && context.moveBudget.tryAcquireMove(MoveBudget.Priority.SURGE)) {
             LOG.warn(
                     "draining a starved partition: partitionId={}, latePercent={}",
@@ -77,6 +79,14 @@ final class StarvationDrain {
             drainedPartition = latest;
             candidate = null;
         }
+    }
+
+    /** A partition's own long rounds make its reports late too, but they would move with its pairs. */
+    private boolean hasOwnStealTime(PartitionView partition) {
+        return partition.stealPercent >= MIN_STEAL_PERCENT
+                && context.view.partitions.stream()
+                        .anyMatch(other ->
+                                context.failures.isReady(other) && 2 * other.stealPercent <= partition.stealPercent);
     }
 
     /** Returns whether partition exceeds thresholdFactor times the threshold, and the other partitions can take its load. */

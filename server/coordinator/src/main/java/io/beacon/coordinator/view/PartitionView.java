@@ -46,6 +46,9 @@ public final class PartitionView extends NodeView {
 
     public long readyNanos;
     public long queueDelayNanos;
+    /** The part of its machine's CPU time that the host withheld in the last second. */
+    public int stealPercent;
+
     public long availableBytes;
     public long ownerAvailableBytes;
     /** Its memory for books, or 0 until a report has shown it. */

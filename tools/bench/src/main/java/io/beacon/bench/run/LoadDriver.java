@@ -9,6 +9,7 @@ import io.beacon.bench.scenario.Scenario;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.CpuTimes;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;

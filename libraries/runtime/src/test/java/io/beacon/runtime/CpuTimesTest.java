@@ -1,4 +1,4 @@
-package io.beacon.bench.run;
+package io.beacon.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

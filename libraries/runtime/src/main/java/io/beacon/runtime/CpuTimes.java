@@ -1,5 +1,6 @@
-package io.beacon.bench.run;
+package io.beacon.runtime;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,15 +8,15 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Clock ticks of all processors since boot. Steal time is when a virtual processor waited for its host. */
-record CpuTimes(long totalTicks, long stealTicks) {
+public record CpuTimes(long totalTicks, long stealTicks) {
     /** Steal is the eighth column. The columns after it repeat parts of the first two. */
     private static final int COLUMN_COUNT = 8;
 
     /** Returns zeros on a system without Linux's /proc. */
-    static CpuTimes readTimes() {
-        try {
-            return parseLine(Files.readAllLines(Path.of("/proc/stat")).get(0));
-        } catch (IOException notLinux) {
+    public static CpuTimes readTimes() {
+        try (BufferedReader reader = Files.newBufferedReader(Path.of("/proc/stat"))) {
+            return parseLine(reader.readLine());
+        } catch (IOException | RuntimeException notLinux) {
             return new CpuTimes(0, 0);
         }
     }
@@ -30,8 +31,7 @@ record CpuTimes(long totalTicks, long stealTicks) {
     }
 
     /** Returns null if no tick has passed since start. */
-    @Nullable
-    Double computeStealFraction(CpuTimes start) {
+    public @Nullable Double computeStealFraction(CpuTimes start) {
         long elapsedTicks = totalTicks - start.totalTicks;
         return elapsedTicks <= 0 ? null : (double) (stealTicks - start.stealTicks) / elapsedTicks;
     }
