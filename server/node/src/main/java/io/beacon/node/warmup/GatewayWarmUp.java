@@ -55,15 +55,15 @@ public final class GatewayWarmUp {
                     ackCount);
             // On a busy machine, loading the classes can take a whole period.
             long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(FIRST_ACK_TIMEOUT_SECONDS);
-            long migrationCount = cluster.runPeriod();
+            long moveCount = cluster.runPeriod();
             while (ackCount.sum() == 0) {
                 if (System.nanoTime() - deadlineNanos > 0) {
                     throw new TimeoutException(
                             "no command was acknowledged: timeoutSeconds=" + FIRST_ACK_TIMEOUT_SECONDS);
                 }
-                migrationCount = cluster.runPeriod();
+                moveCount = cluster.runPeriod();
             }
-            LOG.info("warmed up: ackCount={}, migrationCount={}", ackCount, migrationCount);
+            LOG.info("warmed up: ackCount={}, moveCount={}", ackCount, moveCount);
         }
     }
 

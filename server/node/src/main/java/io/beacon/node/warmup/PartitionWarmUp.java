@@ -25,7 +25,7 @@ public final class PartitionWarmUp {
     private static final int GATEWAY_COUNT = 3;
 
     /** While many processes start on one machine, a period is too short to compile the code. A spare then repeats it. */
-    private static final int MIN_SPARE_MIGRATION_COUNT = 40;
+    private static final int MIN_SPARE_MOVE_COUNT = 40;
 
     private static final int MAX_PERIOD_COUNT = 4;
     /** A smaller machine would only start later. */
@@ -47,15 +47,12 @@ public final class PartitionWarmUp {
                     member.spare() && Runtime.getRuntime().availableProcessors() >= MIN_EXTENSION_CORE_COUNT;
             SnapshotWarmUp.runWarmUp();
             long periodCount = 0;
-            long migrationCount;
+            long moveCount;
             do {
-                migrationCount = cluster.runPeriod();
+                moveCount = cluster.runPeriod();
                 periodCount++;
-            } while (extensible && migrationCount < MIN_SPARE_MIGRATION_COUNT && periodCount < MAX_PERIOD_COUNT);
-            LOG.info(
-                    "warmed up: durationMillis={}, migrationCount={}",
-                    periodCount * settings.warmUpMillis(),
-                    migrationCount);
+            } while (extensible && moveCount < MIN_SPARE_MOVE_COUNT && periodCount < MAX_PERIOD_COUNT);
+            LOG.info("warmed up: durationMillis={}, moveCount={}", periodCount * settings.warmUpMillis(), moveCount);
         });
     }
 

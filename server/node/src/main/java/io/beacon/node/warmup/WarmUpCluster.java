@@ -111,14 +111,14 @@ final class WarmUpCluster {
         return environment;
     }
 
-    /** Waits for settings.warmUpMillis, and returns the migrations since the start. */
+    /** Waits for settings.warmUpMillis, and returns the migrations and takeovers since the start. */
     long runPeriod() throws InterruptedException, ExecutionException, TimeoutException {
         CompletableFuture.anyOf(environments.stream()
                         .map(NettyEnvironment::getTermination)
                         .toArray(CompletableFuture[]::new))
                 .completeOnTimeout("elapsed", settings.warmUpMillis(), TimeUnit.MILLISECONDS)
                 .get();
-        return coordinatorEnvironment.call(coordinator::getMigrationCount).get(1, TimeUnit.MINUTES);
+        return coordinatorEnvironment.call(coordinator::getMoveCount).get(1, TimeUnit.MINUTES);
     }
 
     /** Both attempt checkpoints, although no server accepts one. The spare's frames are small enough to start its publisher's thread. */

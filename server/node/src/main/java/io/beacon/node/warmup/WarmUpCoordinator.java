@@ -14,26 +14,36 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Plays the coordinator during warm-up: gives each of two partitions a pair, and moves the first pair back and forth. */
 final class WarmUpCoordinator implements ConnectionHandler {
+    /** The moves repeat in this order. */
+    private enum Move {
+        SNAPSHOT,
+        SNAPSHOT_WITH_RETAINED_SOURCE,
+        /** The fenced owner becomes the standby. */
+        TAKEOVER,
+        HANDOFF_TO_STANDBY
+    }
+
     private static final int MOVED_PAIR_ID = 1;
     private static final int[][] PAIR_IDS_BY_PARTITION_ID = {{Records.SESSION_REGISTRY_PAIR_ID, MOVED_PAIR_ID}, {2}};
-    private static final long MIGRATION_INTERVAL_NANOS = 10_000_000;
-
-    /** The source of every third migration keeps its copy, so that the next one is a handoff to a standby. */
-    private static final int STANDBY_INTERVAL_COUNT = 3;
+    private static final long MOVE_INTERVAL_NANOS = 10_000_000;
 
     private final Environment environment;
     private final MessageBuffer message = new MessageBuffer();
     private final PartitionLoadDecoder load = new PartitionLoadDecoder();
-    private final boolean[] assigned = new boolean[2];
-    private long migrationCount;
-    private long lastMigrationNanos;
+    private final Int2ObjectHashMap<Connection> connectionsByPartitionId = new Int2ObjectHashMap<>();
+    private int moveCount;
+    private long lastMoveNanos;
+
+    /** An owner reports this epoch until it learns that it is fenced. */
+    private long replacedEpoch = Epochs.NONE;
 
     WarmUpCoordinator(Environment environment) {
         this.environment = environment;
-        lastMigrationNanos = environment.getMonotonicNanos();
+        lastMoveNanos = environment.getMonotonicNanos();
     }
 
     @Override
@@ -42,41 +52,59 @@ final class WarmUpCoordinator implements ConnectionHandler {
             return;
         }
         int partitionId = Messages.wrapMessage(load, buffer, offset).partitionId();
-        if (!assigned[partitionId]) {
-            assigned[partitionId] = true;
+        if (connectionsByPartitionId.put(partitionId, connection) == null) {
             for (int pairId : PAIR_IDS_BY_PARTITION_ID[partitionId]) {
-                message.beginMessage(new TakeOverPairEncoder())
-                        .observedSequence(0)
-                        .observedTimestampNanos(0)
-                        .expiryMonotonicNanos(Long.MAX_VALUE)
-                        .maxDiskGeneration(0)
-                        .pairId(pairId)
-                        .observedEpoch(Epochs.NONE);
-                connection.send(message.getBuffer(), message.getLength());
+                orderTakeover(connection, pairId, Epochs.NONE);
             }
         }
         for (PartitionLoadDecoder.PairsDecoder pair : load.pairs()) {
             if (pair.pairId() == MOVED_PAIR_ID
                     && pair.role() == PairRole.OWNER
                     && pair.migrationId() == 0
-                    && environment.getMonotonicNanos() - lastMigrationNanos > MIGRATION_INTERVAL_NANOS) {
-                lastMigrationNanos = environment.getMonotonicNanos();
-                message.beginMessage(new MigratePairEncoder())
-                        .migrationId(++migrationCount)
-                        .pairId(MOVED_PAIR_ID)
-                        .epoch(pair.epoch())
-                        .targetPartitionId(1 - partitionId)
-                        .requestedByOperator(BooleanType.FALSE);
-                connection.send(message.getBuffer(), message.getLength());
-                if (migrationCount % STANDBY_INTERVAL_COUNT == 0) {
-                    message.beginMessage(new FollowPairEncoder()).pairId(MOVED_PAIR_ID);
-                    connection.send(message.getBuffer(), message.getLength());
-                }
+                    && pair.epoch() > replacedEpoch
+                    && environment.getMonotonicNanos() - lastMoveNanos > MOVE_INTERVAL_NANOS) {
+                orderNextMove(connection, pair.epoch(), 1 - partitionId);
             }
         }
     }
 
-    long getMigrationCount() {
-        return migrationCount;
+    long getMoveCount() {
+        return moveCount;
+    }
+
+    private void orderNextMove(Connection owner, long epoch, int targetPartitionId) {
+        Connection target = connectionsByPartitionId.get(targetPartitionId);
+        if (target == null) {
+            return;
+        }
+        lastMoveNanos = environment.getMonotonicNanos();
+        Move move = Move.values()[moveCount++ % Move.values().length];
+        if (move == Move.TAKEOVER) {
+            replacedEpoch = epoch;
+            orderTakeover(target, MOVED_PAIR_ID, epoch);
+            return;
+        }
+        message.beginMessage(new MigratePairEncoder())
+                .migrationId(moveCount)
+                .pairId(MOVED_PAIR_ID)
+                .epoch(epoch)
+                .targetPartitionId(targetPartitionId)
+                .requestedByOperator(BooleanType.FALSE);
+        owner.send(message.getBuffer(), message.getLength());
+        if (move == Move.SNAPSHOT_WITH_RETAINED_SOURCE) {
+            message.beginMessage(new FollowPairEncoder()).pairId(MOVED_PAIR_ID);
+            owner.send(message.getBuffer(), message.getLength());
+        }
+    }
+
+    private void orderTakeover(Connection successor, int pairId, long observedEpoch) {
+        message.beginMessage(new TakeOverPairEncoder())
+                .observedSequence(0)
+                .observedTimestampNanos(0)
+                .expiryMonotonicNanos(Long.MAX_VALUE)
+                .maxDiskGeneration(0)
+                .pairId(pairId)
+                .observedEpoch(observedEpoch);
+        successor.send(message.getBuffer(), message.getLength());
     }
 }
