@@ -11,6 +11,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [One cost function for placement](placement-cost.md)
 - [Relieving a saturated partition](relief.md)
 - [Recovery after an owner is killed: standbys and takeover targets](standby-placement.md)
+- [The replay of standbys beside owners](standby-replay.md)
 - [Failure detection in the coordinator](failure-detection.md)
 - [Partial network cuts](partial-cuts.md)
 - [A pair that crashes its partitions](quarantine.md)

@@ -84,6 +84,8 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
     long queueDelayMillis;
     /** For how long a new standby saturates the partition. */
     long standbyLoadMillis;
+    /** The matching time of a loaded standby for each command. */
+    long standbyCommandNanos;
 
     long reservedBytes;
     private final ScriptedCluster cluster;
@@ -289,6 +291,9 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
         copies.values().stream()
                 .filter(copy -> copy.role == PairRole.LOADING && standbyLoadMillis > 0)
                 .forEach(copy -> copy.busyNanos += 0.9 * intervalSeconds * 1e9);
+        copies.forEach((pairId, copy) -> copy.busyNanos += copy.role == PairRole.STANDBY
+                ? cluster.getLog(pairId).commandsPerSecond * intervalSeconds * standbyCommandNanos
+                : 0);
         busyNanos += (long) (Math.min(1, utilization) * intervalSeconds * 1e9);
         return utilization;
     }

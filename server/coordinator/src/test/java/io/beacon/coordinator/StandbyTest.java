@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.YamlFiles;
 import io.beacon.protocol.codec.PairRole;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The placement of standbys, against scripted partitions. All durations are simulated time. */
 class StandbyTest {
+    private static final List<Integer> SMALL_PAIR_IDS = List.of(2, 3, 4);
+
     @Test
     void shouldKeepAStandbyWhereThePairWouldMoveNextAndPreferItForTakeover() {
         ScriptedCluster cluster = ScriptedCluster.startCluster(14);
@@ -82,6 +87,49 @@ class StandbyTest {
         int nextStandbyId = cluster.getStatus().findPair(1).standbyPartitionId();
         assertThat(nextStandbyId).isIn(0, 1, 2);
         assertThat(cluster.getPartition(nextStandbyId).getRole(1)).isEqualTo(PairRole.STANDBY);
+    }
+
+    @Test
+    void shouldPlaceNoSmallStandbyOnTheSpareOfAHotPair() {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(15);
+        cluster.runMillis(1_000);
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.waitUntil("the move", () -> cluster.getOwnerId(1) == 3);
+        cluster.completeRequest(admin -> admin.setPolicyEnabled(false));
+        cluster.getLog(5).commandsPerSecond = 1_200_000;
+        cluster.getLog(8).commandsPerSecond = 1_200_000;
+        cluster.runMillis(2_000);
+
+        cluster.getLog(2).replayWorkCount = 1_000_000;
+        cluster.getLog(3).replayWorkCount = 1_000_000;
+        cluster.runMillis(2_000);
+
+        assertThat(cluster.getStatus().findPair(2).standbyPartitionId()).isEqualTo(4);
+        assertThat(cluster.getStatus().findPair(3).standbyPartitionId()).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1500, 0", "0, 3500"})
+    void shouldKeepASmallStandbyWhileALargeStandbyUsesItsPartitionsTime(long loadMillis, long commandNanos) {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(15);
+        cluster.completeRequest(admin -> admin.setPolicyEnabled(false));
+        cluster.waitUntilFinished(cluster.callAdmin(admin -> admin.migratePair(1, 3)));
+        IntStream.rangeClosed(2, ScriptedCluster.PAIR_COUNT)
+                .forEach(pairId -> cluster.getLog(pairId).commandsPerSecond = 3_000);
+        SMALL_PAIR_IDS.forEach(pairId -> cluster.getLog(pairId).replayWorkCount = 1_000_000);
+        cluster.runMillis(2_000);
+        List<Integer> initialHostIds = listSmallStandbyHostIds(cluster);
+        assertThat(initialHostIds).contains(0, 1, 2);
+
+        IntStream.range(0, 3).mapToObj(cluster::getPartition).forEach(partition -> {
+            partition.standbyLoadMillis = loadMillis;
+            partition.standbyCommandNanos = commandNanos;
+        });
+        cluster.getLog(1).sizeBytes = 200_000_000;
+        cluster.getLog(1).commandsPerSecond = 200_000;
+        cluster.runMillis(5_000);
+
+        assertThat(listSmallStandbyHostIds(cluster)).isEqualTo(initialHostIds);
     }
 
     @Test
@@ -160,5 +208,11 @@ class StandbyTest {
         assertThat(cluster.getPartition(0).getRole(1)).isEqualTo(PairRole.STANDBY);
         cluster.runMillis(5_000);
         assertThat(cluster.getStatus().findPair(1).standbyPartitionId()).isZero();
+    }
+
+    private static List<Integer> listSmallStandbyHostIds(ScriptedCluster cluster) {
+        return SMALL_PAIR_IDS.stream()
+                .map(pairId -> cluster.getStatus().findPair(pairId).standbyPartitionId())
+                .toList();
     }
 }

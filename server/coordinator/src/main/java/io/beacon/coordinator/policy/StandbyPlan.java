@@ -144,10 +144,19 @@ public final class StandbyPlan {
         }
         boolean needsTime = host.getThroughput().overloaded()
                 && host.demand > 0
-                && (double) (host.demand + pair.demand()) > host.demand * PlacementCost.HYSTERESIS_FACTOR;
+                && (double) (host.demand + pair.demand()) > host.demand * PlacementCost.HYSTERESIS_FACTOR
+                && (pair.isLarge() || !hasBusierLargeStandby(host, pair));
         boolean needsMemory = host.reported.availableBytes() * PlacementCost.HYSTERESIS_FACTOR
                 < (double) getReservedBytes(pair, host);
         return needsTime || needsMemory ? UNUSABLE_RANK : computeRank(pair, host);
+    }
+
+    /** That standby leaves first, which may end the overload. */
+    private boolean hasBusierLargeStandby(PlannedPartition host, PairLoad pair) {
+        return largestPairs.stream()
+                .anyMatch(other -> other.isLarge()
+                        && other.demand() > pair.demand()
+                        && other.getCopyState(host).isStandby());
     }
 
     /** A large pair's standby belongs where the pair would move next, and the others on shared partitions. */
@@ -202,6 +211,7 @@ public final class StandbyPlan {
                 && host.getId() != pair.ownerPartitionId()
                 && pair.getCopyState(host) == CopyState.NONE
                 && host.acceptsMoves()
+                && (pair.isLarge() || !host.reported.spare() || host.hotPairCount == 0)
                 && !host.getThroughput().overloaded()
                 && host.availableBytes - pair.requiredBytes() >= getReservedBytes(pair, host);
     }

@@ -253,7 +253,8 @@ public final class LoadReports {
         for (PairCopy copy : partition.index.active) {
             copy.queueDelayNanos = copy.pendingQueueDelayNanos;
             partition.queueDelayNanos = Math.max(partition.queueDelayNanos, copy.queueDelayNanos);
-            if (copy.sampled) {
+            // A loading standby uses all idle time of the matcher, which is no demand.
+            if (copy.sampled && copy.role != PairRole.LOADING) {
                 matchingNanos += Math.max(0, copy.busyNanos - copy.sampledBusyNanos);
                 offeredWorkCount += copy.getOfferedWorkCount();
                 servedWorkCount += copy.getServedWorkCount();

@@ -106,6 +106,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     /** Starts to read the journal after the replica's entries, which must all be committed. */
     void followReplica(PairReplica loaded) {
         replica = loaded;
+        loaded.setBackground(takeoverMinimumEpoch == NO_TAKEOVER && migration == null);
         transitions.scheduleRound();
         reader = context.getJournal(definition).read(getPairId(), loaded.getLastEntryMark(), this);
     }

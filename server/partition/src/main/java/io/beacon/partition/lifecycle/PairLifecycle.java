@@ -337,6 +337,10 @@ public final class PairLifecycle {
         }
         state = entered;
         role = enteredRole;
+        PairReplica replica = entered.getReplica();
+        if (replica != null) {
+            replica.setBackground(isStandby());
+        }
         updateSize();
         scheduleRound();
         listener.markChanged();

@@ -40,8 +40,12 @@ final class MatchedPair {
     /** Copy-on-write makes a work unit several times slower, and other pairs wait for the whole slice. */
     private static final int SNAPSHOT_SLICE_WORK_UNITS = 64;
 
-    /** Whether the matcher's round robin contains this pair. */
-    boolean scheduled;
+    /** The matcher's queue that contains this pair. */
+    @Nullable
+    ArrayDeque<MatchedPair> runQueue;
+
+    /** See {@link PairReplica#setBackground}. */
+    boolean background;
 
     private final PairState state;
     private final LongSupplier clock;

@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import org.agrona.concurrent.OneToOneConcurrentArrayQueue;
 
 /**
- * The matching thread: it runs requests, and gives each pair with committed entries equal slices in turn. It never waits.
- * Only the three queues are shared with the event loop.
+ * The matching thread: it runs requests, and gives each pair with committed entries equal slices in turn. Standbys have a
+ * lower priority. It never waits. Only the three queues are shared with the event loop.
  */
 final class Matcher {
     record Request(MatchedPair pair, Consumer<MatchedPair> action) {}
@@ -20,6 +20,9 @@ final class Matcher {
 
     /** Short turns need more results, or thousands of pairs with one entry each would wait for dozens of rounds. */
     private static final int RESULT_COUNT = 8 * MAX_PENDING_SLICE_COUNT;
+
+    /** While other pairs have work, standbys together get one of this many turns. See journal/standby-replay.md. */
+    private static final int BACKGROUND_TURN_INTERVAL = 16;
 
     private static final int REQUEST_CAPACITY = 1024;
     private static final int MAX_CHUNK_SHIFT = 7;
@@ -38,12 +41,15 @@ final class Matcher {
      */
     private final RecordQueue scratchOutcomes;
 
-    private final ArrayDeque<MatchedPair> scheduledPairs = new ArrayDeque<>();
+    private final ArrayDeque<MatchedPair> foregroundPairs = new ArrayDeque<>();
+    private final ArrayDeque<MatchedPair> backgroundPairs = new ArrayDeque<>();
     private final int sliceWorkUnits;
     private final int roundWorkUnits;
 
     /** The work of the results that are not free. */
     private long pendingWorkUnits;
+
+    private long turnCount;
 
     Matcher(PartitionSettings settings) {
         sliceWorkUnits = settings.sliceWorkUnits();
@@ -61,7 +67,7 @@ final class Matcher {
     }
 
     boolean hasScheduledPairs() {
-        return !scheduledPairs.isEmpty();
+        return !foregroundPairs.isEmpty() || !backgroundPairs.isEmpty();
     }
 
     /** Does about roundWorkUnits of work. Returns false if no work, or no free result, is left. */
@@ -80,8 +86,7 @@ final class Matcher {
         }
         int remainingUnits = roundWorkUnits;
         while (remainingUnits > 0 && hasScheduledPairs() && canAddResult()) {
-            MatchedPair pair = scheduledPairs.removeFirst();
-            pair.scheduled = false;
+            MatchedPair pair = removeNextPair();
             TurnResult result = freeResults.pop();
             pair.runTurn(sliceWorkUnits, scratchOutcomes, result);
             remainingUnits -= result.workUnitCount;
@@ -97,10 +102,22 @@ final class Matcher {
         return !freeResults.isEmpty() && pendingWorkUnits < (long) MAX_PENDING_SLICE_COUNT * sliceWorkUnits;
     }
 
+    private MatchedPair removeNextPair() {
+        boolean backgroundDue = ++turnCount % BACKGROUND_TURN_INTERVAL == 0 && !backgroundPairs.isEmpty();
+        MatchedPair pair =
+                (backgroundDue || foregroundPairs.isEmpty() ? backgroundPairs : foregroundPairs).removeFirst();
+        pair.runQueue = null;
+        return pair;
+    }
+
     private void schedulePair(MatchedPair pair) {
-        if (!pair.scheduled && pair.needsTurn()) {
-            pair.scheduled = true;
-            scheduledPairs.addLast(pair);
+        ArrayDeque<MatchedPair> runQueue = pair.background ? backgroundPairs : foregroundPairs;
+        if (pair.runQueue != runQueue && pair.needsTurn()) {
+            if (pair.runQueue != null) {
+                pair.runQueue.remove(pair);
+            }
+            pair.runQueue = runQueue;
+            runQueue.addLast(pair);
         }
     }
 }

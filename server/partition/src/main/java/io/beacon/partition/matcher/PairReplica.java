@@ -59,6 +59,7 @@ public final class PairReplica {
     private Probe reachedProbe = Probe.NONE;
     private int pendingProbeCount;
     private boolean snapshotOpen;
+    private boolean background;
     private boolean released;
     private @Nullable RuntimeException failure;
 
@@ -111,6 +112,14 @@ public final class PairReplica {
     public void stopPublishing() {
         firstUnpublishedSequence = Long.MAX_VALUE;
         limitMatcher(Long.MAX_VALUE);
+    }
+
+    /** Lowers the copy's priority on the matcher while no command waits for it, or restores that priority. */
+    public void setBackground(boolean newBackground) {
+        if (newBackground != background) {
+            background = newBackground;
+            matcher.submitRequest(matchedPair, pair -> pair.background = newBackground);
+        }
     }
 
     /** Records the state hash when entry sequence has been applied. Has no effect if the matcher is past it. */

@@ -37,6 +37,25 @@ class MatcherTest {
     }
 
     @Test
+    void shouldGiveABackgroundPairFewTurnsUntilItsPriorityIsRestored() {
+        first.submitRequest(pair -> pair.background = true);
+        first.submitEntries(createEntries(ENTRY_COUNT));
+        second.submitEntries(createEntries(ENTRY_COUNT));
+        runUntilStopped();
+        consumeResults();
+        long backgroundSequence = first.appliedSequence;
+        long foregroundSequence = second.appliedSequence;
+        assertThat(backgroundSequence).isBetween(1L, foregroundSequence / 10);
+
+        first.submitRequest(pair -> pair.background = false);
+        runUntilStopped();
+        consumeResults();
+
+        assertThat(first.appliedSequence - backgroundSequence)
+                .isGreaterThan((second.appliedSequence - foregroundSequence) * 9 / 10);
+    }
+
+    @Test
     void shouldStopInsteadOfWaitingWhenNoResultIsConsumed() {
         first.submitEntries(createEntries(ENTRY_COUNT));
         runUntilStopped();

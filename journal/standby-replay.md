@@ -1,0 +1,27 @@
+# The replay of standbys beside owners
+
+## Problem
+
+`choke` refused orders, where 0.3.0 refused none. I first suspected the credits, and a slower decision to move the pair. Both were wrong: in six traced runs of
+b374f177 on an idle 32-core EPYC machine, the pair had always moved within 100 ms. Five runs refused 0.008% to 0.57% of the commands, and each began to do so 1.6 to 1.9 s after the move.
+
+A trace of the new owner, every 25 ms, showed what happened then. Its matcher went from 47% busy to 100% for hundreds of milliseconds, while the hot pair's rate fell from 1.12M/s to 0.9M/s.
+The drain rate rose to almost three times that pair's work. I looked for the additional work in index splits, in the trades at a change of the mid price and in the compiler. It was that of other pairs.
+
+1. The hot pair's standby leaves its overloaded source, and loads on the other shared partition.
+2. That replay overloads the partition, so the standbys of the nine small pairs leave it too. Since 0.3.0, every pair that trades has one.
+3. They load on the spares, including that of the hot pair. Each replays up to 2 s of 62,500 commands/s.
+4. The matcher gives every copy equal turns, so the hot pair gets a fraction of it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| **Standbys get one of 16 turns while an owner, a target or a takeover has work** | `StandbyReplayTest` refused 5,345 to 5,562 orders in each seed before, and none after. It protects every owner, also during a drain or after a zone's loss. |
+| **No new standby of a small pair on the spare of a hot pair** | The event loop still decodes a standby's entries, and that of the hot pair is 80% busy. `StandbyTest` covers it. |
+| **A small standby stays while a busier large one leaves** | Removes step 2 for a large standby that has loaded. |
+| **A loading standby does not count toward its partition's utilization** | It uses all idle time, so every long replay had looked like an overload. `StandbyTest` covers both. |
+| Strict priority | Not built. The standbys of a saturated partition would then not even answer a request to release their memory. |
+| Pacing the replay at a fixed rate | Not built. No rate suits both an idle partition and a busy one. |
+
+A standby on a partition without spare time now lags instead of delaying orders. Once it has loaded, its replay counts toward that partition's utilization, so the coordinator moves it.
