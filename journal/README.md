@@ -105,6 +105,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Measurement log](measurements.md)
 - [Latency of `slice`: sockets, wake-ups and synchronized work](latency.md)
 - [A gateway's CPU time](gateway-cpu.md)
+- [A second thread for a shard's client writes](send-thread.md)
 - [Capacity of one pair with a deep book](capacity.md)
 - [The whole venue](venue.md)
 - [Load generator](load-generator.md)

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -116,6 +117,15 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     public void shortenBulkReads() {
         loop.requireOwnThread();
         network.shortenBulkReads();
+    }
+
+    /**
+     * Starts a second thread, which writes to plaintext clients while this one has a backlog of such writes. See
+     * journal/send-thread.md.
+     */
+    public void startSendThread(ThreadFactory threadFactory) {
+        loop.requireOwnThread();
+        network.startSendThread(threadFactory);
     }
 
     /** Returns the accepted connections that the thread has not registered yet. */
@@ -367,6 +377,7 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     private void releaseResources() {
         SharedListener.removeShares(network);
         workers.forEach(ThreadWorker::close);
+        network.stopSendThread();
 
         synchronized (this) {
             if (ownedDisk != null) {

@@ -74,6 +74,7 @@ final class GatewayRole implements NodeRole {
     private void startShard(NodeContext context, Gateway gateway, int shardIndex) {
         context.startEnvironment("gateway-shard-" + shardIndex, environment -> {
             environment.shortenBulkReads();
+            environment.startSendThread(task -> new Thread(task, "gateway-send-" + shardIndex));
             if (shardIndex
                     >= GatewayShards.chooseRegularShardCount(file, context.getMember(), Machine.detectMachine())) {
                 environment.listenAsReserve();

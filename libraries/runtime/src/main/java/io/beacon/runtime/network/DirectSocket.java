@@ -74,6 +74,19 @@ public final class DirectSocket implements EpollIoHandle {
         }
     }
 
+    boolean canSendConcurrently() {
+        return tls == null && socket.isOpen();
+    }
+
+    /** Callable from any thread. Returns the number of bytes sent, or 0 after an error, which the next write meets again. */
+    int sendConcurrently(long address, int length) {
+        try {
+            return socket.sendAddress(address, 0, length);
+        } catch (IOException e) {
+            return 0;
+        }
+    }
+
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
         if (deferredEvent != null) {
@@ -96,8 +109,10 @@ public final class DirectSocket implements EpollIoHandle {
         channelHandle.registered();
     }
 
+    /** Netty calls this before it closes the descriptor, whose number the kernel can then give to another connection. */
     @Override
     public void unregistered() {
+        connection.finishConcurrentSend();
         channelHandle.unregistered();
     }
 

@@ -28,6 +28,9 @@ final class FrameWriter {
     /** Whether the channel's outbound buffer is known to be empty, which saves the cache misses of asking it. */
     private boolean channelEmpty;
 
+    /** Not null while another thread may read the start of the current buffer. */
+    private SendThread.@Nullable Send concurrentSend;
+
     /** pools are ordered by buffer size; the output of one round uses successively larger buffers. */
     FrameWriter(Channel channel, List<BufferPool> pools, Runnable requestFlush) {
         this.channel = channel;
@@ -73,7 +76,37 @@ final class FrameWriter {
         return blocked;
     }
 
+    /** Returns false if the event loop has to flush. */
+    boolean tryStartConcurrentSend(SendThread thread, NettyConnection connection) {
+        if (blocked
+                || !channelEmpty
+                || current == null
+                || directSocket == null
+                || !directSocket.canSendConcurrently()) {
+            return false;
+        }
+        concurrentSend = thread.addSend(connection, directSocket, current.view.addressOffset(), position);
+        return true;
+    }
+
+    /** Removes the sent bytes from the current buffer. Frames that were added meanwhile follow the unsent ones. */
+    void finishConcurrentSend() {
+        if (concurrentSend == null || current == null) {
+            return;
+        }
+        int sentLength = concurrentSend.finishSend();
+        concurrentSend = null;
+        position -= sentLength;
+        if (position == 0) {
+            discardBuffer();
+            nextPoolIndex = 0;
+        } else {
+            current.view.putBytes(0, current.view, sentLength, position);
+        }
+    }
+
     void flush() {
+        finishConcurrentSend();
         if (blocked || getQueuedBytes() == 0 || tryWriteDirectly()) {
             return;
         }
@@ -94,6 +127,7 @@ final class FrameWriter {
     }
 
     void discardBuffer() {
+        finishConcurrentSend();
         if (current != null) {
             current.release();
             current = null;
@@ -127,6 +161,7 @@ final class FrameWriter {
 
     /** Copying a small buffer into a larger one costs less than a write through the channel's pipeline. */
     private PooledBuffer replaceBuffer() {
+        finishConcurrentSend();
         PooledBuffer buffer = pools.get(nextPoolIndex).acquire();
         nextPoolIndex = Math.min(nextPoolIndex + 1, pools.size() - 1);
         if (current != null && current.view.capacity() < buffer.view.capacity()) {

@@ -330,6 +330,28 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         return observed;
     }
 
+    /** Returns false if the caller has to flush. The connection stays dirty until {@link #onConcurrentSendFinished}. */
+    boolean tryStartConcurrentSend(SendThread thread) {
+        return open && writer.tryStartConcurrentSend(thread, this);
+    }
+
+    void finishConcurrentSend() {
+        writer.finishConcurrentSend();
+    }
+
+    /** Returns as {@link #flushAfterRound}. After a complete send, newer frames wait at the end of the queue. */
+    boolean onConcurrentSendFinished(boolean complete) {
+        writer.finishConcurrentSend();
+        if (!complete || writer.getQueuedBytes() == 0) {
+            return flushAfterRound();
+        }
+        if (account != null) {
+            account.setOutputBytes(writer.getRetainedBytes());
+        }
+        network.requestFlush(this, kind);
+        return queuedBytesObserved;
+    }
+
     void requestFlush() {
         if (!dirty) {
             dirty = true;

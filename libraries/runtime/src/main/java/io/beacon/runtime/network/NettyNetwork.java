@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -34,6 +35,12 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the result of closing a channel.
 public final class NettyNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+
+    /** A round with fewer client writes makes them itself. Waking the send thread would save too little. */
+    private static final int MIN_CONCURRENT_SEND_COUNT = 16;
+
+    /** Bounds a round in which the event loop makes the calls of a send thread that waits for a core. */
+    private static final int MAX_RECLAIMED_SEND_COUNT = 64;
 
     private record AcceptedChannel(Channel channel, Address listenAddress, SharedListener.Share share) {}
 
@@ -82,6 +89,10 @@ public final class NettyNetwork {
     private BlockStream.@Nullable Codec blockCodec;
     private boolean loopbackRemote;
     private boolean hasDrained;
+    private @Nullable SendThread sendThread;
+    /** Whether this round's client writes go to sendThread. */
+    private boolean sendingConcurrently;
+
     private BiConsumer<Address, Channel> outgoingChannelInitializer = (address, channel) -> {};
 
     public NettyNetwork(EventLoop loop) {
@@ -92,6 +103,16 @@ public final class NettyNetwork {
         internalReadAllocator = new ReadAllocator(loop, extraReads, 256 << 10, 16);
         clientReadAllocator = new ReadAllocator(loop, extraReads, 32 << 10, 1);
         writeBudget = new WriteBudget(System::nanoTime, delayNanos -> loop.schedule(delayNanos, () -> {}));
+    }
+
+    public void startSendThread(ThreadFactory threadFactory) {
+        sendThread = new SendThread(threadFactory);
+    }
+
+    public void stopSendThread() {
+        if (sendThread != null) {
+            sendThread.close();
+        }
     }
 
     public void shortenBulkReads() {
@@ -197,7 +218,7 @@ public final class NettyNetwork {
     }
 
     public boolean hasDirtyConnections() {
-        return !dirtyConnections.isEmpty() || clientWrites.hasTasks();
+        return !dirtyConnections.isEmpty() || clientWrites.hasTasks() || (sendThread != null && sendThread.hasSends());
     }
 
     /** Also runs part of the set-up queue. Returns true if that, or drained output, may have given a poller work. */
@@ -207,8 +228,11 @@ public final class NettyNetwork {
         while (!dirtyConnections.isEmpty()) {
             hasDrained |= dirtyConnections.remove().flushAfterRound();
         }
-        clientWrites.runTasks();
+        flushClients();
         if (!loop.isRunning()) {
+            if (sendThread != null) {
+                sendThread.runPendingSends(Integer.MAX_VALUE);
+            }
             List.copyOf(dirtyClientConnections).forEach(NettyConnection::flush); // No round follows.
         }
         if (budget != null) {
@@ -258,8 +282,35 @@ public final class NettyNetwork {
         }
     }
 
+    private void flushClients() {
+        SendThread thread = sendThread;
+        if (thread == null) {
+            clientWrites.runTasks();
+            return;
+        }
+        hasDrained |= thread.completeFinishedSends();
+        int dirtyCount = dirtyClientConnections.size();
+        sendingConcurrently = dirtyCount >= MIN_CONCURRENT_SEND_COUNT;
+        boolean threadRunning = thread.takeProgress();
+        if (!sendingConcurrently) {
+            thread.runPendingSends(MIN_CONCURRENT_SEND_COUNT - dirtyCount);
+        } else if (!threadRunning) {
+            thread.runPendingSends(Math.min(dirtyCount, MAX_RECLAIMED_SEND_COUNT));
+        }
+        clientWrites.runTasks();
+        thread.publishSends();
+    }
+
     private void flushNextClient() {
-        hasDrained |= dirtyClientConnections.remove().flushAfterRound();
+        NettyConnection connection = dirtyClientConnections.remove();
+        SendThread thread = sendingConcurrently ? sendThread : null;
+        if (thread != null && thread.hasCapacity() && connection.tryStartConcurrentSend(thread)) {
+            return;
+        }
+        if (thread != null) {
+            thread.publishSends();
+        }
+        hasDrained |= connection.flushAfterRound();
     }
 
     private @Nullable LinkKey getLinkKey(ConnectionKind kind) {

@@ -93,6 +93,7 @@ public final class GatewayWarmUp {
         new SecureRandom().nextBytes(secret);
         cluster.startThread("shard", environment -> {
             environment.shortenBulkReads();
+            environment.startSendThread(task -> new Thread(task, PartitionWarmUp.THREAD_NAME_PREFIX + "send"));
             // Shard 0 would also listen on the member's first port, which is not reserved.
             new GatewayShard(environment, catalog, gateway, new ApiKeys(secret), 1).start();
         });
