@@ -230,10 +230,7 @@ public final class NettyNetwork {
         }
         flushClients();
         if (!loop.isRunning()) {
-            if (sendThread != null) {
-                sendThread.runPendingSends(Integer.MAX_VALUE);
-            }
-            List.copyOf(dirtyClientConnections).forEach(NettyConnection::flush); // No round follows.
+            flushBeforeStop();
         }
         if (budget != null) {
             budget.enforceByteLimits();
@@ -279,6 +276,16 @@ public final class NettyNetwork {
         } catch (ChannelException e) {
             LOG.debug("accepted connection is unusable: cause={}", e.toString());
             channel.unsafe().closeForcibly();
+        }
+    }
+
+    /** Has no lambda, whose linkage at the end of a warm-up would discard the compiled code of every round. */
+    private void flushBeforeStop() {
+        if (sendThread != null) {
+            sendThread.runPendingSends(Integer.MAX_VALUE);
+        }
+        for (NettyConnection connection : List.copyOf(dirtyClientConnections)) {
+            connection.flush();
         }
     }
 
