@@ -96,6 +96,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [A budget for accepted connections](connection-budget.md)
 - [Security: one secret, a handshake below the frames, and the JDK's TLS](security.md)
 - [JVM options: ZGC, huge pages for direct memory, no avoidable safepoint](jvm-options.md)
+- [Keeping the warm-up's compiled code](warm-code.md)
 - [Many processes on one machine: scheduling groups and batch intervals](scheduling.md)
 - [Pinning busy threads to cores](cpu-affinity.md)
 - [Monitoring without touching the order path](monitoring.md)

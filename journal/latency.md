@@ -265,7 +265,7 @@ Each slow episode of a run was compared with CPU samples of all cores, and with 
 second of `slice`'s peak had a p99 of 10 to 29 ms, and `wide-makers`, `growing-book` and `long-tail` were alike. On a host without steal time, the same commit had 2.3 to 4.7 ms
 in most seconds, the migration's included, and a worst second of 25 ms while builds were starting. A regression of `wide-makers` since 0.3.0 was thus neither shown nor excluded.
 
-`Replica.RequestHandler.onFrame` and `WriterChannel.onFrame` are still discarded once, around the first migration, for an unknown reason.
+`Replica.RequestHandler.onFrame` and `WriterChannel.onFrame` are still discarded once, around the first migration, for a reason that was [found later](warm-code.md).
 
 Single runs on a busy machine, without steal time, did not reproduce the reported stalls of unusual books. The worst window was 9 ms for 2M orders at one price beside 2M
 orders at distinct prices, each at 150,000 commands/s, and 47 ms with the compiler's type speculation. `many-pair-makers` had 16 ms and `pulsed-surge` 26. No cutover exceeded 11 ms.

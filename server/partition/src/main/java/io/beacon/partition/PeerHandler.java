@@ -60,8 +60,17 @@ final class PeerHandler implements ConnectionHandler {
             migration.onFrame(connection, buffer, offset, length);
             return;
         }
-        switch (Messages.getTemplateId(buffer, offset)) {
-            case CommandBatchDecoder.TEMPLATE_ID -> onCommandBatch(connection, buffer, offset, length);
+        int templateId = Messages.getTemplateId(buffer, offset);
+        if (templateId == CommandBatchDecoder.TEMPLATE_ID) {
+            onCommandBatch(connection, buffer, offset, length);
+        } else {
+            onRareFrame(connection, templateId, buffer, offset);
+        }
+    }
+
+    /** The first use of a decoder's class discards the compiled code of the method that creates it. */
+    private void onRareFrame(Connection connection, int templateId, DirectBuffer buffer, int offset) {
+        switch (templateId) {
             case SubscribeDecoder.TEMPLATE_ID ->
                 onSubscribe(connection, Messages.wrapMessage(subscribeDecoder, buffer, offset));
             case ConsumerHelloDecoder.TEMPLATE_ID ->

@@ -45,14 +45,14 @@ final class NodeCommand implements Callable<Integer> {
     static IllegalStateException runNode(ClusterFile file, Member member, NodeHooks hooks) throws IOException {
         LogConfigurator.enableNodeLogging();
         LogRotation.startIfConfigured();
+        if (member.role().carriesOrders()) {
+            ClassPreloader.startLoading(System.getProperty("java.class.path"));
+        }
         NodeRole role = NodeRole.createRole(file, member.role());
         NodeContext context = NodeContext.open(file, member, hooks);
         Runtime.getRuntime().addShutdownHook(new Thread(context::prepareForExit, "exit"));
         role.start(context);
         context.startMonitoring();
-        if (member.role().carriesOrders()) {
-            ClassPreloader.loadClasses(System.getProperty("java.class.path"));
-        }
         return context.awaitFailure();
     }
 }

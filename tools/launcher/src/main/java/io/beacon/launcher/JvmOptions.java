@@ -42,6 +42,18 @@ public final class JvmOptions {
             "-XX:ConcGCThreads=2",
             "-XX:ParallelGCThreads=2");
 
+    /**
+     * A spare is idle from its warm-up until a surge. These options queue the order path for the optimizing compiler during the
+     * warm-up, however long that queue is, and keep it queued afterwards. See journal/warm-code.md.
+     */
+    private static final List<String> SPARE_COMPILER_OPTIONS = List.of(
+            "-XX:TieredCompileTaskTimeout=600000",
+            "-XX:Tier4LoadFeedback=10000",
+            "-XX:Tier3DelayOn=10000",
+            "-XX:Tier3DelayOff=10000",
+            "-XX:Tier4InvocationThreshold=2500",
+            "-XX:Tier4CompileThreshold=10000");
+
     private static final int FIRST_VERSION_WITH_UNSAFE_WARNING = 24;
     private static final int MAX_PRE_TOUCHED_PERCENT = 33;
     private static final int MIN_LARGE_MACHINE_CORE_COUNT = 4;
@@ -134,6 +146,9 @@ public final class JvmOptions {
         // Likewise for guessed types. A burst brings the first frame that spans two reads, and is therefore on the
         // heap.
         options.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:PerMethodSpecTrapLimit=0"));
+        if (member.spare() && largeMachine) {
+            options.addAll(SPARE_COMPILER_OPTIONS);
+        }
         if (hasOption("InlineCacheBufferSize")) {
             // A full buffer causes a safepoint, and the compilations of a surge fill the default of 10 KiB.
             options.add("-XX:InlineCacheBufferSize=512k");

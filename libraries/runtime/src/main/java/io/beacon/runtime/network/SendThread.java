@@ -32,6 +32,7 @@ final class SendThread {
         private int sentLength;
 
         /** Returns the number of bytes that the socket accepted, after making the call if the other thread has not begun it. */
+        @SuppressWarnings("ThreadPriorityCheck") // The other thread may be waiting for this core.
         int finishSend() {
             tryRunSend();
             while (state.get() != FINISHED) {

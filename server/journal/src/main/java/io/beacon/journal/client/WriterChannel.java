@@ -375,9 +375,17 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     public void onFrame(int replicaIndex, DirectBuffer buffer, int offset, int length) {
         int templateId = Messages.getTemplateId(buffer, offset);
         awaitingResponse[replicaIndex] = false;
-        if (templateId != JournalAcksDecoder.TEMPLATE_ID) {
-            commitClock.resumeRounds();
+        if (templateId == JournalAcksDecoder.TEMPLATE_ID) {
+            completePreVote();
+            onAcks(replicaIndex, buffer, offset, length);
+        } else {
+            onRareFrame(replicaIndex, templateId, buffer, offset, length);
         }
+    }
+
+    /** The first use of a decoder's class discards the compiled code of the method that creates it. */
+    private void onRareFrame(int replicaIndex, int templateId, DirectBuffer buffer, int offset, int length) {
+        commitClock.resumeRounds();
         if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
             var result = Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset);
             if (!voting[replicaIndex] && result.lastSequence() >= 0) {
@@ -393,7 +401,6 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         }
         completePreVote();
         switch (templateId) {
-            case JournalAcksDecoder.TEMPLATE_ID -> onAcks(replicaIndex, buffer, offset, length);
             case JournalCommitProbeDecoder.TEMPLATE_ID -> commitMonitor.recordResponse(replicaIndex);
             case JournalAppendRefusedDecoder.TEMPLATE_ID -> {
                 var refusal = Messages.wrapMessage(new JournalAppendRefusedDecoder(), buffer, offset);

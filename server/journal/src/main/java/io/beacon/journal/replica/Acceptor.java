@@ -106,9 +106,7 @@ public final class Acceptor {
         if (!log.holdsEntry(previousSequence, append.previousEpoch())) {
             sendRefusal(outbox.getConnection(), ownerId, streamId);
             if (entryCount == 0) {
-                LogPosition target =
-                        catchUp.selectTarget(log, new LogPosition(previousSequence, append.previousEpoch()));
-                catchUp.copyLog(log, target, () -> replies.queueAck(outbox, ownerId, streamId, target.sequence()));
+                copyMissingEntries(outbox, append, log);
             }
             return;
         }
@@ -133,6 +131,15 @@ public final class Acceptor {
             message.beginMessage(new JournalCommitProbeEncoder());
             replies.sendWhenDurable(connection, message);
         }
+    }
+
+    /** Linking the lambda in onAppend would discard that method's compiled code. */
+    private void copyMissingEntries(Outbox outbox, JournalAppendDecoder append, PairLog log) {
+        long ownerId = append.ownerId();
+        int streamId = append.streamId();
+        LogPosition target =
+                catchUp.selectTarget(log, new LogPosition(append.previousSequence(), append.previousEpoch()));
+        catchUp.copyLog(log, target, () -> replies.queueAck(outbox, ownerId, streamId, target.sequence()));
     }
 
     private boolean canVote() {

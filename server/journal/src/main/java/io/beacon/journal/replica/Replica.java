@@ -334,6 +334,13 @@ public final class Replica {
                 case JournalCommitNoticeDecoder.TEMPLATE_ID ->
                     onCommitNotice(Messages.wrapMessage(noticeDecoder, buffer, offset));
                 case JournalReadDecoder.TEMPLATE_ID -> onRead(connection, buffer, offset, length);
+                default -> onRareFrame(connection, templateId, buffer, offset, length);
+            }
+        }
+
+        /** The first use of a decoder's class discards the compiled code of the method that creates it. */
+        private void onRareFrame(Connection connection, int templateId, DirectBuffer buffer, int offset, int length) {
+            switch (templateId) {
                 case JournalWatchDecoder.TEMPLATE_ID ->
                     readServer.onWatch(connection, Messages.wrapMessage(new JournalWatchDecoder(), buffer, offset));
                 case JournalUnwatchDecoder.TEMPLATE_ID ->

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
+import org.slf4j.LoggerFactory;
 
 /**
  * Loads and verifies the classes of the order path when a node starts. Each of them otherwise costs an event loop about a
@@ -13,13 +14,32 @@ import java.util.regex.Pattern;
  */
 public final class ClassPreloader {
     private static final Pattern ORDER_PATH_JAR =
-            Pattern.compile("beacon-(protocol|runtime|cluster|journal|snapshot|partition|gateway)-.*\\.jar");
+            Pattern.compile("beacon-(protocol|runtime|cluster|journal|matching|snapshot|partition|gateway)-.*\\.jar");
     private static final String CLASS_SUFFIX = ".class";
 
     private ClassPreloader() {}
 
+    /**
+     * Loads the classes on a new thread. Call before the warm-up: the second implementation of an interface discards all code that was
+     * compiled for the first.
+     */
+    public static void startLoading(String classPath) {
+        Thread thread = new Thread(
+                () -> {
+                    try {
+                        loadClasses(classPath);
+                    } catch (IOException e) {
+                        LoggerFactory.getLogger(ClassPreloader.class)
+                                .warn("cannot preload classes, so the first cutover will be slower", e);
+                    }
+                },
+                "class-preloader");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
     /** Returns the number of classes that it loaded from the jars of classPath. No static initializer runs. */
-    public static int loadClasses(String classPath) throws IOException {
+    static int loadClasses(String classPath) throws IOException {
         int classCount = 0;
         for (String entry : classPath.split(File.pathSeparator, -1)) {
             File file = new File(entry);
