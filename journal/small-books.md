@@ -58,4 +58,16 @@ One order per round on each of 4,000 pairs ended two partitions of 256 MiB with 
 | A restart with full books | Outcome chunks took 43 MB of a share of 24 | Long queues also use parts above three quarters of the share |
 
 The books now stop at 128 orders each, and survive the restart of a partition and of the cluster. With 16 KiB per book they reached 224, but 600 pairs in 64 MiB then
-failed at order 225, where a book doubles to 129 KiB. With 32 KiB, that case survives the growth but not a partition's restart. The allowance is thus still below the largest step.
+failed at order 225, where a book doubles to 129 KiB. With 32 KiB, that case survives the growth but not a partition's restart.
+
+## 600 books in 64 MiB
+
+The guess was that the allowance was still below the largest step. It was not: the largest measured step is 36 KiB, and the books that were reloaded took
+half of their share. `SmallBooksMemoryTest` adds up the pools instead, and showed two causes.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The matcher's results had a fixed pool of 5.4 MiB that no share covered, and one round could add them all to the retained outcomes before any was trimmed | With a limit of 16 MiB, the pools had 18.9 to 19.7 MiB | Both are an eighth of the outcomes' share. The pools then had 14.1 MiB. Above 464 MiB, the reserved pool has its former size. |
+| The first 64 books had no growth allowance, although a small partition's reserve does not cover them | 70 equal books in 16 MiB grew beyond the budget in one round, and each partition dropped an owned pair | Every book is charged 1.5 times its size, up to 48 KiB |
+
+Replays of unknown size can still exceed the budget together. The matcher then takes one turn per round, so the partition drops copies as fast as others grow.

@@ -105,6 +105,11 @@ public final class PageAllocator {
         return usedBytes;
     }
 
+    /** Returns all direct memory of this pool, including the alignment padding. */
+    public synchronized long getSlabBytes() {
+        return slabs.stream().mapToLong(ByteBuffer::capacity).sum();
+    }
+
     /** Charges heap memory for a cache, which affects only speed. Returns false if the cache must keep its size. */
     synchronized boolean tryReserveCacheBytes(long byteCount) {
         boolean fits = byteCount <= (maxCacheBytes - cacheBytes) / CACHE_GROWTH_DIVISOR;

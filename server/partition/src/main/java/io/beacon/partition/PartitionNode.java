@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionNode {
     private final Member member;
     private final PartitionContext context;
+    private final MatcherStage matcher;
     private final RouteAnnouncer routes;
     private final PairTable pairs;
     private final PageAccounting pages;
@@ -63,7 +64,7 @@ public final class PartitionNode {
         this.member = member;
         context =
                 new PartitionContext(environment, catalog, member, settings, journalSettings, new CoordinatorEvents());
-        MatcherStage matcher = new MatcherStage(environment, settings);
+        matcher = new MatcherStage(environment, settings, context.getBudget(), context.getAllocator());
         routes = new RouteAnnouncer(settings.gatewayLossMillis());
         if (catalog.isCommitted()) {
             routes.announceAccessLists(AccessLists.copyFromCatalog(catalog));
@@ -118,6 +119,14 @@ public final class PartitionNode {
             byteCount -= replica == null ? 0 : replica.getSizeBytes();
         }
         return byteCount;
+    }
+
+    /** Returns the direct memory of the pools of pages, entries and outcomes, which never shrink. */
+    public long getPoolBytes() {
+        return context.getAllocator().getSlabBytes()
+                + context.getEntryPool().getAllocatedBytes()
+                + context.getOutcomePool().getAllocatedBytes()
+                + matcher.getResultPoolBytes();
     }
 
     private boolean runRound() {

@@ -168,6 +168,10 @@ final class SimulatedCluster {
         return Objects.requireNonNull(partitions.get(partition)).getHostedPairCount();
     }
 
+    long getPoolBytes(Member partition) {
+        return Objects.requireNonNull(partitions.get(partition)).getPoolBytes();
+    }
+
     /** Returns false for a replica that has moved, and for an added member that has ended. */
     boolean isActiveMember(Member member) {
         return processes.containsKey(member) && getProcess(member).isAlive();

@@ -18,6 +18,7 @@ import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bursts fill the books of one partition in turn. */
 class FullPartitionTest {
@@ -44,6 +45,36 @@ class FullPartitionTest {
     @Test
     void shouldKeepEveryPairWhenManyNewKeysLogIn() {
         checkLoginsOnFullPartition(2_000);
+    }
+
+    @Test
+    void shouldKeepEveryPairWhenFewNewKeysUseThem() {
+        checkCancelsOfNewKeys(50);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each key adds a session to each pair", withExceptions = BrokenPromiseException.class)
+    void shouldKeepEveryPairWhenManyNewKeysUseThem() {
+        checkCancelsOfNewKeys(2_000);
+    }
+
+    private void checkCancelsOfNewKeys(int keyCount) {
+        Member owner = restartPartitionsWithLimit();
+        fillBooks();
+
+        for (int sessionId = nextSessionId; sessionId < nextSessionId + keyCount; sessionId++) {
+            Trader trader =
+                    run.simulation.workload.startReservedTrader(new ApiKeys.Identity(sessionId, sessionId, false));
+            assertThat(run.world.runUntil(trader::canSend, 2 * SECOND)).isTrue();
+            for (int pairId = 1; pairId <= PAIR_COUNT; pairId++) {
+                trader.sendCommand(Trader.Command.createWithoutOrder(pairId, EntryType.CANCEL, Side.NONE, 1));
+            }
+            boolean resolved =
+                    run.world.runUntil(() -> trader.getAckCount() + trader.getRefusalCount() == PAIR_COUNT, SECOND);
+            checkOwners(owner);
+            assertThat(resolved).as("sessionId=%d", sessionId).isTrue();
+            trader.stopProcess(false);
+        }
     }
 
     private void checkLoginsOnFullPartition(int keyCount) {

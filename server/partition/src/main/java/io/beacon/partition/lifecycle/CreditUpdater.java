@@ -36,8 +36,8 @@ final class CreditUpdater {
     boolean updateCredits(long commitLatencyNanos) {
         admission.setCommitLatencyNanos(commitLatencyNanos);
         long servingBytes = sizes.getExpectedServingBytes();
-        long sizeLimitBytes =
-                MemoryBudget.computeConsumerLimit(budget.pageBytes(), servingBytes, replica.getSizeBytes());
+        long sizeLimitBytes = MemoryBudget.computeConsumerLimit(
+                budget.pageBytes(), sizes.getLoadedServingBytes(), replica.getSizeBytes());
         growthLimit.setReserveLimitBytes(budget.computeReserveLimitBytes(servingBytes, replica.getSizeBytes()));
         growthLimit.recordSize(
                 replica.getSizeBytes(),

@@ -8,12 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The sizes of a partition's copies by role. A pair updates its own record, so no total or maximum needs a scan. */
 final class PairSizes {
-    private static final long GROWTH_STEP_BYTES = 32 << 10;
-    /** The budget's fixed reserve covers the growth steps of this many pairs. */
-    private static final int RESERVED_STEP_COUNT = 64;
+    /** One order can add a page to each of three tables. */
+    private static final long MAX_GROWTH_STEP_BYTES = 48 << 10;
 
     /** The state of one pair at its last update. See {@link HostedPair} for the first two sizes. */
-    record Size(PairLifecycle pair, Group group, long chargedBytes, long reserveBytes, long unloadedBytes) {}
+    record Size(PairLifecycle pair, Group group, long chargedBytes, long reserveBytes, long unloadedBytes) {
+        /** Returns what one order can add. A small book doubles its blocks and can quadruple its index, and a larger one adds pages. */
+        long getGrowthStepBytes() {
+            return Math.min(chargedBytes * 3 / 2, MAX_GROWTH_STEP_BYTES);
+        }
+    }
 
     /** The pairs of one role. */
     static final class Group {
@@ -22,14 +26,15 @@ final class PairSizes {
                         .getPairId()));
 
         private long totalBytes;
+        private long growthStepBytes;
 
         long getTotalBytes() {
             return totalBytes;
         }
 
-        /** Returns what one order on each pair can add. A small book doubles its blocks, and a larger one adds whole pages. */
+        /** Returns what one order on each pair can add. Equal books all grow in the same round. */
         long getGrowthStepBytes() {
-            return Math.min(totalBytes, Math.max(0, sizes.size() - RESERVED_STEP_COUNT) * GROWTH_STEP_BYTES);
+            return growthStepBytes;
         }
 
         long getLargestBytes() {
@@ -82,6 +87,7 @@ final class PairSizes {
         unloadedBytes += size.unloadedBytes();
         group.sizes.add(size);
         group.totalBytes += chargedBytes;
+        group.growthStepBytes += size.getGrowthStepBytes();
         reserves.add(size);
         return size;
     }
@@ -90,6 +96,7 @@ final class PairSizes {
         if (size != null) {
             size.group().sizes.remove(size);
             size.group().totalBytes -= size.chargedBytes();
+            size.group().growthStepBytes -= size.getGrowthStepBytes();
             reserves.remove(size);
             unloadedBytes -= size.unloadedBytes();
         }
@@ -100,9 +107,14 @@ final class PairSizes {
         return owned.totalBytes + incoming.totalBytes;
     }
 
-    /** Returns the same once all takeovers have loaded and all small books have grown. It limits the growth of books, and never drops one. */
+    /** Returns the same once all takeovers have loaded. */
+    long getLoadedServingBytes() {
+        return getServingBytes() + unloadedBytes;
+    }
+
+    /** Returns the same once each book has also grown by one step. It limits the growth of books, and never drops one. */
     long getExpectedServingBytes() {
-        return getServingBytes() + unloadedBytes + owned.getGrowthStepBytes() + incoming.getGrowthStepBytes();
+        return getLoadedServingBytes() + owned.getGrowthStepBytes() + incoming.getGrowthStepBytes();
     }
 
     boolean hasOnlyStandbys() {

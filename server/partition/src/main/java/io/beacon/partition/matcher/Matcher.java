@@ -1,6 +1,8 @@
 package io.beacon.partition.matcher;
 
+import io.beacon.matching.PageAllocator;
 import io.beacon.partition.PartitionSettings;
+import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import java.util.ArrayDeque;
@@ -27,10 +29,12 @@ final class Matcher {
     private static final int REQUEST_CAPACITY = 1024;
     private static final int MAX_CHUNK_SHIFT = 7;
     private static final int MAX_RESULT_CHUNK_SHIFT = 5;
+    private static final int RESERVED_OUTCOME_COUNT = MAX_PENDING_SLICE_COUNT * (3 << MAX_CHUNK_SHIFT);
 
     final Queue<Request> requests = new OneToOneConcurrentArrayQueue<>(REQUEST_CAPACITY);
     final Queue<TurnResult> results = new OneToOneConcurrentArrayQueue<>(RESULT_COUNT);
     final Queue<TurnResult> consumedResults = new OneToOneConcurrentArrayQueue<>(RESULT_COUNT);
+    final RecordQueue.ChunkPool resultPool;
 
     /** A stack, so that a lightly loaded partition reuses memory that is still cached. */
     private final ArrayDeque<TurnResult> freeResults = new ArrayDeque<>();
@@ -45,24 +49,32 @@ final class Matcher {
     private final ArrayDeque<MatchedPair> backgroundPairs = new ArrayDeque<>();
     private final int sliceWorkUnits;
     private final int roundWorkUnits;
+    private final PageAllocator allocator;
+    private final long maxPageBytes;
+
+    /** The work units do not bound the outcomes, because an entry that ends within its slice counts as one unit. */
+    private final long maxPendingOutcomeCount;
 
     /** The work of the results that are not free. */
     private long pendingWorkUnits;
 
     private long turnCount;
 
-    Matcher(PartitionSettings settings) {
+    Matcher(PartitionSettings settings, MemoryBudget budget, PageAllocator allocator) {
+        this.allocator = allocator;
+        maxPageBytes = budget.pageBytes();
+        maxPendingOutcomeCount = budget.computeMaxPendingOutcomeCount();
         sliceWorkUnits = settings.sliceWorkUnits();
         roundWorkUnits = settings.roundWorkUnits();
         int chunkShift = Math.min(settings.queueChunkShift(), MAX_CHUNK_SHIFT);
         scratchOutcomes = new RecordQueue(new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, chunkShift), 0);
-        RecordQueue.ChunkPool pool =
-                new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, Math.min(chunkShift, MAX_RESULT_CHUNK_SHIFT));
+        resultPool = new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, Math.min(chunkShift, MAX_RESULT_CHUNK_SHIFT));
         if (settings.reserveMebibytes() > 0) {
-            pool.addMemory(pool.allocateMemory(MAX_PENDING_SLICE_COUNT * (3 << MAX_CHUNK_SHIFT)));
+            resultPool.addMemory(
+                    resultPool.allocateMemory((int) Math.min(RESERVED_OUTCOME_COUNT, maxPendingOutcomeCount)));
         }
         for (int index = 0; index < RESULT_COUNT; index++) {
-            freeResults.push(new TurnResult(pool));
+            freeResults.push(new TurnResult(resultPool));
         }
     }
 
@@ -98,8 +110,14 @@ final class Matcher {
         return hasFreeResult && (hasScheduledPairs() || !requests.isEmpty());
     }
 
+    /** Above maxPageBytes, the event loop gets to drop a copy after each turn. Hundreds of replays could otherwise grow first. */
     private boolean canAddResult() {
-        return !freeResults.isEmpty() && pendingWorkUnits < (long) MAX_PENDING_SLICE_COUNT * sliceWorkUnits;
+        if (allocator.getUsedBytes() > maxPageBytes) {
+            return freeResults.size() == RESULT_COUNT;
+        }
+        return !freeResults.isEmpty()
+                && pendingWorkUnits < (long) MAX_PENDING_SLICE_COUNT * sliceWorkUnits
+                && resultPool.getUsedRecordCount() < maxPendingOutcomeCount;
     }
 
     private MatchedPair removeNextPair() {

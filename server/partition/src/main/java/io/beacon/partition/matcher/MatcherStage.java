@@ -1,6 +1,8 @@
 package io.beacon.partition.matcher;
 
+import io.beacon.matching.PageAllocator;
 import io.beacon.partition.PartitionSettings;
+import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Stage;
 import java.util.ArrayDeque;
@@ -24,8 +26,9 @@ public final class MatcherStage {
 
     private long busyNanos;
 
-    public MatcherStage(Environment environment, PartitionSettings settings) {
-        matcher = new Matcher(settings);
+    public MatcherStage(
+            Environment environment, PartitionSettings settings, MemoryBudget budget, PageAllocator allocator) {
+        matcher = new Matcher(settings, budget, allocator);
         stage = environment.createStage("matcher", matcher::runStep);
         maxInlineEntryCount = settings.sliceWorkUnits();
     }
@@ -57,6 +60,11 @@ public final class MatcherStage {
     /** Returns the total time of all slices, on either thread. */
     public long getBusyNanos() {
         return busyNanos;
+    }
+
+    /** Is exact only while the matching thread is idle. */
+    public long getResultPoolBytes() {
+        return matcher.resultPool.getAllocatedBytes();
     }
 
     void submitEntries(MatchedPair pair, DirectBuffer chunk, int offset, int entryCount) {

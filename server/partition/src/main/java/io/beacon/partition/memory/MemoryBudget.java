@@ -37,6 +37,14 @@ public record MemoryBudget(long pageBytes, long entryCount, long outcomeCount, l
                 Math.min(unitBytes, heapBytes / 4));
     }
 
+    /**
+     * Returns the limit on outcomes that the event loop has not taken from the matcher. A round adds as many to the retained
+     * outcomes before it trims them, so both pools have this much beyond outcomeCount.
+     */
+    public long computeMaxPendingOutcomeCount() {
+        return Math.max(1, outcomeCount / 8);
+    }
+
     /** Returns the pages that a copy keeps free for the copy-on-write of its snapshots. */
     public static long computeHeadroomBytes(long sizeBytes) {
         return sizeBytes / COPY_ON_WRITE_DIVISOR;

@@ -6,6 +6,7 @@ import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
 import io.beacon.matching.Snapshot;
 import io.beacon.partition.PartitionSettings;
+import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
@@ -20,8 +21,9 @@ import org.junit.jupiter.api.Test;
 class MatcherTest {
     private static final int ENTRY_COUNT = 100_000;
 
-    private final Matcher matcher = new Matcher(PartitionSettings.createDefault());
     private final PageAllocator allocator = new PageAllocator();
+    private Matcher matcher =
+            new Matcher(PartitionSettings.createDefault(), MemoryBudget.divideLimit(4L << 30), allocator);
     private final RecordingPair first = new RecordingPair(1);
     private final RecordingPair second = new RecordingPair(2);
 
@@ -63,6 +65,41 @@ class MatcherTest {
         runUntilIdle();
         assertThat(first.appliedSequence).isEqualTo(ENTRY_COUNT);
         assertThat(first.outcomeSequence).isEqualTo(ENTRY_COUNT);
+    }
+
+    @Test
+    void shouldStopAtMaxPendingOutcomeCount() {
+        PartitionSettings settings = PartitionSettings.createDefault();
+        matcher = new Matcher(settings, new MemoryBudget(1 << 20, 0, 8_000, 0), allocator);
+        first.submitEntries(createEntries(ENTRY_COUNT));
+
+        runUntilStopped();
+        consumeResults();
+
+        assertThat(first.outcomeSequence).isBetween(500L, 1_000L + settings.sliceWorkUnits());
+        assertThat(matcher.resultPool.getAllocatedBytes()).isLessThan(1_500L * Records.OUTCOME_LENGTH);
+        runUntilIdle();
+        assertThat(first.outcomeSequence).isEqualTo(ENTRY_COUNT);
+    }
+
+    @Test
+    void shouldTakeOneTurnPerConsumedResultAboveThePageBudget() {
+        matcher = new Matcher(PartitionSettings.createDefault(), new MemoryBudget(0, 0, 1 << 20, 0), allocator);
+        UnsafeBuffer fence = createEntries(1);
+        new EntryEncoder()
+                .wrap(fence, 0)
+                .entryType(EntryType.SESSION_FENCE)
+                .sessionId(1)
+                .requestSequence(1);
+        first.submitEntries(fence);
+        second.submitEntries(fence);
+
+        runUntilStopped();
+
+        assertThat(allocator.getUsedBytes()).isPositive();
+        assertThat(matcher.results).hasSize(1);
+        runUntilIdle();
+        assertThat(second.appliedSequence).isEqualTo(1);
     }
 
     @Test
