@@ -37,4 +37,9 @@ The work meter first counted an `UNCROSS` entry as one very expensive command, f
 
 Every run of `slice-funds` had a spike in both seconds in which four auctions start: 50 and 29 ms in a run whose other seconds had 5 to 13. The first guess was that the matcher is recompiled at its first auction.
 But `pair resume` of four open pairs gave 21 and 19 ms at the base load, and the auctions after it only 6 and 5. Each status command commits two catalog versions. In the first of those seconds, the event loops of the
-journals, partitions and gateways each stalled for 11 to 15 ms, probably in cold code. In the second, a journal sync took 26 ms, while every node was storing its `.catalog` on the same disk. Neither is fixed.
+journals, partitions and gateways each stalled for 11 to 15 ms, probably in cold code. In the second, a journal sync took 26 ms, while every node was storing its `.catalog` on the same disk. [A separate entry](status-changes.md) continues this.
+
+## The status without a leader
+
+The owner ends a timed auction, but only a leader copies that into the catalog, so the channel `status` kept `auction`. A feed now refuses that status after 2 s without a leader.
+Reading it from the book would work only on the feeds that serve the pair. An announcement from the owner would also correct pair lists, but needs a new message and its replay on each new link. Neither was built.

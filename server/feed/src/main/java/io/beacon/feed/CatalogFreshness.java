@@ -17,10 +17,13 @@ final class CatalogFreshness {
     private boolean announced;
     private long requestId = NO_REQUEST_ID;
     private long unconfirmedHeartbeatCount = TIMEOUT_HEARTBEAT_COUNT;
+    private long leaderlessHeartbeatCount = TIMEOUT_HEARTBEAT_COUNT;
+    private volatile boolean leaderHeard;
     private volatile boolean current;
 
     void recordAnnouncement() {
         announced = true;
+        leaderlessHeartbeatCount = 0;
     }
 
     void onHeartbeat(PartitionLinks links, Catalog catalog) {
@@ -36,11 +39,17 @@ final class CatalogFreshness {
         if (unconfirmedHeartbeatCount >= REQUEST_HEARTBEAT_COUNT && requestId == NO_REQUEST_ID) {
             requestId = registry.requestConfirmation();
         }
+        leaderHeard = ++leaderlessHeartbeatCount < TIMEOUT_HEARTBEAT_COUNT;
         current = unconfirmedHeartbeatCount < TIMEOUT_HEARTBEAT_COUNT;
     }
 
     /** Any thread may call this method. */
     boolean isCurrent() {
         return current;
+    }
+
+    /** Any thread may call this method. */
+    boolean hasLeader() {
+        return leaderHeard;
     }
 }

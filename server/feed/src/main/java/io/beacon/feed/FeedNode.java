@@ -95,6 +95,11 @@ public final class FeedNode {
         return catalogFreshness.isCurrent();
     }
 
+    /** Returns whether the leading coordinator has lately confirmed the catalog. Any thread may call it. */
+    public boolean hasLeader() {
+        return catalogFreshness.hasLeader();
+    }
+
     public int getRecoveryReadCount() {
         return services == null ? 0 : services.gateways.getReadCount();
     }

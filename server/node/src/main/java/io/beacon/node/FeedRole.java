@@ -52,7 +52,8 @@ final class FeedRole implements NodeRole {
                     new MarketDataServer(environment, context::getCatalog, context.getMember(), marketDataSettings);
             server.setCatalogCheck(
                     () -> startedNode.isDone() && startedNode.join().isCatalogCurrent());
-
+            server.setLeaderCheck(
+                    () -> startedNode.isDone() && startedNode.join().hasLeader());
             server.setStatistics(statistics);
             server.start();
             marketData.set(server);

@@ -71,6 +71,7 @@ public final class MarketDataServer {
     private int nextConnectionIndex;
     private long publishedCatalogVersion;
     private BooleanSupplier catalogCheck = () -> true;
+    private BooleanSupplier leaderCheck = () -> true;
     /** The connections that have not had their turn since the books were last polled. */
     private int unservedCount;
 
@@ -90,6 +91,11 @@ public final class MarketDataServer {
     /** Sets the source of {@link io.beacon.feed.FeedNode#isCatalogCurrent}. */
     public void setCatalogCheck(BooleanSupplier check) {
         catalogCheck = check;
+    }
+
+    /** Sets the source of {@link io.beacon.feed.FeedNode#hasLeader}. */
+    public void setLeaderCheck(BooleanSupplier check) {
+        leaderCheck = check;
     }
 
     /** Sets the statistics that the {@link io.beacon.feed.FeedNode} of this process maintains. */
@@ -117,6 +123,10 @@ public final class MarketDataServer {
 
     boolean isCatalogCurrent() {
         return catalogCheck.getAsBoolean();
+    }
+
+    boolean hasLeader() {
+        return leaderCheck.getAsBoolean();
     }
 
     /** Returns false if a restore may have given the pairId of pair to another symbol. */
@@ -293,7 +303,7 @@ public final class MarketDataServer {
 
     private void publishStatuses() {
         long version = catalogSource.get().version();
-        if (version != publishedCatalogVersion || !isCatalogCurrent()) {
+        if (version != publishedCatalogVersion || !isCatalogCurrent() || !hasLeader()) {
             publishedCatalogVersion = version;
             servedPairs = null;
             partitions.updateCatalog(catalogSource.get());

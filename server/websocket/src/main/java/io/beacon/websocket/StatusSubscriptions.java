@@ -7,6 +7,7 @@ import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.Labels;
 import io.beacon.websocketprotocol.MessageException;
 import io.beacon.websocketprotocol.WebSocketStream;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -45,22 +46,31 @@ final class StatusSubscriptions {
     }
 
     void sendChanges() {
-        if (isEmpty()) {
-            return;
-        }
-        try {
-            requireCurrentCatalog();
-            sentStatusesByPairId.replaceAll(this::sendStatusIfChanged);
-        } catch (MessageException e) {
-            for (int pairId : sentStatusesByPairId.keySet()) {
+        for (int pairId : List.copyOf(sentStatusesByPairId.keySet())) {
+            DecimalPair pair = server.pairs.getPair(pairId);
+            try {
+                requireCurrentStatus(pair);
+                sentStatusesByPairId.computeIfPresent(pairId, this::sendStatusIfChanged);
+            } catch (MessageException e) {
+                removeSubscription(pair);
                 server.output
                         .beginMessage("refused")
-                        .writeString(Field.SYMBOL, server.pairs.getPair(pairId).getSymbol())
+                        .writeString(Field.SYMBOL, pair.getSymbol())
                         .writeString(Field.CHANNEL, CHANNEL)
                         .writeError(e)
                         .sendMessage(stream);
             }
-            removeSubscriptions();
+        }
+    }
+
+    /** The owner ends a timed auction by itself, and only a leader records that in the catalog. */
+    void requireCurrentStatus(DecimalPair pair) throws MessageException {
+        requireCurrentCatalog();
+        if (pair.tradingStatus() == TradingStatus.AUCTION && !server.hasLeader()) {
+            throw new MessageException(
+                    ErrorCode.UNAVAILABLE,
+                    null,
+                    "without a leading coordinator, only the channel auction shows whether the auction has ended");
         }
     }
 

@@ -264,7 +264,7 @@ final class SubscriberConnection implements WebSocketStream.Listener {
         if (pair == null || request.isTopic()) {
             topics.addSubscription(request.key(), pair);
         } else if (channel.equals(StatusSubscriptions.CHANNEL)) {
-            statuses.requireCurrentCatalog();
+            statuses.requireCurrentStatus(pair);
             beginAnswer("subscribed", pair, channel).sendMessage(stream);
             statuses.addSubscription(pair);
         } else {

@@ -38,6 +38,39 @@ class AuctionMessagesTest {
     }
 
     @Test
+    void shouldRefuseOnlyTheStatusOfAnAuctionWhileNoLeaderCanRecordItsEnd() {
+        String request = "{'type':'subscribe','symbol':'BTC-USD','channel':'status'}";
+        String refusal = "{'type':'refused','symbol':'BTC-USD','code':'unavailable','retryable':true}";
+        seller.sendOrder("BTC-USD", "sell", 1, "98", "1");
+        long endNanos = seller.expectMessage("{'type':'accepted'}")
+                        .get("timestamp_nanos")
+                        .asLong()
+                + TimeUnit.SECONDS.toNanos(2);
+        venue.waitUntil(venue.callAdmin(admin -> admin.setTradingStatus(1, TradingStatus.AUCTION, endNanos))::isDone);
+        venue.runForMillis(500);
+        JsonClient subscriber = venue.connectClient(Role.FEED, 1);
+        subscriber.sendText(request);
+        subscriber.expectMessage("{'type':'subscribed'}");
+        subscriber.expectMessage("{'type':'status','trading_status':'auction'}");
+
+        venue.getProcess(Role.COORDINATOR, 0).kill();
+
+        subscriber.expectMessage(refusal);
+        subscriber.sendText(request);
+        subscriber.expectMessage(refusal);
+        subscriber.sendText("{'type':'subscribe','symbol':'WIDE-USD','channel':'status'}");
+        subscriber.expectMessage("{'type':'subscribed'}");
+        subscriber.expectMessage("{'type':'status','trading_status':'open'}");
+
+        venue.startMember(venue.getMember(Role.COORDINATOR, 0));
+        venue.runForMillis(10_000);
+
+        subscriber.sendText(request);
+        subscriber.expectMessage("{'type':'subscribed'}");
+        subscriber.expectMessage("{'type':'status','symbol':'BTC-USD','trading_status':'open'}");
+    }
+
+    @Test
     void shouldCancelOrdersOnceTheTimeoutIsNotRenewed() {
         seller.sendOrder("BTC-USD", "sell", 1, "98", "1");
         seller.expectMessage("{'type':'accepted'}");

@@ -50,6 +50,7 @@ final class SimulatedVenue {
     final MarketDataServer[] marketDataServers = new MarketDataServer[3];
 
     private final Map<Member, SimulatedProcess> processes = new HashMap<>();
+    private final Map<Member, FeedNode> feeds = new HashMap<>();
     private final Map<Member, Catalog> feedCatalogs = new HashMap<>();
     private final Map<Member, SharedStatistics> statisticsByMember = new HashMap<>();
     private final InMemoryEnsemble ensemble = new InMemoryEnsemble();
@@ -165,6 +166,8 @@ final class SimulatedVenue {
                 marketDataServers[member.index()] = new MarketDataServer(
                         environment, () -> feedCatalogs.getOrDefault(member, catalog), member, settings);
                 marketDataServers[member.index()].setStatistics(statisticsByMember.get(member));
+                marketDataServers[member.index()].setLeaderCheck(
+                        () -> feeds.containsKey(member) && feeds.get(member).hasLeader());
                 marketDataServers[member.index()].start();
             });
         }
@@ -188,6 +191,7 @@ final class SimulatedVenue {
                 });
                 feed.setStatistics(statisticsByMember.get(member));
                 feed.start();
+                feeds.put(member, feed);
             }
             case COORDINATOR -> {
                 coordinator = new CoordinatorNode(
