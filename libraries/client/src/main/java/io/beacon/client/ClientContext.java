@@ -69,6 +69,8 @@ public final class ClientContext {
     /** The latest failure of a TLS handshake. Any thread may read it. */
     volatile @Nullable String lastHandshakeFailure;
 
+    long lastWaitNumber;
+
     private final List<FailoverLink> links = new ArrayList<>();
     private final Map<Address, GatewayProbe> probesByAddress = new LinkedHashMap<>();
     private final Map<Address, Long> minRoundTripNanosByAddress = new HashMap<>();

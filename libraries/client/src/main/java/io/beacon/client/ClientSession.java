@@ -290,6 +290,9 @@ public final class ClientSession {
             throw new IllegalStateException("cannot send: loggedIn=" + loggedIn + ", unresolvedCount="
                     + unresolved.getCount() + ", maxUnresolvedCount=" + maxUnresolvedCount);
         }
+        if (unresolved.getCount() == 0) {
+            link.recordWaitStart();
+        }
         return unresolved.addCommand(pairId, tag);
     }
 

@@ -71,6 +71,7 @@ final class FailoverLink {
     /** Times the attempt, and then its heartbeats. */
     private PeerLiveness roundTrips;
 
+    private long waitNumber;
     private int silentMillis;
     private int millisSinceSend;
     private int stalledMillis;
@@ -147,6 +148,16 @@ final class FailoverLink {
         }
     }
 
+    /** Call it when the owner starts to wait for a result. */
+    void recordWaitStart() {
+        waitNumber = ++context.lastWaitNumber;
+    }
+
+    /** Returns a number that orders the links of a context by the start of their wait, or Long.MAX_VALUE without a wait. */
+    long getWaitNumber() {
+        return owner.isWaiting() ? waitNumber : Long.MAX_VALUE;
+    }
+
     boolean isWaitingForFrame() {
         return !readPaused && owner.isWaiting();
     }
@@ -156,17 +167,18 @@ final class FailoverLink {
         GatewayMonitor previousMonitor = monitor;
         Address address =
                 previousMonitor == null ? null : previousMonitor.getStandby().getAddress();
-        if (previousMonitor == null || address == null || !addresses.contains(address)) {
+        int standbyIndex = address == null ? -1 : addresses.indexOf(address);
+        if (previousMonitor == null || standbyIndex < 0) {
             return false;
         }
         if (!previousMonitor.canTransferStandby(this)) {
-            moveTo(addresses.indexOf(address), cause);
+            moveTo(standbyIndex, cause);
             return true;
         }
         monitor = null;
         previousMonitor.removeLink(this);
         abandonAttempt();
-        addressIndex = addresses.indexOf(address);
+        addressIndex = standbyIndex;
         previousMonitor.getStandby().transferTo(startAttempt());
         previousMonitor.closeIfUnused();
         owner.onConnectionLost(cause);
@@ -370,6 +382,9 @@ final class FailoverLink {
 
         @Override
         public void onClose(Connection source) {
+            if (attempt == this && monitor != null) {
+                monitor.onUnannouncedClose();
+            }
             if (attempt == this) {
                 leaveServer("the connection to " + getAddress() + " closed");
             }

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.runtime.Address;
 import io.beacon.runtime.PeerLiveness;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +90,17 @@ final class GatewayMonitor {
         frameReceived = true;
     }
 
+    /**
+     * Call it when the gateway has closed a connection without Disconnect. If it was silent already, its process has probably ended.
+     * The kernel then closes the other connections one by one, which takes 100 ms for thousands, so no link waits for that.
+     */
+    void onUnannouncedClose() {
+        if (silentCheckCount > 0 && !frameReceived) {
+            endSilence(0);
+            moveLinks(address + " has closed a connection, and sends nothing on the others");
+        }
+    }
+
     private void scheduleCheck() {
         if (!timerScheduled) {
             timerScheduled = true;
@@ -121,11 +134,18 @@ final class GatewayMonitor {
             return;
         }
         endSilence(timeoutNanos / 2);
-        new LinkedHashMap<>(movesEnabledByLink).forEach((member, movesEnabled) -> {
-            if (movesEnabled) {
-                member.failOverToStandby("no frame from " + address + ", while another gateway responds");
+        moveLinks("no frame from " + address + ", while another gateway responds");
+    }
+
+    /** Thousands of connects take 100 ms, so the links that have waited longest for a result start first. */
+    private void moveLinks(String cause) {
+        List<FailoverLink> links = new ArrayList<>(movesEnabledByLink.keySet());
+        links.sort(Comparator.comparingLong(FailoverLink::getWaitNumber));
+        for (FailoverLink link : links) {
+            if (movesEnabledByLink.getOrDefault(link, false)) {
+                link.failOverToStandby(cause);
             }
-        });
+        }
     }
 
     /** A delay raises the timeout, as does a failover, so that sessions do not alternate between saturated gateways. */

@@ -10,6 +10,7 @@ public final class TimeSlicedQueue {
     private final long minSliceNanos;
     private final int otherWorkFactor;
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> priorityTasks = new ArrayDeque<>();
     private LongSupplier busyClock;
     private long lastBusyNanos;
 
@@ -31,8 +32,14 @@ public final class TimeSlicedQueue {
         tasks.add(task);
     }
 
+    /** Adds a task that precedes those of {@link #addTask}. The caller must bound their rate, or the others starve. */
+    public void addPriorityTask(Runnable task) {
+        loop.markBusy();
+        priorityTasks.add(task);
+    }
+
     public boolean hasTasks() {
-        return !tasks.isEmpty();
+        return !tasks.isEmpty() || !priorityTasks.isEmpty();
     }
 
     /** Returns true if a task ran. */
@@ -42,7 +49,7 @@ public final class TimeSlicedQueue {
         boolean hadTasks = hasTasks();
         lastBusyNanos = startNanos;
         while (hasTasks() && loop.isRunning() && lastBusyNanos - startNanos < sliceNanos) {
-            tasks.remove().run();
+            (priorityTasks.isEmpty() ? tasks : priorityTasks).remove().run();
             lastBusyNanos = busyClock.getAsLong();
         }
         return hadTasks;

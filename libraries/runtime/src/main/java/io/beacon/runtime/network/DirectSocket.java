@@ -93,7 +93,7 @@ public final class DirectSocket implements EpollIoHandle {
             deferredEvent = event;
         } else if (connection.isSetupEvent((getOperations(event) & CLOSED) != 0)) {
             deferredEvent = event;
-            connection.getSetupQueue().addTask(() -> handleDeferredEvent(registration));
+            connection.scheduleSetupEvent(() -> handleDeferredEvent(registration));
         } else {
             handleEvent(registration, event);
         }

@@ -3,7 +3,6 @@ package io.beacon.runtime.network;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
-import io.beacon.runtime.loop.TimeSlicedQueue;
 import io.beacon.runtime.network.BufferPool.PooledBuffer;
 import io.beacon.runtime.security.ServerTls;
 import io.beacon.runtime.security.TlsProtocol;
@@ -188,7 +187,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             channel.close();
         } else if (open) {
             open = false;
-            getSetupQueue().addTask(channel::close);
+            network.setupQueue.addTask(channel::close);
         }
     }
 
@@ -360,8 +359,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
     }
 
-    TimeSlicedQueue getSetupQueue() {
-        return network.setupQueue;
+    /** An outgoing connection completes its set-up before more connects start, so that the first of a burst do not wait for the last. */
+    void scheduleSetupEvent(Runnable task) {
+        if (setup != null && channel.parent() == null) {
+            network.setupQueue.addPriorityTask(task);
+        } else {
+            network.setupQueue.addTask(task);
+        }
     }
 
     /** Returns whether a socket event opens, authenticates or closes a client connection. */

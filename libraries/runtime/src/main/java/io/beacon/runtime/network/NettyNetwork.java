@@ -48,7 +48,8 @@ public final class NettyNetwork {
 
     /**
      * Opens, authenticates and closes client connections. It gets a third of a saturated thread, because clients that time out
-     * would connect again and lengthen the queue. See journal/reconnect-bursts.md.
+     * would connect again and lengthen the queue. Each round polls the sockets of all queued events again, so a much shorter minimum
+     * slice spends most of a burst on that. See journal/reconnect-bursts.md and journal/gateway-failover.md.
      */
     final TimeSlicedQueue setupQueue;
 
@@ -97,7 +98,7 @@ public final class NettyNetwork {
 
     public NettyNetwork(EventLoop loop) {
         this.loop = loop;
-        setupQueue = new TimeSlicedQueue(loop, /* minSliceMicros= */ 100, /* otherWorkFactor= */ 2);
+        setupQueue = new TimeSlicedQueue(loop, /* minSliceMicros= */ 3000, /* otherWorkFactor= */ 2);
         clientWrites = new TimeSlicedQueue(loop, /* minSliceMicros= */ 500, /* otherWorkFactor= */ 4);
 
         internalReadAllocator = new ReadAllocator(loop, extraReads, 256 << 10, 16);

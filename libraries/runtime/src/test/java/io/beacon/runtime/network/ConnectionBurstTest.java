@@ -141,6 +141,38 @@ class ConnectionBurstTest {
         assertThat(opened.join()).isFalse();
     }
 
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void shouldOpenTheFirstOutgoingConnectionsBeforeTheLastConnectStarts() {
+        CompletableFuture<Integer> connectCountAtFirstOpen = new CompletableFuture<>();
+        ConnectionHandler handler = new ConnectionHandler() {
+            private int connectCount;
+
+            @Override
+            public boolean isConnectAbandoned() {
+                connectCount++;
+                busyMicros += handlerMicros;
+                return false;
+            }
+
+            @Override
+            public void onOpen(Connection connection) {
+                connectCountAtFirstOpen.complete(connectCount);
+            }
+
+            @Override
+            public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {}
+        };
+
+        environment.execute(() -> {
+            for (int index = 0; index < CONNECTION_COUNT; index++) {
+                environment.connect(address, ConnectionKind.SERVER, handler);
+            }
+        });
+
+        assertThat(connectCountAtFirstOpen.join()).isLessThan(CONNECTION_COUNT);
+    }
+
     private int countRounds(Executable burst) throws Throwable {
         return collectRounds(burst).size();
     }
