@@ -48,9 +48,13 @@ final class WarmUpSession implements SessionListener {
                 gateway,
                 environment.getRandom(),
                 ackCount);
-        for (int sessionId = 1; sessionId <= SESSION_COUNT; sessionId++) {
+        for (int sessionId = 1; sessionId <= SESSION_COUNT + WarmUpResume.SESSION_COUNT; sessionId++) {
             String apiKey = apiKeys.createKey(new ApiKeys.Identity(sessionId, sessionId, false));
-            new WarmUpSession(context, apiKey).session.start();
+            if (sessionId <= SESSION_COUNT) {
+                new WarmUpSession(context, apiKey).session.start();
+            } else {
+                WarmUpResume.startSession(context.clients(), gateway, apiKey);
+            }
         }
     }
 
