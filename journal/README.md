@@ -35,6 +35,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Trying each memory budget at ten times its size](memory-budgets.md)
 - [Funds](funds.md)
 - [Call auctions](auctions.md)
+- [What a change of trading status costs other pairs](status-changes.md)
 
 ## Journal and catalog
 

@@ -9,6 +9,7 @@ import io.beacon.node.MemberLookup;
 import io.beacon.node.NodeContext;
 import io.beacon.node.NodeHooks;
 import io.beacon.node.NodeRole;
+import io.beacon.node.warmup.CatalogWarmUp;
 import io.beacon.node.warmup.ClassPreloader;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -47,6 +48,7 @@ final class NodeCommand implements Callable<Integer> {
         LogRotation.startIfConfigured();
         if (member.role().carriesOrders()) {
             ClassPreloader.startLoading(System.getProperty("java.class.path"));
+            CatalogWarmUp.startWarmUp(member);
         }
         NodeRole role = NodeRole.createRole(file, member.role());
         NodeContext context = NodeContext.open(file, member, hooks);
