@@ -16,7 +16,6 @@ import time
 import urllib.parse
 import urllib.request
 from collections import Counter
-from collections.abc import Iterable
 from decimal import Decimal
 from itertools import groupby
 from pathlib import Path
@@ -24,13 +23,13 @@ from typing import Any
 
 from connection import WebSocketConnection
 from findings import Findings
+from ledger_check import Row, check_tables, select_columns
 from recording import read_manifest, select_traded_pairs
 
 HOST = "127.0.0.1"
 MIN_RUN_SECONDS, MAX_RUN_SECONDS = 15, 40
 RETRY_SECONDS, RESPONSE_TIMEOUT_SECONDS = 0.2, 120
 PAGE_SIZE = 1000
-Row = dict[str, Any]
 
 
 def supervise_process(command: list[str], draw: random.Random, load_end: threading.Event, end: threading.Event) -> None:
@@ -56,10 +55,6 @@ def follow_account(port: int, api_key: str, reports: list[Row], end: threading.E
                         if symbol := message.get("symbol"):
                             cursors[symbol], timestamps[symbol] = message["sequence"], message["timestamp_nanos"]
                             reports.append(message)
-
-
-def select_columns(rows: Iterable[Row], *names: str) -> list[tuple[Decimal, ...]]:
-    return [tuple(Decimal(row.get(name, 0)) for name in names) for row in rows]
 
 
 class ApiCheck:
@@ -109,6 +104,7 @@ class ApiCheck:
             tickers = self.fetch_page("tickers", symbol=symbol)["data"]
             self.compare_rows("tickers", symbol, select_columns(tickers, "open", "high", "low", "close", "baseVolume"),
                               [summarize_trades(trades)])
+        check_tables(symbol, trades, book, self.run_command, self.compare_rows)
         for api_key in self.reports_by_key:
             self.check_account(symbol, api_key, trades, book)
 

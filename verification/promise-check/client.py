@@ -1,6 +1,7 @@
 """What all clients share: the reconnect loop, and a trader's pacing and deliberate disconnects."""
 import math
 import multiprocessing
+import os
 import time
 from collections import namedtuple
 
@@ -41,7 +42,7 @@ class Client:
 
     def record_history(self, path, address_index):
         addresses = self.environment.addresses
-        with open(path, "xb") as recording:
+        with open(path, "wb" if path == os.devnull else "xb") as recording:
             while not self.environment.end.is_set():
                 host, port = addresses[address_index % len(addresses)]
                 address_index += 1

@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
 """Kills, pauses and slows the members of a cluster on this machine, within the fault model of docs/guarantees.md."""
+from __future__ import annotations
+
 import argparse
 import contextlib
 import os
@@ -7,17 +9,26 @@ import random
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
+from client import Environment
+from disabled_accounts import disable_account_temporarily
+from large_auction import LargeAuction
 from migrate import add_admin_arguments, create_admin_client
+from record import parse_address
 from zone_network import ZONE_COUNT, cut_zone, get_member_zone
 
 HOT_PAIR_ID = 1
 ACTIONS = dict(mixed=("kill", "pause", "pause", "wipe"), migration=("kill", "pause", "pause", "pause"),
                overload=("kill", "restrict", "restrict", "restrict", "restrict"), retention=("wipe",),
+               uncross=("kill", "pause", "pause"),
                zones=("kill", "pause", "power_loss", "wipe", "restrict", "cut", "cut_inbound", "cut_outbound", "flap", "cut_and_restart"))
 FLAP_COUNT = 6
+AUCTION_PAIR_IDS = (3, 4)
+MAX_UNCROSS_FAULT_DELAY_SECONDS = 0.04
+SNAPSHOT_MIGRATION_FRACTION = 0.2
 REPLICA_START_SECONDS = 8
 READY_TIMEOUT_SECONDS = 60
 # A restricted process runs briefly between stops that are shorter than the failure detector's timeout.
@@ -29,6 +40,7 @@ class FaultInjector:
 
     def __init__(self, arguments):
         self.arguments, self.admin, self.random = arguments, create_admin_client(arguments), random.Random(arguments.seed)
+        self.status_changes: threading.Thread | None = None
 
     def list_members(self, role):
         return sorted(path.name for path in self.arguments.data_directory.glob(f"{role}-*"))
@@ -49,6 +61,31 @@ class FaultInjector:
             time.sleep(0.1)
         return self.select_role("partition")
 
+    def select_uncross_parties(self, *party_names: str) -> list[str]:
+        """Starts a large uncross and a migration of its pair, and returns at a random time in their course."""
+        arguments, pair_id = self.arguments, self.random.choice(AUCTION_PAIR_IDS)
+        environment = Environment(arguments.gateways, self.admin.tls_context, [], [], self.random, threading.Event(), None)
+        auction = LargeAuction(environment, create_admin_client(arguments), arguments.auction_key_file.read_text().split())
+        if self.status_changes:
+            self.status_changes.join()
+        auction.collect_orders(pair_id)
+        status = self.admin.send_request("status") or dict(pairs=[])
+        source, target = next(((pair["owner_partition_id"], pair["standby_partition_id"]) for pair in status["pairs"]
+                               if pair["pair_id"] == pair_id), (0, -1))
+        if target < 0 or self.random.random() < SNAPSHOT_MIGRATION_FRACTION:
+            target = self.random.choice([index for index in range(arguments.partition_count) if index != source])
+        # The response to the change can come after the uncross has ended.
+        statuses = ("OPEN", "HALTED", "OPEN") if "halt" in party_names else ("OPEN",)
+        self.status_changes = threading.Thread(target=lambda: [auction.set_trading_status(pair_id, name) for name in statuses])
+        self.status_changes.start()
+        time.sleep(self.random.uniform(0, MAX_UNCROSS_FAULT_DELAY_SECONDS))
+        if "disable" in party_names:
+            account_id = self.random.choice(auction.account_ids)
+            threading.Thread(target=disable_account_temporarily, args=(create_admin_client(arguments), account_id)).start()
+        self.admin.request_migration(pair_id, target)
+        time.sleep(self.random.uniform(0, MAX_UNCROSS_FAULT_DELAY_SECONDS))
+        return [f"partition-{index}" for name, index in (("source", max(source, 0)), ("target", target)) if name in party_names]
+
     def select_hot_owner(self):
         status = self.admin.send_request("status") or dict(pairs=[])
         return [f"partition-{pair['owner_partition_id']}" for pair in status["pairs"]
@@ -65,6 +102,11 @@ class FaultInjector:
             return [lambda: self.select_zone(self.select_migration_parties("source")),
                     lambda: self.select_zone(self.select_migration_parties("target")),
                     lambda: self.select_zone(self.select_leader() + self.select_migration_parties())]
+        if self.arguments.profile == "uncross":
+            return [lambda names=names: self.select_uncross_parties(*names) for names in (
+                (), ("source",), ("target",), ("source", "target"), ("halt", "source"), ("disable", "source"))] + [
+                lambda: self.select_uncross_parties("source") + self.select_role("journal"),
+                lambda: self.select_uncross_parties() + self.select_role("gateway") + self.select_role("feed")]
         partition_selections = [
             lambda: self.select_migration_parties("source"),
             lambda: self.select_migration_parties("target"),
@@ -171,6 +213,8 @@ def main():
     parser.add_argument("--duration-seconds", type=float, required=True)
     parser.add_argument("--interval-seconds", type=float, default=0, help="from a ready cluster to the next fault")
     parser.add_argument("--migration-seconds", type=float, default=0.15, help="the usual duration of a migration")
+    parser.add_argument("--gateways", nargs="+", type=parse_address, metavar="HOST:PORT", help="for the profile uncross")
+    parser.add_argument("--auction-key-file", type=Path, help="for that profile: a transfer key, and then trading keys")
     FaultInjector(parser.parse_args()).inject_faults()
 
 

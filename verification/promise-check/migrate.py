@@ -17,15 +17,16 @@ COMMIT_TIMEOUT_SECONDS = 20
 
 
 class AdminClient:
-    def __init__(self, urls, token, ca_file):
-        self.urls, self.token = list(urls), token
+    def __init__(self, urls, token_file, ca_file):
+        self.urls, self.token_file = list(urls), token_file
         self.tls_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
 
     def send_request(self, path, body=None, method=None, timeout_seconds=1):
         """Returns the leader's response, or None if no coordinator accepts the request."""
+        token = self.token_file.read_text().strip()  # A rotation of the secret replaces it.
         for url in self.urls:
             request = urllib.request.Request(f"{url}/v1/{path}", None if body is None else json.dumps(body).encode(),
-                                             {"Authorization": f"Bearer {self.token}"}, method=method)
+                                             {"Authorization": f"Bearer {token}"}, method=method)
             try:
                 with urllib.request.urlopen(request, timeout=timeout_seconds, context=self.tls_context) as response:
                     result = json.load(response)
@@ -62,7 +63,7 @@ def add_admin_arguments(parser):
 
 
 def create_admin_client(arguments):
-    return AdminClient(arguments.admin_urls, arguments.token_file.read_text().strip(), arguments.ca_file)
+    return AdminClient(arguments.admin_urls, arguments.token_file, arguments.ca_file)
 
 
 def main():

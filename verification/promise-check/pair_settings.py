@@ -95,7 +95,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_admin_arguments(parser)
     parser.add_argument("--pairs", nargs="+", type=int, required=True, help="at least two pair identifiers")
-    parser.add_argument("--funds-pairs", nargs="*", type=int, default=[], help="those of --pairs that get a funds check")
+    parser.add_argument("--funds-pairs", nargs="*", type=int, default=[], help="the pairs that get a funds check")
     parser.add_argument("--delisting-seconds", type=float, required=True, help="the time until the last of --pairs is delisted")
     parser.add_argument("--output-directory", type=Path, required=True, help="that of record.py")
     arguments = parser.parse_args()

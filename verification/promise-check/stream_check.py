@@ -224,6 +224,8 @@ def check_matching(streams, pair_id, findings):
         if not head and is_last_entry:
             return
         expected = []
+        if head and head.entry_type == p.EPOCH_START and matcher.uncross.is_running:
+            findings.counts["uncross.handoffs" if head.request_sequence & 0xFFFFFFFF else "uncross.takeovers"] += 1
         if head and entry_sequence > matcher.entry_sequence:
             expected = matcher.apply_entry(recover_entry(head), entry_sequence)
         for outcome, expected_outcome in zip_longest(outcomes, expected[:len(outcomes)] if is_last_entry else expected):
