@@ -146,7 +146,8 @@ def main() -> int:
     check = ApiCheck(arguments.beacon, arguments.port, {api_key: [] for api_key in arguments.key_file.read_text().split()})
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        for command in ["sink", "postgres"], ["api", "--listen", f"{HOST}:{arguments.port}"]:
+        # Two sinks copy the same pairs, which must store no row twice.
+        for command in ["sink", "postgres"], ["sink", "postgres"], ["api", "--listen", f"{HOST}:{arguments.port}"]:
             threading.Thread(target=supervise_process, args=([arguments.beacon, *command], draw, load_end, end)).start()
         for api_key, reports in check.reports_by_key.items():
             threading.Thread(target=follow_account, args=(arguments.port, api_key, reports, end)).start()
