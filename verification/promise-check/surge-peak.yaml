@@ -7,6 +7,7 @@ drain_timeout_seconds: 60
 sessions:
   - {name: makers, count: 20, pairs_per_session: 3, weight: 5, cancel_on_disconnect: true}
   - {name: retail, count: 3000, pairs_per_session: 2}
+  - {name: browsers, count: 500, pairs_per_session: 2, protocol: websocket}
 
 flows:
   - {pairs: all, per_second: 17000}
