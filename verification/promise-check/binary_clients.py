@@ -133,6 +133,7 @@ class StreamSubscriber(Client):
     def __init__(self, environment: Environment, api_key: str, end_sequences: dict[int, float]) -> None:
         super().__init__(environment)
         self.api_key, self.cursors = api_key, dict.fromkeys(self.pairs, 0)
+        self.cursor_timestamps: dict[int, int] = {}  # After a restore, a feed refuses a cursor without one.
         self.remaining_end_sequences = dict(end_sequences)
 
     def draw_connection_seconds(self):
@@ -141,13 +142,15 @@ class StreamSubscriber(Client):
     def start_connection(self):
         self.connection.send_frame(p.encode_frame(p.FEED_LOGIN), self.api_key)
         for pair_id, sequence in self.cursors.items():
-            self.connection.send_frame(p.encode_frame(p.SUBSCRIBE_OUTCOMES, struct.pack("<iq", pair_id, sequence + 1)))
+            block = struct.pack("<iqq", pair_id, sequence + 1, self.cursor_timestamps.get(pair_id, 0))
+            self.connection.send_frame(p.encode_frame(p.SUBSCRIBE_OUTCOMES, block))
 
     def handle_message(self, message):
         template_id, block, rest = p.split_frame(message)
         if template_id == p.STREAM_OUTCOMES and (outcomes := p.decode_group(rest)):
             pair_id = p.EMITTER.unpack_from(block)[0]
-            self.cursors[pair_id] = p.decode_outcome(outcomes[-1]).sequence
+            outcome = p.decode_outcome(outcomes[-1])
+            self.cursors[pair_id], self.cursor_timestamps[pair_id] = outcome.sequence, outcome.timestamp_nanos
             if self.cursors[pair_id] >= self.remaining_end_sequences.get(pair_id, math.inf):
                 del self.remaining_end_sequences[pair_id]
                 if not self.remaining_end_sequences:
