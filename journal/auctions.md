@@ -33,6 +33,8 @@ on a 32-core machine with other work, in ms:
 
 The work meter first counted an `UNCROSS` entry as one very expensive command, from which it sizes the pair's credits. It now ignores these periods, as it does scans.
 
+`crash-funds` passed at its full size in one run (seed 245370251): 81 faults, 90.9M commands, no violation and no unresolved command. The machine had a load average near 100, so its latencies mean nothing.
+
 ## The start of an auction delays other pairs
 
 Every run of `slice-funds` had a spike in both seconds in which four auctions start: 50 and 29 ms in a run whose other seconds had 5 to 13. The first guess was that the matcher is recompiled at its first auction.

@@ -50,6 +50,14 @@ With auctions and the fee in each fill, the same comparison gave the following. 
 | `DEEP_LOGNORMAL` | 1.33, 1.45, 1.50 | 1.43, 1.52, 1.52 | 1.20, 1.32, 1.34 |
 | `DEEP` | 1.35, 1.58, 1.63 | 1.41, 1.43, 1.67 | 1.25, 1.29, 1.30 |
 
+### Both releases in one JVM
+
+Those ratios compare separate JVMs through exchange-core, and one book's runs differ by 20%. They cannot resolve 3%, and gave 0.91 for `DEEP`. A temporary driver therefore loaded
+`BeaconDriver` of 0.3.0 and of this release with separate class loaders. The copies applied the same stream in shuffled intervals of 100,000 commands, and each run reported the median ratio of 80 intervals' CPU times.
+[The results](../docs/matcher-performance.md) show a cost of 2 to 3% with the check off, with no change to the matcher.
+
+An experiment skipped the check for a [short page's growth](small-books.md) after each entry. It had a mean of 1.00 against 0.99 on `SMALL_MANY_ACCOUNTS` in six runs, which is within their spread. It was not kept.
+
 ## Comparison with the reference matcher
 
 The reference's side was written from the rules alone. Random journals showed three differences. The reference kept a reservation after a replace that lowered the quantity.

@@ -71,3 +71,6 @@ half of their share. `SmallBooksMemoryTest` adds up the pools instead, and showe
 | The first 64 books had no growth allowance, although a small partition's reserve does not cover them | 70 equal books in 16 MiB grew beyond the budget in one round, and each partition dropped an owned pair | Every book is charged 1.5 times its size, up to 48 KiB |
 
 Replays of unknown size can still exceed the budget together. The matcher then takes one turn per round, so the partition drops copies as fast as others grow.
+
+On real processes, 600 pairs in 64 MiB and 4,000 in 256 MiB now list and cancel every order after a partition's restart and the cluster's. The larger allowance costs capacity when all
+books are equal: they stop at 256 orders instead of 448, and at 105 instead of 128.
