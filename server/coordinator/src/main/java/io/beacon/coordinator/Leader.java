@@ -102,7 +102,7 @@ public final class Leader {
         if (clock.hasElapsed(slowRoundNanos, SLOW_INTERVAL_MILLIS)) {
             slowRoundNanos = clock.getNanos();
             Collection<PairView> auditedPairs = audit.selectNextPairs();
-            List<PairView> activePairs = audit.listActivePairs();
+            List<PairView> activePairs = audit.takeActivePairs();
             standbys.reconcileStandbys(auditedPairs, activePairs);
             reserveSpareMemory();
             placements.updatePlacements(auditedPairs);

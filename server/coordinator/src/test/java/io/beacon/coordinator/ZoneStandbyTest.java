@@ -111,6 +111,47 @@ class ZoneStandbyTest {
         assertThat(cluster.getMigrations()).hasSize(1);
     }
 
+    @Test
+    void shouldPlaceLargeStandbysOnDifferentSparesAlthoughOneHasShortDelays() {
+        cluster = startZonedCluster(12, 3);
+        cluster.getLog(4).sizeBytes = 200_000_000;
+        cluster.getLog(10).sizeBytes = 200_000_000;
+        cluster.runMillis(2_000);
+        for (int count = 0; count < 12; count++) {
+            cluster.getPartition(8).queueDelayMillis = 10;
+            cluster.runMillis(75);
+            cluster.getPartition(8).queueDelayMillis = 0;
+            cluster.runMillis(175);
+            cluster.getLog(1).sizeBytes = count < 8 ? 0 : 200_000_000;
+            cluster.getLog(7).sizeBytes = cluster.getLog(1).sizeBytes;
+        }
+
+        assertThat(List.of(getStandbyId(1), getStandbyId(7))).containsExactlyInAnyOrder(7, 8);
+    }
+
+    @Test
+    void shouldMoveAHotPairsStandbyToASpareOnlyAfterAGroupOfSurges() {
+        cluster = startZonedCluster(12, 9);
+        cluster.getLog(1).sizeBytes = 200_000_000;
+        cluster.runMillis(15_000);
+        cluster.getLog(2).commandsPerSecond = 200_000;
+        cluster.getLog(1).commandsPerSecond = 200_000;
+
+        for (int pairId = 3; pairId <= 5; pairId++) {
+            cluster.runMillis(1_200);
+            assertThat(cluster.getOwnerId(1)).isGreaterThanOrEqualTo(PARTITION_COUNT);
+            assertThat(getStandbyId(1)).isBetween(0, PARTITION_COUNT - 1);
+            cluster.getLog(pairId).commandsPerSecond = 200_000;
+        }
+        cluster.runMillis(5_000);
+
+        assertThat(getStandbyId(1)).isGreaterThanOrEqualTo(PARTITION_COUNT);
+    }
+
+    private int getStandbyId(int pairId) {
+        return cluster.getStatus().findPair(pairId).standbyPartitionId();
+    }
+
     private void assertZonesAreSeparate() {
         assertThat(cluster.getStatus().pairs().stream()
                         .filter(pair -> pair.ownerPartitionId() < 0

@@ -3,6 +3,7 @@ package io.beacon.coordinator.migration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.policy.Backoff;
 import io.beacon.coordinator.policy.PairLoad;
 import io.beacon.coordinator.policy.StandbyPlan;
@@ -39,6 +40,9 @@ public final class StandbyPlanner {
     static final long ORDER_TIMEOUT_MILLIS = 1_000;
     /** How long a partition that had to drop a standby receives no other. */
     private static final long YIELD_MILLIS = 10_000;
+
+    /** Surges come in groups, so an empty spare may receive a hot pair for this long after a surge's migration. */
+    private static final long SURGE_GROUP_MILLIS = 2_000;
 
     private final CoordinatorContext context;
 
@@ -89,7 +93,7 @@ public final class StandbyPlanner {
             }
         }
         for (PairView pair : activePairs) {
-            if (pair.surge.getRate() > 0) {
+            if (pair.surge.getRate(clock.getNanos()) > 0) {
                 tradedNanosByPairId.put(pair.getId(), clock.getNanos());
             }
             if (!pairs.contains(pair) && !tryKeepSettledStandby(pair)) {
@@ -177,8 +181,18 @@ public final class StandbyPlanner {
     /** Each move of a standby that could have stayed doubles the delay before the next. */
     private boolean mayImproveStandby(PairView pair) {
         Backoff moves = movesByPairId.get(pair.getId());
-        return moves == null
-                || hasElapsed(orderedNanosByPairId, pair.getId(), moves.getFactor() * ORDER_TIMEOUT_MILLIS);
+        return (moves == null
+                        || hasElapsed(orderedNanosByPairId, pair.getId(), moves.getFactor() * ORDER_TIMEOUT_MILLIS))
+                && !(pair.surge.getState().isHot() && hasOtherPairSurgedRecently(pair));
+    }
+
+    /** A standby's load would then compete with the next snapshot for a spare's network, and be released afterwards. */
+    private boolean hasOtherPairSurgedRecently(PairView pair) {
+        long startEpochNanos = clock.getEpochNanos() - MILLISECONDS.toNanos(SURGE_GROUP_MILLIS);
+        return context.migrations.getNewestRecords(context.settings.policy().maxConcurrentMigrationCount()).stream()
+                .anyMatch(migration -> migration.pairId() != pair.getId()
+                        && migration.trigger() == MigrationRecord.Trigger.SURGE
+                        && migration.requestEpochNanos() > startEpochNanos);
     }
 
     /** An owner that was replaced during a stall becomes a standby by itself. */

@@ -92,6 +92,10 @@ public final class StandbyPlan {
                                 && filter.test(partition.getId())
                                 && isImprovement(computeRank(pair, partition), currentRank, partition),
                         Comparator.comparingInt((PlannedPartition partition) -> computeRank(pair, partition))
+                                // If two large pairs surge, only one can move to a spare that has both standbys.
+                                .thenComparingInt(partition -> pair.isLarge() && partition.reported.spare()
+                                        ? getCounts(partition).largeCount
+                                        : 0)
                                 .thenComparingLong(PlannedPartition::getDelayLevel)
                                 .thenComparingInt(partition ->
                                         getCounts(partition).countsByOwnerId.get(pair.ownerPartitionId()))

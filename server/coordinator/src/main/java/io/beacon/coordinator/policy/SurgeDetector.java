@@ -50,8 +50,11 @@ public final class SurgeDetector {
     private static final int MAX_EVIDENCE_FACTOR = 3;
     private static final long SURGE_END_NANOS = MILLISECONDS.toNanos(1_000);
 
-    /** A lower demand is the remainder of an average. */
-    private static final double IDLE_DEMAND = 0.1;
+    /** A lower rate is the remainder of an average. */
+    private static final double IDLE_RATE = 0.1;
+
+    /** A lower demand counts as 0. One command raises the average by less, so a rarely traded pair needs no further samples. */
+    private static final double NEGLIGIBLE_DEMAND = 10;
 
     private final PolicySettings settings;
     private final boolean canSurge;
@@ -116,10 +119,13 @@ public final class SurgeDetector {
 
     /** Returns true if further samples without commands may be omitted. {@link #resumeSampling} must precede the next one. */
     public boolean trySuspendSampling(long nowNanos) {
-        suspended = !hot && aboveThresholdNanos == 0 && Math.max(demand.getValue(), getRate()) < IDLE_DEMAND;
+        commandRate.setValue(getRate(nowNanos));
+        suspended = !hot
+                && aboveThresholdNanos == 0
+                && Math.max(demand.getValue(), commandRate.getValue()) < NEGLIGIBLE_DEMAND;
         if (suspended) {
             suspensionStartNanos = nowNanos;
-            commandRate.setValue(0);
+            demand.setValue(0);
         }
         return suspended;
     }
@@ -127,6 +133,7 @@ public final class SurgeDetector {
     /** Accounts for the samples that were omitted until nowNanos, if any. */
     public void resumeSampling(long nowNanos, double marketBaselineRate) {
         if (suspended && nowNanos > suspensionStartNanos) {
+            double rate = getRate(nowNanos);
             addSample(new Sample(
                     0,
                     nowNanos - suspensionStartNanos,
@@ -136,6 +143,7 @@ public final class SurgeDetector {
                     OverloadDetector.Pressure.NONE,
                     false,
                     marketBaselineRate));
+            commandRate.setValue(rate);
         }
         suspended = false;
     }
@@ -159,9 +167,11 @@ public final class SurgeDetector {
         return State.COOL;
     }
 
-    /** Returns the sequenced commands per second. */
-    public double getRate() {
-        return commandRate.getValue();
+    /** Returns the sequenced commands per second. The average continues to decay while samples are omitted. */
+    public double getRate(long nowNanos) {
+        long omittedNanos = suspended ? Math.max(0, nowNanos - suspensionStartNanos) : 0;
+        double rate = commandRate.getValue() * StrictMath.exp(-omittedNanos / (SHORT_AVERAGE_MILLIS * 1e6));
+        return rate < IDLE_RATE ? 0 : rate;
     }
 
     public long getDemand() {

@@ -191,7 +191,9 @@ public final class StatusBuilder {
 
     /** Returns commands per second, or 0 if the pair cannot trade, because the moving average outlasts the traffic. */
     double getCommandRate(PairView pair) {
-        return gatewaysLost || getUnavailableReason(pair, failures.findOwner(pair)) != null ? 0 : pair.surge.getRate();
+        return gatewaysLost || getUnavailableReason(pair, failures.findOwner(pair)) != null
+                ? 0
+                : pair.surge.getRate(context.clock.getNanos());
     }
 
     private static boolean hasTradingStatus(PairView pair, TradingStatus status) {

@@ -16,6 +16,9 @@ public final class CopyIndex {
     /** The copies that have a demand, a recent or transitional role, or no memory for new orders. */
     public final Set<PairCopy> active = new LinkedHashSet<>();
 
+    /** The owners that have left active since the last {@link PairAudit#takeActivePairs}. */
+    final Set<PairCopy> deactivatedOwners = new LinkedHashSet<>();
+
     public final NavigableSet<PairCopy> ownersBySize = new TreeSet<>(BY_SIZE);
 
     public final NavigableSet<PairCopy> standbys = new TreeSet<>(BY_SIZE);

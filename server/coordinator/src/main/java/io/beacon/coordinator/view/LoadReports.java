@@ -141,6 +141,7 @@ public final class LoadReports {
         copy.partition.copies.remove(copy);
         copy.partition.index.removeCopy(copy);
         copy.partition.index.active.remove(copy);
+        copy.partition.index.deactivatedOwners.remove(copy);
         copy.pair.copies.remove(copy);
         view.pendingPairs.addPair(copy.pair);
         return true;
@@ -343,6 +344,9 @@ public final class LoadReports {
         partition.index.active.removeIf(copy -> {
             boolean idle = trySuspendSampling(copy, nowNanos);
             copy.startSample();
+            if (idle && copy.role == PairRole.OWNER) {
+                partition.index.deactivatedOwners.add(copy);
+            }
             return idle;
         });
     }

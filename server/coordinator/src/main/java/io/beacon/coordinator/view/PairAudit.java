@@ -3,6 +3,7 @@ package io.beacon.coordinator.view;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Selects the pairs of a periodic task: those that are active, and a few others in turn. */
 public final class PairAudit {
@@ -29,12 +30,16 @@ public final class PairAudit {
         return pairs;
     }
 
-    /** Returns the pairs whose latest owner is in its partition's {@link CopyIndex#active}. */
-    public List<PairView> listActivePairs() {
-        return view.partitions.stream()
-                .flatMap(partition -> partition.index.active.stream())
+    /** Returns the pairs whose latest owner has been in its partition's {@link CopyIndex#active} since the last call. */
+    public List<PairView> takeActivePairs() {
+        List<PairView> pairs = view.partitions.stream()
+                .flatMap(partition ->
+                        Stream.concat(partition.index.active.stream(), partition.index.deactivatedOwners.stream()))
                 .filter(PairCopy::isLatestOwner)
                 .map(copy -> copy.pair)
+                .distinct()
                 .toList();
+        view.partitions.forEach(partition -> partition.index.deactivatedOwners.clear());
+        return pairs;
     }
 }

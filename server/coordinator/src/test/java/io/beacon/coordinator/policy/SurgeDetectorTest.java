@@ -136,7 +136,7 @@ class SurgeDetectorTest {
         addSamples(50_000, 20_000);
 
         assertThat(detector.getState()).isEqualTo(State.SURGING);
-        assertThat(Math.round(detector.getRate())).isEqualTo(400);
+        assertThat(Math.round(detector.getRate(nowMillis * 1_000_000))).isEqualTo(400);
     }
 
     @Test
@@ -203,6 +203,26 @@ class SurgeDetectorTest {
 
         assertThat(detector.getState()).isEqualTo(State.SURGING);
         assertThat(detector.trySuspendSampling(5_200_000_000L)).isFalse();
+    }
+
+    @Test
+    void shouldNeedNoFurtherSamplesAfterASingleCommand() {
+        addSamples(1_000 / INTERVAL_MILLIS, INTERVAL_MILLIS);
+        addSamples(0, INTERVAL_MILLIS);
+
+        assertThat(detector.trySuspendSampling(0)).isTrue();
+        assertThat(detector.getDemand()).isZero();
+        assertThat(detector.getRate(0)).isBetween(6.0, 7.0);
+        assertThat(detector.getRate(100_000_000)).isBetween(2.0, 3.0);
+        assertThat(detector.getRate(1_000_000_000)).isZero();
+    }
+
+    @Test
+    void shouldContinueSamplingAPairWithASteadyDemand() {
+        addSamples(40, 500);
+        addSamples(0, 2 * INTERVAL_MILLIS);
+
+        assertThat(detector.trySuspendSampling(0)).isFalse();
     }
 
     private void addSamples(long commandsPerSecond, long durationMillis) {
