@@ -340,3 +340,54 @@ runs 6 and 8, so the cause of run 8's latency is unknown.
 
 **The coordinator's thread** uses 0.8 cores. `PlacementInputs.computeOccupancy` had 21% of its Java samples, and
 `LoadReports.computeExcessWorkCount` 14%.
+
+## Hosts or a regression
+
+0.3.0 once had a worst window of 83 in `venue`, and runs 2, 5 and 9 had 315 to 1,081. The stored samples of two of them show one machine
+that explains each. Steal time is the mean of the run, in cores.
+
+| Run | Slowest machine | Its steal time | Its UDP round trip, p50 and p99 | Its stage, p50 and p99 | The median machine's stage |
+|---|---|---|---|---|---|
+| 5 | A gateway with 8 cores | 4.9 | 68, 229 | Link round trip 151, 302 | 25, 76 |
+| 9 | A partition with 4 cores | 2.6 | 25, 114 | Commit 34, 97 | 6, 14 |
+
+A gateway has 5% of the commands and a partition 2.5%, so either sets the p99. The medians were 19 to 24 outside run 5, against 22 for 0.3.0.
+This does not exclude a regression of the tail, because the run of 0.3.0 was on other machines.
+
+## Credits on a slow network
+
+A partition that pauses for a few milliseconds counts as saturated, and then grants its throughput times a window. The window was 12 ms plus two
+commit latencies: about 32 at the peak of `venue-long-tail`, where a credit was in use for 27 at the median and 73 at the 99th percentile. That left no
+reserve for dividing the credits among 120 shards by demands that are a round trip old. A retry waits for its session's earlier results again, so
+the 2% of refusals also set the p99.
+
+Each shard now times its `CommitStatusRequest`, which it already sent every 200 ms, and reports the median over the partitions in the next one. The
+window adds k times that. The median excludes one slow partition's queue, and an overloaded partition ignores the samples. The time to a command's result
+was rejected as the measure: it includes the queue that the credits allow, so the window would grow with itself.
+
+Simulated for 1 s with 24 gateways, a round trip of about 12 ms to them, and a partition that serves 100,000/s. One seed; each cell has the refused
+share and the p99 of the busiest session.
+
+| k | 28,000/s, paused for 20 of 100 ms | 80,000/s, paused for 10 | 80,000/s, paused for 20 | 200,000/s |
+|---|---|---|---|---|
+| 0 (before) | 2.4%, 49 | 3.6%, 46 | 11%, 56 | 49%, 49 |
+| 2 | 0, 50 | 0, 40 | 0.7%, 66 | 49%, 70 |
+| 3 | 0, 50 | 0, 42 | 0.3%, 66 | 48%, 88 |
+| 1, and a saturation needs a queue for one more round trip | 0, 50 | 0, 41 | 2.9%, 57 | 49%, 49 |
+| 2, and the same | 0, 50 | 0, 41 | 1.3%, 69 | 49%, 69 |
+| **2, and the throughput is averaged over two more round trips** (chosen) | 0, 50 | 0, 43 | 0.4%, 71 | 49%, 71 |
+
+The cost is in the last column: a real overload on that network queues 20 ms longer. The real round trips vary more than the simulated ones, so k is not 1.
+A round trip under 1 ms counts as 0, so that the window on one machine is unchanged; otherwise a seed of `OrderBurstTest` had no queue to test.
+Subtracting that millisecond instead brought refusals back in `DistantGatewayTest`. The reserve was therefore small, and the longer average was added.
+A flow that starts during a pause is still limited, because the partition has no throughput to go by. The first draft of `DistantGatewayTest` did
+that, and had 48 refusals with one of two seeds.
+
+## The target venue again: questions
+
+1. Does 0.3.0 have a lower worst window in `venue` than the current code, on the same machines and in consecutive runs?
+2. Do the measured round trip and the drain of a starved partition remove the refusals of `venue-long-tail`, and what sets its p99 then?
+3. How much of a core does the coordinator's thread use with 4,000 pairs?
+4. What do the clients of two zones see when the third is cut off?
+
+The first needs the 91 machines of `venue`, and the others the 90 of `venue-long-tail`, because the slowest of many machines sets every figure.

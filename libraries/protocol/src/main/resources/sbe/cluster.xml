@@ -338,7 +338,10 @@
   <sbe:message name="Ping" id="124"/>
 
   <!-- Gateway to partition, which responds at once with CommitStatus. -->
-  <sbe:message name="CommitStatusRequest" id="117"/>
+  <sbe:message name="CommitStatusRequest" id="117">
+    <!-- The median over all partitions of the shard's last round trip for this request, or 0. Absent before 0.4.0. -->
+    <field name="roundTripNanos" id="1" type="int64"/>
+  </sbe:message>
 
   <!-- For how long the partition has had no evidence that it can commit: on each journal group, in the order of their indexes,
        and on each pair that is stalled although its group responds. -->

@@ -26,10 +26,28 @@ final class CommitEvidence {
     private long requestNanos;
     private long responseNanos;
 
+    /** Requests are pipelined, so only one that is sent while none is outstanding is timed. */
+    private int outstandingCount;
+
+    private boolean timing;
+    private long timedRequestNanos;
+    private long roundTripNanos;
+
     CommitEvidence(long nowNanos, Runnable sendRequest) {
         this.sendRequest = sendRequest;
         requestNanos = nowNanos - TIMEOUT_NANOS;
         responseNanos = requestNanos;
+    }
+
+    /** A new connection responds to no earlier request. */
+    void onConnect(long nowNanos) {
+        outstandingCount = 0;
+        requestStatus(nowNanos);
+    }
+
+    /** Returns the last measured time from a request to its response, or 0. */
+    long getRoundTripNanos() {
+        return roundTripNanos;
     }
 
     void requestPeriodically(long nowNanos) {
@@ -67,6 +85,9 @@ final class CommitEvidence {
 
     void recordStatus(CommitStatusDecoder status, long nowNanos) {
         responseNanos = nowNanos;
+        roundTripNanos = timing ? nowNanos - timedRequestNanos : roundTripNanos;
+        timing = false;
+        outstandingCount = Math.max(0, outstandingCount - 1);
         stallNanosByGroup.clear();
         status.journalGroups().forEach(group -> stallNanosByGroup.addLong(group.stallNanos()));
         stallNanosByPairId.clear();
@@ -76,7 +97,15 @@ final class CommitEvidence {
     private void requestIfDue(long nowNanos, long intervalNanos) {
         if (nowNanos - requestNanos >= intervalNanos) {
             requestNanos = nowNanos;
-            sendRequest.run();
+            requestStatus(nowNanos);
         }
+    }
+
+    private void requestStatus(long nowNanos) {
+        if (outstandingCount++ == 0) {
+            timing = true;
+            timedRequestNanos = nowNanos;
+        }
+        sendRequest.run();
     }
 }

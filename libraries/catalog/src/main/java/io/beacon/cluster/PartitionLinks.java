@@ -73,6 +73,10 @@ public final class PartitionLinks {
     private final CommandBatchEncoder commandBatchEncoder = new CommandBatchEncoder();
     private final EntryCodec entryCodec = new EntryCodec();
     private final PingEncoder pingEncoder = new PingEncoder();
+
+    /** The median over the partitions excludes the queue of a slow one, whose credits must not grow with that queue. */
+    private long medianRoundTripNanos;
+
     private final RouteDecoder routeDecoder = new RouteDecoder();
     private final OutcomeBatchDecoder outcomeBatchDecoder = new OutcomeBatchDecoder();
     private final SubscriptionRejectedDecoder rejectionDecoder = new SubscriptionRejectedDecoder();
@@ -230,6 +234,12 @@ public final class PartitionLinks {
     /** A consumer of {@link PairSubscription#checkCommitEvidence} calls this every 100 ms. */
     public void renewCommitEvidence() {
         long nowNanos = environment.getMonotonicNanos();
+        long[] roundTripsNanos = linksByPartitionId.values().stream()
+                .mapToLong(partition -> partition.commitEvidence.getRoundTripNanos())
+                .filter(nanos -> nanos > 0)
+                .sorted()
+                .toArray();
+        medianRoundTripNanos = roundTripsNanos.length == 0 ? 0 : roundTripsNanos[(roundTripsNanos.length - 1) / 2];
         linksByPartitionId.values().forEach(partition -> partition.commitEvidence.requestPeriodically(nowNanos));
     }
 
@@ -365,7 +375,7 @@ public final class PartitionLinks {
                     .directMemoryBytes(environment.getDirectMemoryLimitBytes());
             connection.send(message.getBuffer(), message.getLength());
             if (gatewayId != Records.NO_GATEWAY_ID) {
-                requestCommitStatus();
+                commitEvidence.onConnect(environment.getMonotonicNanos());
             }
             for (PairSubscription subscription : getRoutedSubscriptions()) {
                 subscription.onConnect();
@@ -431,7 +441,7 @@ public final class PartitionLinks {
         }
 
         private void requestCommitStatus() {
-            message.beginMessage(new CommitStatusRequestEncoder());
+            message.beginMessage(new CommitStatusRequestEncoder()).roundTripNanos(medianRoundTripNanos);
             link.send(message.getBuffer(), message.getLength());
         }
 

@@ -92,7 +92,7 @@ final class PeerHandler implements ConnectionHandler {
                 context.beginMessage(ping);
                 context.sendMessage(connection);
             }
-            case CommitStatusRequestDecoder.TEMPLATE_ID -> context.sendCommitStatus(connection);
+            case CommitStatusRequestDecoder.TEMPLATE_ID -> onCommitStatusRequest(connection, buffer, offset);
             case ConfirmOwnerDecoder.TEMPLATE_ID ->
                 onConfirmOwner(connection, Messages.wrapMessage(new ConfirmOwnerDecoder(), buffer, offset));
             case CatalogUpdateDecoder.TEMPLATE_ID -> routes.sendCatalog(connection);
@@ -124,6 +124,14 @@ final class PeerHandler implements ConnectionHandler {
             owner.onCommandBatch(
                     connection, batchDecoder, entryCodec.getEntries(), 0, entryCount * Records.ENTRY_LENGTH);
         }
+    }
+
+    private void onCommitStatusRequest(Connection connection, DirectBuffer buffer, int offset) {
+        if (Messages.getPayloadOffset(buffer, offset) > offset + Messages.HEADER_LENGTH) {
+            pairs.recordGatewayRoundTrip(Messages.wrapMessage(new CommitStatusRequestDecoder(), buffer, offset)
+                    .roundTripNanos());
+        }
+        context.sendCommitStatus(connection);
     }
 
     private void onSubscribe(Connection connection, SubscribeDecoder request) {

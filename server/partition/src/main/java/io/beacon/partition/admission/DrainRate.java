@@ -25,6 +25,7 @@ final class DrainRate {
     /** Credits keep the queue short, so an overloaded partition is idle at times. A shorter gap does not end its overload. */
     private static final long MAX_GAP_NANOS = 100_000_000;
 
+    private long controlDelayNanos;
     private long overloadStartNanos;
     private long lastSaturatedNanos;
     private long periodStartNanos;
@@ -77,7 +78,7 @@ final class DrainRate {
             return 0;
         }
 
-        double decay = StrictMath.exp(-periodNanos / ADAPTATION_NANOS);
+        double decay = StrictMath.exp(-periodNanos / (ADAPTATION_NANOS + controlDelayNanos));
         double periodRate = periodWork * 1e9 / periodNanos;
         throughputPerSecond = throughputPerSecond * decay + periodRate * (1 - decay);
 
@@ -116,8 +117,18 @@ final class DrainRate {
         return periodNanos;
     }
 
+    /** Lengthens the averages by the time in which credits take effect, because a shorter pause has ended by then. */
+    void setControlDelayNanos(long delayNanos) {
+        controlDelayNanos = delayNanos;
+    }
+
     boolean isSaturated() {
         return saturatedNanos > 0;
+    }
+
+    /** Returns whether the partition has been saturated within {@link #MAX_GAP_NANOS}. */
+    boolean isOverloaded() {
+        return lastRoundNanos - lastSaturatedNanos < MAX_GAP_NANOS;
     }
 
     double getCapacityPerSecond() {

@@ -6,12 +6,22 @@ import java.util.List;
 
 /**
  * A partition's admission controller. A forwarded command can be neither refused nor overtaken, so all pairs together get
- * credits only for the work that the partition drains in the target delay and a round trip. Replays count as work, so a new
+ * credits only for the work that the partition drains in the target delay and two round trips. Replays count as work, so a new
  * owner knows its drain rate from its time as a target. Has no I/O; used on the event loop. See docs/overload.md and
  * journal/admission.md.
  */
 public final class PartitionAdmission {
     private static final long TARGET_DELAY_NANOS = 12_000_000;
+
+    /** A credit is in use for one round trip. The second covers its variation, and the age of the shards' reported demands. */
+    private static final int ROUND_TRIP_FACTOR = 2;
+
+    /** TARGET_DELAY_NANOS already allows for a gateway's round trip of up to this length. */
+    private static final long LOCAL_ROUND_TRIP_NANOS = 1_000_000;
+
+    private static final long MAX_GATEWAY_ROUND_TRIP_NANOS = 25_000_000;
+
+    private static final int AVERAGED_SAMPLE_COUNT = 16;
 
     /** Lets the measured rate recover after a pause. A sustained saturation lowers it to what the partition drains. */
     private static final int MIN_PAIR_WORK = 256 * WorkMeter.ORDINARY_ENTRY_WORK;
@@ -32,7 +42,8 @@ public final class PartitionAdmission {
     private final FairShare fairShare = new FairShare();
 
     private final DrainRate drainRate;
-    private long roundTripNanos;
+    private long commitLatencyNanos;
+    private long gatewayRoundTripNanos;
     private double pairWork = Double.POSITIVE_INFINITY;
     private long periodEndNanos;
     private long roundWork;
@@ -80,6 +91,16 @@ public final class PartitionAdmission {
         }
     }
 
+    /** Ignores a sample during an overload. If all partitions have one, the sample includes their queues. */
+    public void recordGatewayRoundTrip(long sampleNanos) {
+        if (sampleNanos > 0 && !drainRate.isOverloaded()) {
+            long limitedNanos =
+                    sampleNanos <= LOCAL_ROUND_TRIP_NANOS ? 0 : Math.min(sampleNanos, MAX_GATEWAY_ROUND_TRIP_NANOS);
+            gatewayRoundTripNanos += (limitedNanos - gatewayRoundTripNanos) / AVERAGED_SAMPLE_COUNT;
+            drainRate.setControlDelayNanos(ROUND_TRIP_FACTOR * gatewayRoundTripNanos);
+        }
+    }
+
     private void updateWaitingCounts(PairAdmission pair) {
         if (pair.waitingForMatcher) {
             waitingPairCount--;
@@ -92,16 +113,16 @@ public final class PartitionAdmission {
     private void updateCredits(long nowNanos) {
         int maxPairCount =
                 Math.min(pairWork, computeTotalWork()) >= UNLIMITED_WORK ? UNLIMITED_SLICE_PAIR_COUNT : pairs.size();
-        long commitLatencyNanos = 0;
+        long maxCommitLatencyNanos = 0;
         while (!pairs.isEmpty() && periodPairs.size() < maxPairCount) {
             PairAdmission pair = pairs.removeFirst();
             periodPairs.add(pair);
             pair.endPeriod(nowNanos);
-            commitLatencyNanos = Math.max(commitLatencyNanos, pair.getCommitLatencyNanos());
+            maxCommitLatencyNanos = Math.max(maxCommitLatencyNanos, pair.getCommitLatencyNanos());
         }
-        // A gateway is assumed to be as far away as the journal. Saturation would add its own queue to the latency.
-        if (commitLatencyNanos > 0 && (!drainRate.isSaturated() || roundTripNanos == 0)) {
-            roundTripNanos = 2 * commitLatencyNanos;
+        // Saturation would add its own queue to the latency.
+        if (maxCommitLatencyNanos > 0 && (!drainRate.isSaturated() || commitLatencyNanos == 0)) {
+            commitLatencyNanos = maxCommitLatencyNanos;
         }
         double sustainedWork = drainRate.getSustainedPerSecond() * getWindowNanos() / 1e9;
         double minWork = Math.min(MIN_PAIR_WORK, Math.max(MIN_SUSTAINED_PAIR_WORK, sustainedWork));
@@ -123,6 +144,6 @@ public final class PartitionAdmission {
     }
 
     private long getWindowNanos() {
-        return TARGET_DELAY_NANOS + roundTripNanos;
+        return TARGET_DELAY_NANOS + ROUND_TRIP_FACTOR * (commitLatencyNanos + gatewayRoundTripNanos);
     }
 }

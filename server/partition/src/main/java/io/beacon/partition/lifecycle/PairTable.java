@@ -118,6 +118,10 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
         }
     }
 
+    public void recordGatewayRoundTrip(long roundTripNanos) {
+        services.admission().recordGatewayRoundTrip(roundTripNanos);
+    }
+
     PairSizes getSizes() {
         return sizes;
     }

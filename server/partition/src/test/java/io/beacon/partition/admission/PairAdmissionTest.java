@@ -143,6 +143,16 @@ class PairAdmissionTest {
         assertThat(measureCreditLimit(meter, 100, MILLISECOND)).isCloseTo(usualLimit, withinPercentage(1));
     }
 
+    @Test
+    void shouldAddTheGatewayRoundTripOnlyFromSamplesWithoutAnOverload() {
+        IntStream.range(0, 200).forEach(index -> partition.recordGatewayRoundTrip(5 * MILLISECOND));
+        runRounds(150, 100, false, 0.5);
+        IntStream.range(0, 200).forEach(index -> partition.recordGatewayRoundTrip(20 * MILLISECOND));
+        runRounds(150, 100, false, 0.5);
+
+        assertThat(admission.getExpectedDelayMicros()).isCloseTo(24_000, withinPercentage(1));
+    }
+
     private int measureCreditLimit(CommitLatencyMeter meter, int sampleCount, long latencyNanos) {
         IntStream.range(0, sampleCount).forEach(index -> meter.addSample(latencyNanos));
         commitLatencyNanos = meter.getAverageNanos();
