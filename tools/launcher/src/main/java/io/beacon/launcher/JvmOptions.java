@@ -97,7 +97,8 @@ public final class JvmOptions {
     }
 
     /**
-     * Gives nice value 15 to the compiler threads and to threads of the lowest Java priority. That needs no privilege,
+     * Gives nice value 5 to the compiler threads, and 15 to threads of the lowest Java priority. An event loop that submits a
+     * compilation can wait until a compiler thread has had a core; see journal/zone-return.md. This needs no privilege,
      * although the JVM warns that it may. On a small machine those threads would starve. The beacon script has a copy.
      */
     public static List<String> createSchedulingOptions(Machine machine) {
@@ -105,7 +106,7 @@ public final class JvmOptions {
                 ? List.of()
                 : List.of(
                         "-XX:ThreadPriorityPolicy=1",
-                        "-XX:CompilerThreadPriority=15",
+                        "-XX:CompilerThreadPriority=5",
                         "-XX:JavaPriority1_To_OSPriority=15");
     }
 
