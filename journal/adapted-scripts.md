@@ -10,4 +10,7 @@ and triage/stale_cursor_continues_after_restore.
 **A book's memory limit falls as its neighbor grows.** partition/sweep_of_full_book_stops_pair cancels 50,000 orders of a full book, fills another pair, and then expects the first to take orders. It does not, also on 0.3.0,
 so the script ends with an error before its trigger. A copy that cancels 400,000 holds, with the same sweep of 2,000,000 orders.
 
-The other 123 cases hold unchanged. review/migration_history_exhausts_zookeeper_heap needs 47 migrations per second, and ends with an error on an overloaded machine.
+**Several machines need `cluster_id`.** relay/moved_replica_with_empty_disk_cannot_start empties a second machine's whole data directory while no coordinator can lead, and its cluster file has no
+`cluster_id`, so the replica [refuses to start](cluster-identity.md#why-the-hash-was-removed) and asks for it. A copy with that key in the cluster file holds.
+
+The other 122 cases hold unchanged. review/migration_history_exhausts_zookeeper_heap needs 47 migrations per second, and ends with an error on an overloaded machine.

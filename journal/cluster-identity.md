@@ -35,6 +35,9 @@ failed first start instead of foreign orders. It also deleted the fingerprint th
 Commands refuse at once if the members are on several hosts. `beacon node` only warns: members in containers or network namespaces have different hosts and one
 data directory, and it cannot tell them from separate machines. Every reproduction script that cuts the network is such a set-up.
 
+The cost: an emptied machine without `cluster_id` cannot join while no coordinator leads, where the hash could. It exits and asks for the key. Taking the value from a follower's copy would
+let one leftover coordinator directory capture a new cluster again.
+
 A new cluster's catalog still records its creation time, and the handshake refuses two different ones, for an operator who reuses a `cluster_id`.
 
 ## Files without their directory

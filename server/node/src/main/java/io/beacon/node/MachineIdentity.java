@@ -19,8 +19,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,7 +75,7 @@ public final class MachineIdentity {
                     && members.containsAll(file.getCatalog().members())
                     && !hasMemberData();
             String clusterId = createsCluster ? ClusterIds.createRandomId() : findClusterId();
-            clusterId = isKnown(clusterId) ? clusterId : findLeaderClusterId().orElseGet(file::createClusterId);
+            clusterId = isKnown(clusterId) ? clusterId : joinOrCreateCluster(file::createClusterId);
             for (Member member : members) {
                 new MemberDirectory(file.getDataDirectory(member)).requireCluster(clusterId);
             }
@@ -112,29 +112,38 @@ public final class MachineIdentity {
         }
         return file.listHosts().size() == 1
                 ? file.createClusterId()
-                : findLeaderClusterId().orElseGet(this::createDirectoryClusterId);
+                : joinOrCreateCluster(this::createDirectoryClusterId);
     }
 
     /** Members on several hosts can share a data directory, as containers do, so a node warns where a command would refuse. */
     private String createDirectoryClusterId() {
         LOG.warn(
-                "the cluster file has no cluster_id and no coordinator leads, so this creates a cluster that links only with the"
+                "the cluster file has no cluster_id and no coordinator responds, so this creates a cluster that links only with the"
                         + " members of directory={}; to join other machines, stop these members, empty that directory, and {}",
                 file.getDataDirectory(),
                 ClusterIds.CONFIGURATION_HINT);
         return ClusterIds.createRandomId();
     }
 
-    /** Only a leader's catalog counts: a quorum of journal group 0 has committed it. A follower may run on a leftover directory. */
-    private Optional<String> findLeaderClusterId() {
+    /**
+     * Returns the leader's clusterId, or that of createClusterId if no coordinator responds. Only a leader's catalog counts: a quorum of
+     * journal group 0 has committed it. A follower may run on a leftover directory, but shows that this machine creates no cluster.
+     */
+    private String joinOrCreateCluster(Supplier<String> createClusterId) {
+        AdminClient admin = new AdminClient(file);
+        boolean hasLeader;
         try {
-            AdminClient admin = new AdminClient(file);
-            return admin.getStatus().leader()
-                    ? Optional.of(admin.getCatalog().clusterId()).filter(MachineIdentity::isKnown)
-                    : Optional.empty();
+            hasLeader = admin.getStatus().leader();
         } catch (AdminException e) {
-            return Optional.empty();
+            return createClusterId.get();
         }
+        String clusterId = hasLeader ? admin.getCatalog().clusterId() : ClusterIdentity.NONE;
+        if (!isKnown(clusterId)) {
+            throw new IllegalStateException(
+                    "this machine belongs to no cluster, and the running coordinators have no leader: directory="
+                            + file.getDataDirectory() + "; wait for a leader, or " + ClusterIds.CONFIGURATION_HINT);
+        }
+        return clusterId;
     }
 
     /** Release 0.3.0 names the cluster only in the members' directories. */

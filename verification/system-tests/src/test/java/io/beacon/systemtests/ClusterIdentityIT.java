@@ -12,6 +12,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.YamlFiles;
 import io.beacon.launcher.LocalCluster;
+import io.beacon.node.MachineIdentity;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.network.FreePorts;
 import io.beacon.systemtests.TestCommands.CommandResult;
@@ -251,6 +252,32 @@ class ClusterIdentityIT {
                     .last()
                     .asString()
                     .contains("1001");
+        }
+    }
+
+    /** A random identifier would stay in the new machine's data directory, and keep it out of the cluster. */
+    @Test
+    void shouldJoinANewMachineOnlyWhileACoordinatorLeads() throws IOException {
+        try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
+            cluster.start();
+            Path machine = Files.createDirectories(directory.resolve("machine/data"));
+            Files.copy(cluster.file.getSecretFile(), machine.resolve("cluster-secret"));
+            ClusterFile machineFile =
+                    ClusterFile.readFile(Files.copy(cluster.file.getPath(), machine.resolveSibling("cluster.yaml")));
+            List<Member> members = cluster.getMembers(Role.GATEWAY);
+            cluster.processes.killMember(cluster.file.getMember("zookeeper-0"));
+            cluster.processes.awaitReady(
+                    () -> cluster.admin.getStatus().leader() ? "coordinator-0 leads" : null, TIMEOUT);
+
+            assertThatThrownBy(() -> new MachineIdentity(machineFile).prepareStart(members))
+                    .hasMessageContaining("cluster_id");
+            assertThat(machineFile.findAssignedClusterId()).isEmpty();
+
+            cluster.start();
+            new MachineIdentity(machineFile).prepareStart(members);
+            assertThat(machineFile.findAssignedClusterId())
+                    .isNotEmpty()
+                    .isEqualTo(cluster.admin.getCatalog().clusterId());
         }
     }
 
