@@ -13,11 +13,12 @@ if [[ -e $archive ]]; then
   exit 1
 fi
 
-mvn -B -q -Dquick -DskipTests -pl :beacon-system-tests -am package
+mvn -B -q -Dquick -DskipTests -pl :beacon-system-tests -am package \
+  org.apache.maven.plugins:maven-dependency-plugin:3.9.0:build-classpath -Dmdep.outputFile=target/test-classpath
 directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
 mkdir -p "$(dirname "$archive")"
-target=$PWD/tools/cli/target
-"${JAVA_HOME:+$JAVA_HOME/bin/}java" -cp "verification/system-tests/target/test-classes:$target/classes:$target/lib/*" \
+target=$PWD/verification/system-tests/target
+"${JAVA_HOME:+$JAVA_HOME/bin/}java" -cp "$target/test-classes:$(<"$target/test-classpath")" \
   io.beacon.systemtests.StoredDataWriter "$directory" "$archive"
 echo "Wrote $archive"

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A fixture is a ZIP file with a cluster file, its test-only secret, the data directory that a release wrote, and what
@@ -31,13 +32,14 @@ final class StoredDataFixture {
     /** Written by `beacon journal backup` after the workload. Release 0.1.0 has no backups. */
     static final String BACKUP_DIRECTORY = "backup";
 
-    /** apiKeys has one key for each account that traded over the binary protocol. */
+    /** apiKeys has one key for each account that traded over the binary protocol. features is null before release 0.4.0. */
     record Expected(
             List<String> apiKeys,
             String revokedApiKey,
             List<ExpectedPair> pairs,
             int migrationCount,
-            ExpectedFixSession fixSession) {}
+            ExpectedFixSession fixSession,
+            StoredFeatures.@Nullable Expected features) {}
 
     /** fills covers the outcomes up to lastOutcomeSequence. Each fill or order is one line of text. */
     record ExpectedPair(

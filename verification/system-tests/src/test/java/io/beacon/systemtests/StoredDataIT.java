@@ -73,6 +73,7 @@ class StoredDataIT {
                     .hasMessageContaining("REVOKED");
             checkPairs(cluster, expected);
             checkFixSession(cluster, expected.fixSession());
+            checkFeatures(cluster, expected, false);
         }
     }
 
@@ -90,6 +91,7 @@ class StoredDataIT {
         try (TestCluster cluster = createCluster()) {
             cluster.start();
             checkPairs(cluster, expected);
+            checkFeatures(cluster, expected, false);
         }
     }
 
@@ -112,9 +114,15 @@ class StoredDataIT {
                     directory.resolve(StoredDataFixture.BACKUP_DIRECTORY).toString());
             assertThat(restore.exitCode()).as(restore.output()).isZero();
             assertThat(restore.output()).contains("beacon access confirm");
-            cluster.confirmRestore();
+            if (expected.features() == null) {
+                cluster.confirmRestore();
+            } else {
+                cluster.confirmRestore(
+                        "--unfunded-pairs", Integer.toString(expected.pairs().size() - 1));
+            }
             checkPairs(cluster, expected);
             checkFixSession(cluster, expected.fixSession());
+            checkFeatures(cluster, expected, true);
         }
     }
 
@@ -269,6 +277,12 @@ class StoredDataIT {
                     .isEqualTo(pair.fills());
             CommandResult replay = cluster.runReplay(pair.symbol());
             assertThat(replay.exitCode()).as(replay.output()).isZero();
+        }
+    }
+
+    private static void checkFeatures(TestCluster cluster, Expected expected, boolean restored) throws Exception {
+        if (expected.features() != null) {
+            new StoredFeatures(cluster, expected.apiKeys()).verifyState(expected.features(), restored);
         }
     }
 

@@ -36,6 +36,7 @@ public final class StoredDataWriter {
     /** Small segments and intervals make a few thousand commands produce every kind of file. */
     private static final String CLUSTER = """
             secret_file: test-only-secret
+            zones: 3
             zookeepers: 1
             coordinators: 1
             feeds: 1
@@ -45,17 +46,27 @@ public final class StoredDataWriter {
             processes: {all: {heap_mebibytes: 128}}
             settings:
               gateway: {shard_count: 1, max_queue_delay_millis: 60000}
-              fix: {checkpoint_entry_count: 100}
+              fix: {checkpoint_entry_count: 100, max_open_order_count: %d}
               partition: {checkpoint_entry_count: 200, warm_up_millis: 0}
               journal: {initial_segment_bytes: 32768, segment_bytes: 32768}
               checkpoint: {min_free_bytes: 0}
               feed: {segment_bytes: 32768, flush_interval_millis: 200, min_free_bytes: 0}
-            """;
+            """.formatted(StoredFeatures.MAX_FIX_ORDER_COUNT);
 
     private static final String SECRET = "test-only-secret-of-the-stored-data-fixture\n";
-    private static final List<String> SYMBOLS = List.of("BTC-USD", "ETH-USD", "SOL-USD");
-    private static final List<String> REQUIRED_FILE_SUFFIXES =
-            List.of(".wal", ".lz4", ".checkpoint", ".segment", ".index", ".catalog", ".layout", "snapshot.0");
+    private static final List<String> SYMBOLS = List.of("BTC-USD", "ETH-USD", "SOL-USD", StoredFeatures.FUNDED_SYMBOL);
+    private static final List<String> REQUIRED_FILE_SUFFIXES = List.of(
+            ".wal",
+            ".lz4",
+            ".checkpoint",
+            ".segment",
+            ".index",
+            ".catalog",
+            ".layout",
+            "snapshot.0",
+            "statistics",
+            "last-commit",
+            "cluster-id");
     private static final List<OrderType> ORDER_TYPES = List.of(
             OrderType.GOOD_TILL_CANCELLED, OrderType.POST_ONLY, OrderType.IMMEDIATE_OR_CANCEL, OrderType.FILL_OR_KILL);
     private static final List<SelfTradePrevention> PREVENTIONS = List.of(
@@ -69,10 +80,12 @@ public final class StoredDataWriter {
     private final TestCluster cluster;
     private final Random random = new Random(1);
     private final List<String> apiKeys = new ArrayList<>();
+    private final StoredFeatures features;
     private int lastClientOrderId;
 
     private StoredDataWriter(TestCluster cluster) {
         this.cluster = cluster;
+        features = new StoredFeatures(cluster, apiKeys);
     }
 
     /** The arguments are an empty working directory and the archive to create. */
@@ -82,7 +95,8 @@ public final class StoredDataWriter {
         Files.writeString(directory.resolve(StoredDataFixture.CLUSTER_FILE), CLUSTER);
         try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
             cluster.start();
-            Expected expected = new StoredDataWriter(cluster).runWorkload();
+            StoredDataWriter writer = new StoredDataWriter(cluster);
+            Expected expected = writer.runWorkload();
             Files.writeString(directory.resolve(StoredDataFixture.EXPECTED_FILE), Json.formatJson(expected));
             CommandResult backup = TestCommands.runCommand(
                     cluster.file,
@@ -91,6 +105,10 @@ public final class StoredDataWriter {
                     directory.resolve(StoredDataFixture.BACKUP_DIRECTORY).toString());
             if (backup.exitCode() != 0) {
                 throw new IllegalStateException("the backup failed: output=" + backup.output());
+            }
+            if (!writer.features.isDeadlineRunning(
+                    requireNonNull(expected.features()).deadlineKey())) {
+                throw new IllegalStateException("cancel_all_after expired before the end of the workload");
             }
             Files.delete(cluster.file.getPath());
         }
@@ -104,7 +122,7 @@ public final class StoredDataWriter {
         StoredDataFixture.createArchive(directory, Path.of(arguments[1]));
     }
 
-    /** Covers a migration, a takeover, an added pair, a trading status, a revoked key and a FIX session. */
+    /** Covers a migration, a takeover, an added pair, a trading status, a revoked key, a FIX session and the StoredFeatures. */
     private Expected runWorkload() throws Exception {
         cluster.admin.setPolicyEnabled(false);
         cluster.admin.addPair(new AddPairRequest(SYMBOLS.get(2), null, null, new BigDecimal("0.001"), null));
@@ -114,22 +132,37 @@ public final class StoredDataWriter {
         }
         CreatedKey revokedKey = cluster.admin.createKey(ACCOUNT_COUNT + 1, false);
         cluster.admin.revokeKey(revokedKey.sessionId());
+        String transferKey = features.addPairs();
+        cluster.admin.waitUntilReady(TIMEOUT);
+        features.writeCatalogCheckpoint();
 
         sendCommands();
         cluster.admin.waitUntilFinished(cluster.admin.migratePair(1, 1).migrationId(), TIMEOUT);
         sendCommands();
         cluster.processes.killMember(cluster.file.getMember("partition-1"));
         cluster.start();
+        List<String> ordersAfterAuction = features.startAuction();
+        waitForTradeStatistics();
+        String deadlineKey = features.startDeadline();
         sendCommands();
         ExpectedFixSession fixSession = runFixSession();
         cluster.admin.setTradingStatus(2, TradingStatus.CANCEL_ONLY);
+        StoredFeatures.Expected expectedFeatures = features.completeState(transferKey, ordersAfterAuction, deadlineKey);
 
         List<ExpectedPair> pairs = new ArrayList<>();
-        for (int pairId = 1; pairId <= SYMBOLS.size(); pairId++) {
-            pairs.add(recordPair(pairId));
+        for (String symbol : SYMBOLS) {
+            pairs.add(recordPair(symbol));
         }
+        pairs.add(recordPair(StoredFeatures.AUCTION_SYMBOL));
         return new Expected(
-                apiKeys, revokedKey.key(), pairs, cluster.admin.getMigrations().size(), fixSession);
+                apiKeys, revokedKey.key(), pairs, cluster.admin.getMigrations().size(), fixSession, expectedFeatures);
+    }
+
+    /** A feed saves them once a minute. */
+    private void waitForTradeStatistics() {
+        Path file =
+                cluster.file.getDataDirectory(cluster.file.getMember("feed-0")).resolve("outcomes/statistics");
+        cluster.processes.awaitReady(() -> Files.exists(file) ? null : "the file is missing: path=" + file, TIMEOUT);
     }
 
     private void sendCommands() {
@@ -186,10 +219,11 @@ public final class StoredDataWriter {
         }
     }
 
-    private ExpectedPair recordPair(int pairId) throws Exception {
-        String symbol = SYMBOLS.get(pairId - 1);
+    private ExpectedPair recordPair(String symbol) throws Exception {
+        int pairId;
         long lastSequence;
         try (BeaconClient client = connectClient(apiKeys.get(0))) {
+            pairId = client.getPair(symbol).pairId();
             lastSequence = client.listOrders(client.getPair(symbol)).join().sequence();
         }
         PairStatus status = requireNonNull(cluster.admin.getStatus().findPair(pairId));
