@@ -151,6 +151,10 @@ class ConnectionBurstTest {
             @Override
             public boolean isConnectAbandoned() {
                 connectCount++;
+                // The first handshake must be complete, however long the kernel takes.
+                while (connectCount == 2 && environment.getAcceptBacklogCount() == 0) {
+                    Thread.onSpinWait();
+                }
                 busyMicros += handlerMicros;
                 return false;
             }
