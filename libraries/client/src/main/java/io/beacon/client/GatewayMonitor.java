@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class GatewayMonitor {
     private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
+    /** A constant, so that no failover waits while the JVM links its lambdas. */
+    private static final Comparator<FailoverLink> MOVE_ORDER = Comparator.comparingLong(FailoverLink::getWaitNumber);
+
     private final ClientContext context;
     private final Address address;
     private final StandbyConnection standby;
@@ -140,7 +143,7 @@ final class GatewayMonitor {
     /** Thousands of connects take 100 ms, so the links that have waited longest for a result start first. */
     private void moveLinks(String cause) {
         List<FailoverLink> links = new ArrayList<>(movesEnabledByLink.keySet());
-        links.sort(Comparator.comparingLong(FailoverLink::getWaitNumber));
+        links.sort(MOVE_ORDER);
         for (FailoverLink link : links) {
             if (movesEnabledByLink.getOrDefault(link, false)) {
                 link.failOverToStandby(cause);

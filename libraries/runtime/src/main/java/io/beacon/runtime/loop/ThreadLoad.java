@@ -30,12 +30,15 @@ public final class ThreadLoad {
 
     /** Returns whether the threads that are no reserve could not take twice their load, or there is none. */
     public static boolean isReserveNeeded(Collection<ThreadLoad> loads) {
-        return loads.stream()
-                        .filter(load -> !load.reserve)
-                        .mapToDouble(load -> load.utilization)
-                        .average()
-                        .orElse(1)
-                > RESERVE_UTILIZATION;
+        int regularCount = 0;
+        double totalUtilization = 0;
+        for (ThreadLoad load : loads) {
+            if (!load.reserve) {
+                regularCount++;
+                totalUtilization += load.utilization;
+            }
+        }
+        return regularCount == 0 || totalUtilization / regularCount > RESERVE_UTILIZATION;
     }
 
     public boolean isReserve() {

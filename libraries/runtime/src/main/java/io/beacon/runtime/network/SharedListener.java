@@ -16,10 +16,10 @@ import io.netty.util.UncheckedBooleanSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -120,12 +120,19 @@ public final class SharedListener extends ChannelInboundHandlerAdapter {
         return accepted;
     }
 
+    /** Uses no stream, which in code that is not optimized yet took a quarter of the acceptor's time. */
     private Map.Entry<Share, ThreadLoad> selectShare() {
         boolean reserveNeeded = ThreadLoad.isReserveNeeded(loadsByShare.values());
-        return loadsByShare.entrySet().stream()
-                .filter(entry -> reserveNeeded || !entry.getValue().isReserve())
-                .min(Comparator.comparingDouble(entry -> entry.getValue().computeLoad()))
-                .orElseThrow();
+        Map.Entry<Share, ThreadLoad> leastLoaded = null;
+        double minLoad = Double.POSITIVE_INFINITY;
+        for (Map.Entry<Share, ThreadLoad> entry : loadsByShare.entrySet()) {
+            double load = entry.getValue().computeLoad();
+            if (load < minLoad && (reserveNeeded || !entry.getValue().isReserve())) {
+                leastLoaded = entry;
+                minLoad = load;
+            }
+        }
+        return Objects.requireNonNull(leastLoaded);
     }
 
     /** Returns why the address cannot be bound. */
