@@ -52,3 +52,19 @@ predates their own batching by commit.
 | Several sessions on one connection | It would change what the scenarios model: separate traders |
 | Unix domain sockets between local nodes | They help only on one machine, and bypass the packet filters and proxies of fault tests |
 | Fewer objects per connection, against cache misses | All Java code is a third of the time, and its profile is flat |
+
+## A second profile
+
+`slice`'s peak with small books on a busy Xeon machine, where the pacer had lengthened the rounds. The shares are of the eight shards' 4,907 samples.
+
+| Part | % | Could the gateway avoid it? |
+|---|---|---|
+| `send` | 41, of which 25 are the receiver's TCP processing and 6 its wake-up | Only by holding results back. A round already writes each connection once. |
+| `recv` | 14 | No. Each readable connection gets one call, and none returns empty. |
+| `epoll_pwait2` and the pacer's sleep | 7 | Only with longer rounds |
+| Java, JNI and the C library | 35 | In part. The largest named methods, at 2 to 3% of the surviving gateway's samples each, are the first accesses to a session's objects. |
+
+Merging a session's objects would save a part of the last row, by my estimate under 1 µs of a command's 16, and was not built. Holding a shard's writes to a partition until its
+next commit would save calls without delaying a command only if the shard knew that time in advance. Every remaining saving thus costs latency, and the table above has its price.
+
+With the nodes and the generator on 16 cores of an idle EPYC machine, one run of `slice` had a worst window of 22 ms and a settled p50 of 6.8 ms, and the nodes used 9.4 cores.

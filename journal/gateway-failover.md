@@ -131,3 +131,40 @@ It costs 768 MiB of heap per gateway. These runs also had 0.3 more cores and a s
 
 The floor of 200 ms is missed. In instrumented runs on a shared machine, the first socket closed about 30 ms after the kill, and the last 40 to 100 ms later. The last login followed after another 100 to 200 ms,
 and the backlog took 10 to 30. A set-up slice of 1 ms instead of 100 µs showed no gain there.
+
+## The order of the reconnects
+
+Temporary timestamps of each step, for all 3,000 sessions of a gateway that was killed at `slice`'s peak with small books. An idle 32-core EPYC machine; each cell has the
+first session, the median and the 99.5th percentile, in ms after the kill. Each column is the run with the median recovery.
+
+| Step | Before | After |
+|---|---|---|
+| The client notices | 39, 93, 116 | 41, 53, 59 |
+| It sends `Login` | 43, 160, 196 | 70, 125, 211 |
+| The gateway reads it | 45, 196, 284 | 73, 155, 229 |
+| The registry has committed it | 48, 209, 293 | 77, 169, 238 |
+| The fences have committed | 62, 228, 303 | 86, 183, 245 |
+| The client has `LoginAccepted` | 69, 240, 323 | 91, 202, 252 |
+| Commands refused with `NOT_SEQUENCED` | 19,593 | 7,898 |
+| **Recovery in three alternating runs** | **410, 356, 358** | **332, 253, 234** |
+| Their steal time | 8%, 0%, 0% | 3%, 0%, 0% |
+
+The registry, the fences and the replay were small parts. Only 400 to 600 of the about 12,000 fenced chains needed a feed. The large parts were these:
+
+| Cause | Change |
+|---|---|
+| The kernel needs 40 ms to free the process's memory, and 80 ms more to close its sockets. Clients kept sending to the open ones. | One close moves all sessions of a client thread, if their gateway was silent already. Cancel-on-disconnect still waits for its own close. |
+| The set-up queue ran all connects before the first login, so every session finished late. Recovery is the longest delay of a command, and about half of the sessions have none at first. | An outgoing connection's events precede further connects, and the sessions start in the order of their waits. |
+| Level-triggered epoll reports each queued socket again in every round. With slices of 100 µs, that was 15% of a client thread's profile. | The minimum slice is 3 ms. |
+| No login before the failure had fenced a pair or read a feed, so that code was interpreted, and linked nine lambdas. | The warm-up runs up to 7,200 resumes. It acknowledges about a third fewer ordinary commands. |
+
+The four were not timed separately. The "After" column had a slice of 1 ms, and ordered the sessions by their number of unresolved commands. Its connects still took 120 ms, because they got
+under half of each client thread, and its slowest command was a session's only one, sent just after the kill. Those two observations led to the 3 ms and the order by wait.
+
+| Attempt that was dropped | Result |
+|---|---|
+| `-XX:TieredCompileTaskTimeout=60000` for gateways. After a start on a busy machine, the login's methods were still interpreted, presumably because their compile tasks had expired. | 266, 383 and 245 ms on the idle machine, so no gain there |
+| A connect to the silent gateway, to confirm its end | Not built. I expect the listener to close last, since it is among the first descriptors, which Linux releases in reverse order. |
+
+**Roofline.** No socket closes before 40 ms. A resume takes about 130 µs of a client thread and 100 µs of a shard, by profiles on a busy machine, so 3,000 take at least 50 ms on eight load threads and 75 ms on four shards, which can
+overlap. Three commits, a round trip and the first retry add 15 ms. The last session thus resumes after about 130 ms at best, and in the ideal order the longest delay is about 90 ms.
