@@ -31,7 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionMonitor {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(4);
-    private static final long MIN_LATE_NANOS = MILLISECONDS.toNanos(20);
+
+    /** A command that waits for two short pauses is late. See journal/evacuation.md. */
+    private static final long MIN_LATE_NANOS = MILLISECONDS.toNanos(12);
+
     private static final long UNREACHABLE_NANOS = MILLISECONDS.toNanos(400);
 
     /** A partition that sends, but neither responds nor returns results for this long, receives nothing. */

@@ -22,7 +22,7 @@ class EvacuationTest {
             """);
 
     @ParameterizedTest
-    @CsvSource({"14, 17, 50", "20, 25, 70"})
+    @CsvSource({"14, 17, 40", "20, 25, 70"})
     void shouldRespondWithinTheBoundUntilThePairHasLeft(long pauseMillis, long intervalMillis, long boundMillis) {
         List<Long> p99Millis = new ArrayList<>();
         for (long seed = 1; seed <= 12; seed++) {
