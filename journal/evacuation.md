@@ -58,7 +58,32 @@ The two adopted changes were timed only together. The host of these runs was con
 | Steal time, % | 4 | 16, 15, 3 |
 
 The verdict now comes after 28 ms, the order 4 ms later, and the last pair trades 15 to 24 ms after that. The response still misses 50 ms. Two pauses are known
-after about 16 ms, so the verdict waits for the gateways' `LATE`, which needs 20 ms and a tick. A threshold of 12 ms should gain 8 ms, and was not tried.
+after about 16 ms, so the verdict waits for the gateways' `LATE`, which needs 20 ms and a tick. The next section lowers it.
+
+## Where the response's time goes
+
+These are traces of single runs of a shortened `weak-source` on a 32-core Xeon machine, in ms. The first two had other work beside them.
+
+| Step | b374f177 | b374f177, contended | Takeovers in the warm-up |
+|---|---|---|---|
+| From the first pause to the leader's verdict | not traced | 31 | 46 |
+| To the orders | 2 to 3 | 4 to 5 | 2 to 3 |
+| To the new owners' routes | 7 to 13 | 14 to 26 | 3 to 6 |
+| To the first ack | not traced | 4 to 8 | 1 to 2 |
+| Response | 38 | 74 | 32 |
+
+A partition's warm-up had migrations only, so its first real takeover ran in the interpreter. Every fourth move of the warm-up is now a takeover. That gain is not established by itself:
+on the idle machine, b374f177 had a response of 33 too. The earlier 52 to 60 were measured with 3 to 16% of steal time.
+
+The last trace also showed a defect. The results took 13 to 21 ms in turn, so each gateway reported `LATE` for only 4 ms of each pause. The verdict lasted 2 ms, and the leader missed the first one.
+Two pauses had been known 26 ms before it acted. The threshold is now 12 ms. These are the medians and maxima of `EvacuationTest`'s workload with 12 seeds:
+
+| Threshold | Paused for 8 of 10 ms | For 14 of 17 | For 20 of 25 |
+|---|---|---|---|
+| 20 ms | 27, 33 | 31, 43 | 36, 45 |
+| 12 ms | 17, 27 | 23, 31 | 28, 46 |
+
+`OwnershipStabilityTest` has no further takeover with it. A partition whose results stay under 12 ms despite such pauses keeps its pairs.
 
 ## Without a standby
 
@@ -72,3 +97,12 @@ the pair migrated again, so a large pair now prefers a spare. Each row is one ru
 
 The floor of 50 ms is out of this design's reach. In a profile on a busy machine, the starved event loop used all of its time and served at most half of the
 demand. About half of the commands cannot be refused, so they queue until the pair has left, and a transfer of this book takes 250 ms even between idle nodes.
+
+A later trace, on an idle machine, had a response of 194 ms and corrects part of that. The source served about 220,000 commands/s, which is the demand.
+
+- **The successor found no checkpoint,** and replayed 2.3M entries for 0.95 s. A checkpoint is due after twice as many entries as the book has orders, which a book that only grew never reaches.
+- **The 194 ms were a collapse of the credits.** The first saturation began with a pause, so it measured half of the real drain rate. Each shard then had 46 to 154 credits for cancels during 70 ms, with
+  a round trip of two pauses. The results of the nine small pairs waited behind those cancels. Around the hot pair's own takeover, the response was 67.
+
+Neither was changed. Earlier checkpoints would cost a pair without a standby its capacity. Cancel credits for three windows might bring the 194 near the 67, but would also lengthen the queue of every order
+behind them. Even 67 misses the floor: a cancel waits up to 40 ms for an earlier order of its session to expire, and then for two pauses.
