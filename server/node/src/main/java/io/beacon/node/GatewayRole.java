@@ -38,11 +38,11 @@ final class GatewayRole implements NodeRole {
         settings = readMemberSettings(file, context.getBudgetScale(), context.getMember(), Machine.detectMachine());
         fixSettings = readFixSettings(file, context.getBudgetScale());
         ConnectionLimit.PROCESS_LIMIT.growDescriptorTable();
+        PartitionSettings partitionSettings =
+                file.getSettings(Role.PARTITION.getLabel(), PartitionSettings.createDefault());
+        WarmUpSchedule.awaitTurn(file, context.getMember(), partitionSettings.warmUpMillis());
         GatewayWarmUp.runWarmUp(
-                context.getMember(),
-                context.getSecurity(),
-                context.getDataDirectory(),
-                file.getSettings(Role.PARTITION.getLabel(), PartitionSettings.createDefault()));
+                context.getMember(), context.getSecurity(), context.getDataDirectory(), partitionSettings);
         CatalogDownload.runWithCatalog(
                 context,
                 () -> context.startEnvironment("gateway-links", environment -> startThreads(context, environment)));

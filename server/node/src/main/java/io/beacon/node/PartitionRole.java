@@ -10,14 +10,17 @@ import java.util.List;
 
 /** Warms the process up, then runs the partition on one event loop. */
 final class PartitionRole implements NodeRole {
+    private final ClusterFile file;
     private final PartitionSettings settings;
 
     PartitionRole(ClusterFile file) {
+        this.file = file;
         settings = file.getSettings(Role.PARTITION.getLabel(), PartitionSettings.createDefault());
     }
 
     @Override
     public void start(NodeContext context) throws IOException {
+        WarmUpSchedule.awaitTurn(file, context.getMember(), settings.warmUpMillis());
         PartitionWarmUp.runWarmUp(context.getMember(), context.getSecurity(), context.getDataDirectory(), settings);
         context.startEnvironment("partition", environment -> {
             PartitionNode node = new PartitionNode(
