@@ -11,3 +11,6 @@
   owner is still not replaced, because it serves.
 - **Test:** `SlowLinkTest.shouldServeDistantGatewayWithASlowQuorum`.
 - **Cost:** A pair's queue can exceed its limit by 512 entries per shard, within the same memory share.
+- **Second cause:** The rejection waited until the shard's entries were applied, but not until their outcomes were published. The shard
+  then resent the unpublished ones, which used up to half of its one batch. The test's latency grew for as long as it ran, to between 1.45 and
+  2.08 s with eight seeds. With the rejection after the publication it stays at 0.43 s.

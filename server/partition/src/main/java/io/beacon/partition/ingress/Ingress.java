@@ -213,14 +213,15 @@ public final class Ingress {
     }
 
     /**
-     * A rejected shard resends every command without an outcome, so the rejection waits until its queued entries are applied.
+     * A rejected shard resends every command without an outcome, so the rejection waits until its queued entries are published.
      * Their duplicates would otherwise keep the queue full.
      */
     private boolean tryEndSubscription(Subscription subscription) {
         if (publisher.findSubscription(subscription.getConnection()) != subscription) {
             return true;
         }
-        if (hasUnappliedEntry(subscription)) {
+        if (lastSequencesByGatewayId.get(subscription.getGatewayId())
+                > publisher.getPublishedEntrySequence(replica.getAppliedSequence())) {
             return false;
         }
         publisher.rejectSubscription(subscription, SubscriptionRejection.COMMAND_GAP);
