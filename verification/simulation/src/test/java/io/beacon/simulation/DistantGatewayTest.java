@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MICROSECOND;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
@@ -8,11 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many gateways with unequal rates, whose round trip to the partitions is about twice the commit latency. */
 class DistantGatewayTest {
@@ -25,6 +29,21 @@ class DistantGatewayTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2})
     void shouldRefuseNoOrderBelowTheCapacityOfAPartitionWithPauses(long seed) {
+        assertThat(countRefusals(seed, 20)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the credits follow the throughput during a pause",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRefuseNoOrderBelowTheCapacityOfAPartitionWithLongPauses() {
+        long refusalCount = countRefusals(1, 40);
+
+        checkPromise(refusalCount == 0, "refusalCount=" + refusalCount);
+    }
+
+    /** Pauses the owner for pauseMillis of every 100 ms. */
+    private static long countRefusals(long seed, int pauseMillis) {
         ScriptedRun run = new ScriptedRun(seed, TestPlans.createPlan(createCatalog(), "{}"));
         var unused = run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
         List<Trader> traders = new ArrayList<>();
@@ -40,7 +59,8 @@ class DistantGatewayTest {
 
         // The partition needs a steady flow first, because it measures its capacity by its recent throughput.
         run.world.schedule(
-                200 * MILLISECOND, () -> run.pausePeriodically(run.source, 20 * MILLISECOND, 100 * MILLISECOND));
+                200 * MILLISECOND,
+                () -> run.pausePeriodically(run.source, pauseMillis * MILLISECOND, 100 * MILLISECOND));
         Random random = new Random(seed);
         for (int elapsedMillis = 0; elapsedMillis < 1_000; elapsedMillis++) {
             for (int count = 0; count < ORDERS_PER_MILLISECOND; count++) {
@@ -52,8 +72,11 @@ class DistantGatewayTest {
         run.world.runFor(100 * MILLISECOND);
 
         assertThat(run.cluster.findOwner(ScriptedRun.PAIR_ID)).isEqualTo(run.source);
-        assertThat(traders.stream().mapToLong(Trader::getRefusalCount).sum()).isZero();
-        assertThat(traders.stream().mapToLong(Trader::getAckCount).sum()).isEqualTo(1_000 * ORDERS_PER_MILLISECOND);
+        long refusalCount = traders.stream().mapToLong(Trader::getRefusalCount).sum();
+        assertThat(refusalCount
+                        + traders.stream().mapToLong(Trader::getAckCount).sum())
+                .isEqualTo(1_000 * ORDERS_PER_MILLISECOND);
+        return refusalCount;
     }
 
     private static Catalog createCatalog() {
