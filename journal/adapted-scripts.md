@@ -8,9 +8,9 @@ and triage/stale_cursor_continues_after_restore.
 `journal accept-loss` and `access confirm` before it waits for the owner holds: the feed serves none of the 100 lost outcomes.
 
 **A book's memory limit falls as its neighbor grows.** partition/sweep_of_full_book_stops_pair cancels 50,000 orders of a full book, fills another pair, and then expects the first to take orders. It does not, also on 0.3.0,
-so the script ends with an error before its trigger. A copy that cancels 400,000 holds, with the same sweep of 2,000,000 orders.
+so the script ends with an error before its trigger. A copy that cancels 400,000 holds, with the same sweep of 2,000,000 orders. A book returns no page, so the cancels do not lower its memory at the sweep.
 
-**Several machines need `cluster_id`.** relay/moved_replica_with_empty_disk_cannot_start empties a second machine's whole data directory while no coordinator can lead, and its cluster file has no
-`cluster_id`, so the replica [refuses to start](cluster-identity.md#why-the-hash-was-removed) and asks for it. A copy with that key in the cluster file holds.
+**Several machines need `cluster_id`.** relay/moved_replica_with_empty_disk_cannot_start holds. Its control empties a second machine's whole data directory at an address of the cluster file, while no coordinator
+can lead, so it [needs that key](cluster-identity.md#why-the-hash-was-removed) in the file.
 
-The other 122 cases hold unchanged. review/migration_history_exhausts_zookeeper_heap needs 47 migrations per second, and ends with an error on an overloaded machine.
+The other 123 cases hold unchanged. review/migration_history_exhausts_zookeeper_heap needs 47 migrations per second, and ends with an error on an overloaded machine.

@@ -36,7 +36,8 @@ Commands refuse at once if the members are on several hosts. `beacon node` only 
 data directory, and it cannot tell them from separate machines. Every reproduction script that cuts the network is such a set-up.
 
 The cost: an emptied machine without `cluster_id` cannot join while no coordinator leads, where the hash could. It exits and asks for the key. Taking the value from a follower's copy would
-let one leftover coordinator directory capture a new cluster again.
+let one leftover coordinator directory capture a new cluster again. The exception is a member at an address that the cluster file lacks: only a command in that cluster can have
+assigned it. Without this, a reproduction script showed that an emptied, replaced replica kept its group from ever electing a leader.
 
 A new cluster's catalog still records its creation time, and the handshake refuses two different ones, for an operator who reuses a `cluster_id`.
 

@@ -56,7 +56,7 @@ public final class MachineIdentity {
         if (!isKnown(clusterId) && member.role() != Role.ZOOKEEPER) {
             clusterId = assignClusterId(() -> {
                 directory.requireCluster(ClusterIdentity.NONE);
-                return findOrCreateClusterId();
+                return findOrCreateClusterId(member);
             });
         }
         directory.requireCluster(clusterId);
@@ -105,14 +105,23 @@ public final class MachineIdentity {
         return false;
     }
 
-    private String findOrCreateClusterId() throws IOException {
+    private String findOrCreateClusterId(Member member) throws IOException {
         String clusterId = findClusterId();
         if (isKnown(clusterId)) {
             return clusterId;
         }
+        if (isKnown(file.getCatalog().clusterId()) && !isAddressDeclared(member)) {
+            // A command in that cluster has assigned this address, so member cannot be part of a new one.
+            return file.getCatalog().clusterId();
+        }
         return file.listHosts().size() == 1
                 ? file.createClusterId()
                 : joinOrCreateCluster(this::createDirectoryClusterId);
+    }
+
+    private boolean isAddressDeclared(Member member) {
+        return file.getDeclaredCatalog().members().stream()
+                .anyMatch(declared -> declared.getInternalAddress().equals(member.getInternalAddress()));
     }
 
     /** Members on several hosts can share a data directory, as containers do, so a node warns where a command would refuse. */

@@ -74,6 +74,19 @@ class MachineIdentityTest {
         assertThat(openMember(file, "journal-0")).isNotEmpty().isEqualTo(openMember(file, "journal-1"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldTakeTheClusterOfACatalogCopyOnlyForAnAddressThatItsCommandAssigned(boolean replaced) throws IOException {
+        ClusterFile file = createMachine("machine", "");
+        Member declared = file.getMember("journal-0");
+        Member replacement = new Member(declared.role(), declared.index(), "127.0.0.9", declared.port(), false);
+        Catalog copy = file.getCatalog().withVersion(1_000).withClusterId(FOREIGN_ID);
+        ClusterFile resolved = file.withClusterId(FOREIGN_ID)
+                .withMembersOf(replaced ? copy.changeMembers(List.of(declared), List.of(replacement)) : copy);
+
+        assertThat(openMember(resolved, "journal-0").equals(FOREIGN_ID)).isEqualTo(replaced);
+    }
+
     @Test
     void shouldRequireAClusterIdToAdoptTheDataOfSeveralHosts() throws IOException {
         ClusterFile file = createMachine("machine", SEVERAL_HOSTS);
