@@ -56,7 +56,7 @@ Those ratios compare separate JVMs through exchange-core, and one book's runs di
 `BeaconDriver` of 0.3.0 and of this release with separate class loaders. The copies applied the same stream in shuffled intervals of 100,000 commands, and each run reported the median ratio of 80 intervals' CPU times.
 [The results](../docs/matcher-performance.md) show a cost of 2 to 3% with the check off, with no change to the matcher.
 
-An experiment skipped the check for a [short page's growth](small-books.md) after each entry. It had a mean of 1.00 against 0.99 on `SMALL_MANY_ACCOUNTS` in six runs, which is within their spread. It was not kept.
+An experiment skipped the check for a [short page's growth](small-books.md) after each entry. It had a mean of 0.99 against 0.98 on `SMALL_MANY_ACCOUNTS` in ten runs, which is within their spread. It was not kept.
 
 ## Comparison with the reference matcher
 
