@@ -173,6 +173,8 @@ class Matcher:
                         session.request_sequence |= p.MAX_COUNTER
                         self.emit_login_end(session_id)
                     session.cancel_on_disconnect = False
+                    if not session.chain_end and self.deadlines.get_grace_nanos(session_id, session.request_sequence):
+                        continue
                     if self.deadlines.end_login(session_id, session.request_sequence, entry):
                         self.cancel_session_orders(session_id)
         elif entry.entry_type == p.REVOKE_SESSION and is_known:

@@ -105,9 +105,7 @@ final class SessionProcessor {
             if (expiring) {
                 expireEarliestDeadline();
             } else {
-                int index = lostSessionIndexes[disconnectedSessionCount++];
-                endLostLogin(sessions.getAddress(index));
-                endProtectedLogin(index, true);
+                disconnectLostSession(lostSessionIndexes[disconnectedSessionCount++]);
             }
         }
         return remainingBudget;
@@ -143,8 +141,9 @@ final class SessionProcessor {
         return false;
     }
 
-    /** A session whose chain is empty has no order here, so its login continues. */
-    private void endLostLogin(long session) {
+    /** A session whose chain is empty has no order here, so its login continues, and no deadline may cancel its later orders. */
+    private void disconnectLostSession(int index) {
+        long session = sessions.getAddress(index);
         if (controls.getRulesVersion() >= 2 && SessionTable.getChainEnd(session) != 0) {
             long endSequence = SessionTable.getRequestSequence(session) | MAX_COUNTER;
             sessions.setRequestSequence(sessions.prepareWrite(session), endSequence);
@@ -153,7 +152,11 @@ final class SessionProcessor {
                     SessionTable.getGatewayId(session),
                     endSequence,
                     OutcomeReason.DISCONNECTED);
+        } else if (findGracePeriod(index) != null) {
+            clearCancelOnDisconnect(index);
+            return;
         }
+        endProtectedLogin(index, true);
     }
 
     /** Applies cancel-on-disconnect. Without newPeriod, the deadline that the login's fence has stopped runs again. */

@@ -264,6 +264,25 @@ class MatchingRulesTest {
     }
 
     @Test
+    void shouldStartNoGracePeriodForALoginThatGatewayLostDoesNotEnd() {
+        long timeoutNanos = Long.MAX_VALUE;
+        applyEntry(createCommand(EntryType.SESSION_FENCE, 10, 0)
+                .cancelOnDisconnect(BooleanType.TRUE)
+                .relatedId(700));
+        assertThat(applyEntry(Entries.createEntry(EntryType.GATEWAY_LOST).gatewayId(GATEWAY_ID)))
+                .hasSize(1);
+        applyEntry(createOrder(10, 1, BUY, GOOD_TILL_CANCELLED, 5, 99).cancelOnDisconnect(BooleanType.TRUE));
+
+        assertThat(applyEntry(Entries.createEntry(EntryType.SESSION_TIMEOUT).price(timeoutNanos)))
+                .hasSize(1);
+
+        assertThat(applyEntry(Entries.createEntry(EntryType.GATEWAY_LOST).gatewayId(GATEWAY_ID)))
+                .hasSize(2);
+        assertThat(applyEntry(Entries.createEntry(EntryType.SESSION_TIMEOUT).price(timeoutNanos)))
+                .endsWith("CANCELLED DISCONNECTED 10#1 5@99 0 RESTING");
+    }
+
+    @Test
     void shouldNotApplyUnsupportedRulesVersion() {
         EntryEncoder configuration = Entries.createConfiguration(1, 1, 1, 1);
         configuration.buffer().putByte(1, (byte) 5);

@@ -245,6 +245,8 @@ public final class ReferenceMatcher {
                 session.highestRequestSequence =
                         RequestSequences.createRequestSequence(session.getGeneration(), RequestSequences.MAX_COUNTER);
                 publisher.publishLoginEnded(session, session.gatewayId);
+            } else if (session.hasGracePeriod()) {
+                session.cancelOnDisconnect = false;
             }
             disconnectSession(session);
         }
