@@ -14,3 +14,11 @@ These are CPU times of one run each, on a loaded 32-core machine. The warm-up de
 | Applying a change | 0.2 to 1.1 ms | The same |
 
 The warm-up took 0.3 to 0.7 s there, and nothing waits for it.
+
+## The stores
+
+Four concurrent status commands made each node store its catalog two to four times, with two syncs each, on the one disk that the journal replicas share in a benchmark. One run skipped
+the stores in alternate periods of 6 s, with four auctions every 4 s. Its p99 values were 10 to 930 ms with the stores and 13 to 177 ms without, on a machine whose other seconds reached 240 ms. That decides nothing.
+
+The stores are therefore unchanged. Delaying them would spread the syncs, but a restore imports halts from these copies, and a node that is killed during the delay would have none.
+Skipping a version that has no content would halve them, but the copies' versions also reveal old journal disks.

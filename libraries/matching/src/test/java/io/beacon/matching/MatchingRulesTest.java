@@ -263,23 +263,25 @@ class MatchingRulesTest {
         assertThat(listCancelOnDisconnectGateways()).containsExactly(6);
     }
 
-    @Test
-    void shouldStartNoGracePeriodForALoginThatGatewayLostDoesNotEnd() {
-        long timeoutNanos = Long.MAX_VALUE;
+    @ParameterizedTest
+    @CsvSource({"0, GATEWAY_LOST", "0, SESSION_END", "700, GATEWAY_LOST", "700, SESSION_END"})
+    void shouldCancelOnlyAtTheEndOfALoginThatHasOutlastedAGatewayLost(int graceMillis, EntryType endType) {
+        EntryEncoder timeout = Entries.createEntry(EntryType.SESSION_TIMEOUT).price(Long.MAX_VALUE);
         applyEntry(createCommand(EntryType.SESSION_FENCE, 10, 0)
                 .cancelOnDisconnect(BooleanType.TRUE)
-                .relatedId(700));
+                .relatedId(graceMillis));
         assertThat(applyEntry(Entries.createEntry(EntryType.GATEWAY_LOST).gatewayId(GATEWAY_ID)))
                 .hasSize(1);
         applyEntry(createOrder(10, 1, BUY, GOOD_TILL_CANCELLED, 5, 99).cancelOnDisconnect(BooleanType.TRUE));
 
-        assertThat(applyEntry(Entries.createEntry(EntryType.SESSION_TIMEOUT).price(timeoutNanos)))
-                .hasSize(1);
+        applyEntry(timeout);
+        assertThat(state.getRestingOrderCount()).isEqualTo(1);
 
-        assertThat(applyEntry(Entries.createEntry(EntryType.GATEWAY_LOST).gatewayId(GATEWAY_ID)))
-                .hasSize(2);
-        assertThat(applyEntry(Entries.createEntry(EntryType.SESSION_TIMEOUT).price(timeoutNanos)))
-                .endsWith("CANCELLED DISCONNECTED 10#1 5@99 0 RESTING");
+        applyEntry(createCommand(endType, 10, 0).cancelOnDisconnect(BooleanType.TRUE));
+        assertThat(state.getRestingOrderCount()).isEqualTo(graceMillis == 0 ? 0 : 1);
+
+        applyEntry(timeout);
+        assertThat(state.getRestingOrderCount()).isZero();
     }
 
     @Test
