@@ -37,3 +37,8 @@ A pair with one command per second reached 30,000 entries, and so its first chec
 every second, so its takeover would read one entry from each of up to 30,000 files (computed). It now gets a checkpoint after about 600 seconds with
 entries, which is 7 checkpoints per second for 4,000 such pairs. My first version counted each second as 50 units of work. With a low
 `checkpoint_entry_count`, every quiet pair then stored one every few seconds.
+
+## The start is bound by CPU time
+
+On a saturated machine with up to 9 cores of steal time, `restart-long-tail` recovered after 28.8 s. The JVMs needed 5 to 13 s to reach their first log line, while 35 compiler threads waited
+for a core. All 4,001 takeovers were ordered within 0.3 s, and 3,999 had ended about 1 s later. A shorter start needs less class loading and compilation, for example with a class data sharing archive.

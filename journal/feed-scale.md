@@ -41,3 +41,11 @@ requires one copy from the owner. The first feed now announces each stream's end
 ## An idle feed
 
 One run each, with 40 and 10,000 pairs: the feed's thread used 33 and 34 ms of CPU per second, the process had 132 open files in both, and its live heap was 19 and 62 MB.
+
+## Both feeds pause
+
+One run on an overloaded machine had resumes of 25 s, and another had subscriptions that stayed silent for 6 s. The silence has a cause that the simulator reproduces: its timeout counted
+the ticks of a timer, so rounds of 400 ms doubled it. It now reads the clock.
+
+The resumes were not reproduced. In `feed-outage`, with 4,000 pairs and spare cores, the slowest command took 3.0 s with both feeds paused for another 3.5 s, and 274 ms after a feed had
+lost its disk (one run). In `FeedScaleTest`, a session of 1,000 pairs resumes 645 simulated ms after the feeds continue, although each frame takes them 100 µs.

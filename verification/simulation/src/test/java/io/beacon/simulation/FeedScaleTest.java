@@ -12,10 +12,12 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.ListCheckpointsDecoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.ReadStoredOutcomesDecoder;
+import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The work of two feeds follows the activity of their pairs, also after a fault. */
 class FeedScaleTest {
     private static final int PAIR_COUNT = 200;
+    private static final int RESUMED_PAIR_COUNT = 1000;
 
     @Test
     void shouldExchangeNoBatchForIdlePairs() {
@@ -89,6 +92,34 @@ class FeedScaleTest {
         assertThat(comparedPairIds).hasSizeBetween(1, 64);
         run.world.runFor(100 * MILLISECOND);
         assertThat(comparedPairIds).hasSize(PAIR_COUNT + 1);
+    }
+
+    /** The owners restart too, and each frame takes a feed 100 microseconds. */
+    @Test
+    void shouldResumeASessionOfManyPairsSoonAfterBothFeedsContinue() {
+        ScriptedRun run = startRun(RESUMED_PAIR_COUNT);
+        Trader trader = new CommandFlow(run, 0).trader;
+        List<Member> feeds = run.cluster.catalog.getMembers(Role.FEED);
+        sendToEveryPair(trader);
+        run.world.runFor(2 * SECOND);
+        long ackCount = trader.getAckCount();
+        sendToEveryPair(trader);
+        run.world.runUntil(() -> trader.getAckCount() > ackCount, SECOND);
+
+        run.injectFault(run.cluster.getMember(Role.GATEWAY, 0), NodeFault.KILL, 100 * SECOND);
+        feeds.forEach(feed -> run.injectFault(feed, NodeFault.PAUSE, 4 * SECOND));
+        run.cluster.catalog.getMembers(Role.PARTITION).forEach(owner -> run.injectFault(owner, NodeFault.KILL, SECOND));
+        run.world.runFor(4 * SECOND + MILLISECOND);
+        assertThat(trader.canSend()).isFalse();
+        feeds.forEach(feed -> run.cluster.getProcess(feed).setCpuCost(frameCount -> frameCount * 100_000L));
+
+        assertThat(run.world.runUntil(trader::canSend, 2 * SECOND)).isTrue();
+    }
+
+    private static void sendToEveryPair(Trader trader) {
+        for (int pairId = 1; pairId <= RESUMED_PAIR_COUNT; pairId++) {
+            trader.sendCommand(Trader.Command.createWithoutOrder(pairId, EntryType.CANCEL, Side.NONE, 1));
+        }
     }
 
     private static void assertServesWholeStream(ScriptedRun run, Member feed) {
