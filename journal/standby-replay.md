@@ -24,4 +24,16 @@ The drain rate rose to almost three times that pair's work. I looked for the add
 | Strict priority | Not built. The standbys of a saturated partition would then not even answer a request to release their memory. |
 | Pacing the replay at a fixed rate | Not built. No rate suits both an idle partition and a busy one. |
 
+The changes were timed on real processes only together. These are three alternating runs of `choke` on the EPYC machine; the new build also had the trace, and the other changes up to 096d1303.
+
+| | b374f177 | With the changes |
+|---|---|---|
+| Refused commands, % | 0.71, 0.019, 0.24 | 0, 0, 0 |
+| Worst window of the hot pair, ms | 145, 31, 74 | 17, 17, 13 |
+| Response at the cutover, ms | 38, 22, 20 | 23, 18, 16 |
+| Small standbys that left their partition | 9, 9, 9 | 0, 0, 0 |
+| Steal time, % | 3.8, 0.2, 0.9 | 0.4, 0.4, 0.5 |
+
+One shortened run without standbys had a response of 45 ms, and refused 0.03% just after its cutover. Its snapshot took 211 ms and its catch-up 177.
+
 A standby on a partition without spare time now lags instead of delaying orders. Once it has loaded, its replay counts toward that partition's utilization, so the coordinator moves it.

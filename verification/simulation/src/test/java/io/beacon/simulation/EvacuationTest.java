@@ -1,18 +1,22 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MICROSECOND;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair surges just as its partition loses most of its CPU time. */
 class EvacuationTest {
@@ -41,6 +45,32 @@ class EvacuationTest {
         }
 
         assertThat(p99Millis).allMatch(millis -> millis < boundMillis);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the starved owner serves until its successor has replayed the log",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRespondWithinTheBoundUntilAPairWithoutAStandbyHasLeft() {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("""
+                partition: {slice_work_units: 16, round_work_units: 16, checkpoint_entry_count: 1048576}
+                coordinator: {max_standby_count_per_partition: 0}
+                """));
+        run.cluster.catalog.getMembers(Role.PARTITION).stream()
+                .map(run.cluster::getProcess)
+                .forEach(process -> process.setRoundDelayNanos(100 * MICROSECOND));
+        List<CommandFlow> flows = List.of(new CommandFlow(run, 0), new CommandFlow(run, 1));
+        flows.forEach(flow -> flow.sendPeriodically(CommandFlow.UNKNOWN_ORDER_CANCEL, 8, MILLISECOND));
+        run.world.runFor(3 * SECOND);
+
+        run.pausePeriodically(run.source, 20 * MILLISECOND, 25 * MILLISECOND);
+        flows.forEach(flow -> flow.sendPeriodically(CommandFlow.UNFILLED_ORDER, 12, MILLISECOND));
+        long startNanos = run.world.getMonotonicNanos();
+        run.world.runFor(SECOND);
+
+        assertThat(run.cluster.findOwner(ScriptedRun.PAIR_ID)).isNotNull().isNotEqualTo(run.source);
+        long p99Millis = flows.get(0).computePercentileMillis(99, startNanos, startNanos + SECOND);
+        checkPromise(p99Millis < 50, "p99Millis=" + p99Millis);
     }
 
     @Test
