@@ -161,9 +161,24 @@ The registry, the fences and the replay were small parts. Only 400 to 600 of the
 The four were not timed separately. The "After" column had a slice of 1 ms, and ordered the sessions by their number of unresolved commands. Its connects still took 120 ms, because they got
 under half of each client thread, and its slowest command was a session's only one, sent just after the kill. Those two observations led to the 3 ms and the order by wait.
 
+A second series had both, and an acceptor without streams. It also limited the load generator to three compiler threads, as in the nodes, because all optimizing compilers together had used 8 to 10 cores during a
+failover. That limit changes the client's JVM, not the cluster. The two variants alternated.
+
+| Generator's compiler threads | Recovery, ms | 99.5% of the sessions have resumed, ms | Steal time |
+|---|---|---|---|
+| The default | 236, 244, 297 | 263, 277, 302 | 1%, 1%, 0% |
+| **Three** | 217, 250, 194 | 224, 240, 209 | 1%, 3%, 0% |
+
+The 3 ms and the order by wait thus show no gain beyond the spread of the runs. The limit's effect on other scenarios was not timed. The floor of 200 ms is met in one run of three. The connects still take
+100 ms, and the gateway's steps end 50 to 80 ms later.
+
+In `zone-loss`, one run each before and after the first series had a recovery of 418 and 432 ms. The first socket closed after 75 to 90 ms there, because eight processes ended at once, the last session resumed after 385 ms, and the second
+run refused 9,084 orders with `OVERLOADED`.
+
 | Attempt that was dropped | Result |
 |---|---|
 | `-XX:TieredCompileTaskTimeout=60000` for gateways. After a start on a busy machine, the login's methods were still interpreted, presumably because their compile tasks had expired. | 266, 383 and 245 ms on the idle machine, so no gain there |
+| Closing the old sockets after all connects | Not built. It would save about a fifth of the client's time, and need up to twice its file descriptors. |
 | A connect to the silent gateway, to confirm its end | Not built. I expect the listener to close last, since it is among the first descriptors, which Linux releases in reverse order. |
 
 **Roofline.** No socket closes before 40 ms. A resume takes about 130 µs of a client thread and 100 µs of a shard, by profiles on a busy machine, so 3,000 take at least 50 ms on eight load threads and 75 ms on four shards, which can

@@ -14,7 +14,7 @@ accepted for the whole process, up to 1,024 sockets per round.
 | Limit the logins that wait for their fences | Not built: logins that wait for a pair without an owner would block all others |
 | **One acceptor thread, and a time budget per round (`TimeSlicedQueue`)** | Chosen |
 
-The budget is half of the time that the round spent on other work, and at least 100 µs. It covers registering a socket,
+The budget is half of the time that the round spent on other work, and at least 100 µs, which [later became 3 ms](gateway-failover.md#the-order-of-the-reconnects). It covers registering a socket,
 input before authentication, a close by the peer, and a client's own connects and closes. Epoll is level-triggered, so
 deferring an event needs no system call. `LoginScheduler` limits fences and replayed messages in the same proportion.
 
