@@ -27,7 +27,8 @@ ACTIONS = dict(mixed=("kill", "pause", "pause", "wipe"), migration=("kill", "pau
                zones=("kill", "pause", "power_loss", "wipe", "restrict", "cut", "cut_inbound", "cut_outbound", "flap", "cut_and_restart"))
 FLAP_COUNT = 6
 AUCTION_PAIR_IDS = (3, 4)
-MAX_UNCROSS_FAULT_DELAY_SECONDS = 0.04
+MAX_UNCROSS_FAULT_DELAY_SECONDS = 0.1
+UNCROSS_MIGRATION_SECONDS = 0.5
 SNAPSHOT_MIGRATION_FRACTION = 0.2
 REPLICA_START_SECONDS = 8
 READY_TIMEOUT_SECONDS = 60
@@ -61,8 +62,15 @@ class FaultInjector:
             time.sleep(0.1)
         return self.select_role("partition")
 
+    def migrate_repeatedly(self, pair_id: int, partition_ids: list[int]) -> None:
+        """An uncross lasts about as long as one migration, so a single request would rarely meet it."""
+        admin, deadline = create_admin_client(self.arguments), time.monotonic() + UNCROSS_MIGRATION_SECONDS
+        while time.monotonic() < deadline:
+            if admin.request_migration(pair_id, partition_ids[0]):
+                partition_ids.reverse()
+
     def select_uncross_parties(self, *party_names: str) -> list[str]:
-        """Starts a large uncross and a migration of its pair, and returns at a random time in their course."""
+        """Starts a large uncross and migrations of its pair, and returns at a random time in their course."""
         arguments, pair_id = self.arguments, self.random.choice(AUCTION_PAIR_IDS)
         environment = Environment(arguments.gateways, self.admin.tls_context, [], [], self.random, threading.Event(), None)
         auction = LargeAuction(environment, create_admin_client(arguments), arguments.auction_key_file.read_text().split())
@@ -74,15 +82,15 @@ class FaultInjector:
                                if pair["pair_id"] == pair_id), (0, -1))
         if target < 0 or self.random.random() < SNAPSHOT_MIGRATION_FRACTION:
             target = self.random.choice([index for index in range(arguments.partition_count) if index != source])
+        threading.Thread(target=self.migrate_repeatedly, args=(pair_id, [target, max(source, 0)])).start()
+        time.sleep(self.random.uniform(0, MAX_UNCROSS_FAULT_DELAY_SECONDS))
         # The response to the change can come after the uncross has ended.
         statuses = ("OPEN", "HALTED", "OPEN") if "halt" in party_names else ("OPEN",)
         self.status_changes = threading.Thread(target=lambda: [auction.set_trading_status(pair_id, name) for name in statuses])
         self.status_changes.start()
-        time.sleep(self.random.uniform(0, MAX_UNCROSS_FAULT_DELAY_SECONDS))
         if "disable" in party_names:
             account_id = self.random.choice(auction.account_ids)
             threading.Thread(target=disable_account_temporarily, args=(create_admin_client(arguments), account_id)).start()
-        self.admin.request_migration(pair_id, target)
         time.sleep(self.random.uniform(0, MAX_UNCROSS_FAULT_DELAY_SECONDS))
         return [f"partition-{index}" for name, index in (("source", max(source, 0)), ("target", target)) if name in party_names]
 

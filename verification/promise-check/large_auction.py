@@ -14,7 +14,7 @@ from connection import BinaryConnection
 from migrate import COMMIT_TIMEOUT_SECONDS, AdminClient
 from workload import MID_PRICE
 
-ORDER_COUNT_PER_ACCOUNT = 8000
+ORDER_COUNT_PER_ACCOUNT = 12_000
 MAX_UNRESOLVED_COUNT = 1000
 GRANTED_LOTS = 10**8
 TIMEOUT_SECONDS = 60
