@@ -32,12 +32,18 @@ RETRY_SECONDS, RESPONSE_TIMEOUT_SECONDS = 0.2, 120
 PAGE_SIZE = 1000
 
 
-def supervise_process(command: list[str], draw: random.Random, load_end: threading.Event, end: threading.Event) -> None:
-    """Kills and restarts `command` until `load_end`. A process that exits by itself stays stopped, which fails the check."""
+def supervise_process(command: list[str], draw: random.Random, load_end: threading.Event, end: threading.Event,
+                      token_file: Path) -> None:
+    """Kills and restarts `command` until `load_end`, and after a rotation of the secret, which changes `token_file`.
+
+    Otherwise, a process that exits by itself stays stopped, which fails the check.
+    """
     while not end.is_set():
+        token = token_file.read_text()
         with open(f"{command[1]}.log", "a") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
             if load_end.wait(draw.uniform(MIN_RUN_SECONDS, MAX_RUN_SECONDS)) or process.poll() is not None:
-                end.wait()
+                while token_file.read_text() == token and not end.wait(RETRY_SECONDS):
+                    pass
             process.kill()
 
 
@@ -140,6 +146,7 @@ def main() -> int:
     parser.add_argument("--key-file", type=Path, required=True, help="one read-only API key per line")
     parser.add_argument("--recording-directory", type=Path, required=True, help="that of record.py")
     parser.add_argument("--stop-file", type=Path, required=True, help="create it once no pair trades")
+    parser.add_argument("--token-file", type=Path, required=True, help="replace it after a rotation of the secret")
     parser.add_argument("--seed", type=int, required=True)
     arguments = parser.parse_args()
     draw, load_end, end = random.Random(arguments.seed), threading.Event(), threading.Event()
@@ -148,7 +155,7 @@ def main() -> int:
     try:
         # Two sinks copy the same pairs, which must store no row twice.
         for command in ["sink", "postgres"], ["sink", "postgres"], ["api", "--listen", f"{HOST}:{arguments.port}"]:
-            threading.Thread(target=supervise_process, args=([arguments.beacon, *command], draw, load_end, end)).start()
+            threading.Thread(target=supervise_process, args=([arguments.beacon, *command], draw, load_end, end, arguments.token_file)).start()
         for api_key, reports in check.reports_by_key.items():
             threading.Thread(target=follow_account, args=(arguments.port, api_key, reports, end)).start()
         while not arguments.stop_file.exists():
