@@ -85,6 +85,9 @@ Two pauses had been known 26 ms before it acted. The threshold is now 12 ms. The
 
 `OwnershipStabilityTest` has no further takeover with it. A partition whose results stay under 12 ms despite such pauses keeps its pairs.
 
+Three runs of the shortened scenario on 4c9d8a32, on the idle Xeon machine, had responses of 21, 23 and 33 ms. Their first takeover was ordered 57, 74 and 41 ms after the fault, against 58 in the last trace.
+Real processes therefore show no earlier verdict. I suspect that the other condition of `LATE`, four times the other partitions' delay, now decides.
+
 ## Without a standby
 
 The takeover now replaces a migration that is still sending its snapshot, and its successor loads a checkpoint. A first version chose a shared partition, from which

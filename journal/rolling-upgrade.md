@@ -55,6 +55,10 @@ Of the first two runs' 30 slowest seconds, 21 were between the first gateway's d
 One run with them restarted two partitions and both gateways, on a shared machine, and its slowest second had a p99 of 28 ms.
 The third run has them too, and its gateway steps had one second above 50 ms. In the first and third runs, 15 of 76 and 16 of 80 cutovers exceeded 50 ms. The cause is unknown.
 
+A shorter scenario did not reproduce it. At the same load, it restarted a feed and then drained and restarted two partitions, on an idle Xeon machine. The slowest of 24 cutovers had a p99 of 28 ms on b374f177,
+and of 13 once standbys had a [low priority](standby-replay.md), in one run each. A drain moves the hot pair's standby, whose replay then competed with the arriving pairs, so that is a suspect.
+Another is an event loop's wait for a compiler thread of a low priority, which took up to 85 ms in `zone-loss`. No complete upgrade was measured after either change.
+
 Two delays did not affect the latency:
 
 - **A partition's drain took 10 to 20 s instead of 2.** The hot pair's new standby overloaded its partition while it replayed. It then ranked as low as the draining copy, and was released
