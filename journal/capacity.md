@@ -106,3 +106,8 @@ Releases 0.2.0 and 0.3.0 also had a median of 1.8M/s up to the first failing ste
 Commit 62627397 also ran on the Xeon machine, at load averages of 40 and more. One run of `capacity` refused nothing up to its last step of 3.0M/s, with a worst window of 24 ms. Aeron Cluster
 then held 2.0M/s, and answered 2.6M/s of 3.0M/s. A second run refused 21% of all commands, from 0.6M/s on; other work on the machine is the likely cause, which was not confirmed. `capacity-high` refused 0.1% at
 2.4M/s and nothing at 2.8M/s, and its goodput above that was 2.6M to 2.9M/s.
+
+## A profile at the first refusals
+
+One run on the EPYC machine, with 8% steal time, first refused at 2.2M/s. The matcher's thread was 72% busy at 1.8M/s and 90% at 2.2M/s, or 400 ns per command, and the event loop 84 to 95%.
+Over a third of the matcher's samples were in the prefetching passes. The whole cluster and the generator used about 20 cores. Nothing was changed: the limit is still the matcher, and the floor of 2.6M/s needs about 330 ns on that machine.

@@ -117,3 +117,18 @@ None waited for the allocator's lock. The five migrations reported 0.28, 0.41, 0
 | `venue-local` | 2 | p99 at most 15 ms in every second but one, in which the hot pair had 69 and 118 ms. In the second run, one call of `applyEntries` took 115 ms on the owner and 73 ms on the standby. |
 | `choke`, before the new admission controller and codecs | 1 | Cutover p99 17 ms, worst window 55 ms, 19 refusals |
 | `choke`, with them | 1 at 5% steal | Cutover p99 40 ms, worst window 520 ms, 3.4% refused |
+
+## The limit for matching on the event loop
+
+With [one round per commit](commit-clock.md), a round of the hot pair has about 200 entries, and more in a burst or beside a standby. That was at the limit of 256 for matching on the event loop, so
+many rounds woke the matcher's thread. In `wide-makers` on an EPYC machine, that thread waited 130 µs for a core at an average wake-up, and the matching stage of the partition with the hot pair's standby had maxima of 18 to 32 ms.
+Whether the waits caused those maxima was not established.
+
+The commit "Try matching up to two steps on the event loop" raises the limit to 1,024 entries. The variants alternated every 3 s at the peak of `slice`.
+
+| Machine | Cores of the partitions: 256; 1,024 | Median p99 of the matching stage, ms |
+|---|---|---|
+| EPYC, 7% steal time | 3.07; 2.81 | 2.8; 2.4 |
+| Xeon, beside other light work | 2.55; 2.50 | 0.5; 0.6 |
+
+It was not adopted: the clients' latencies showed no difference above the noise, and neither `wide-makers`, `capacity` nor the seeded tests of cutovers and overload have been compared with it. 300 simulated seeds pass.

@@ -42,3 +42,23 @@ makes the calls itself in a small round, before it replaces or closes the buffer
 
 A descriptor's number can be reused as soon as it is closed, so a late send could reach another client. Netty deregisters a socket before it closes it, and `DirectSocket` finishes the
 send there. `SendThreadTest` fails without that call.
+
+## Other settings
+
+A second run of 160 s switched among six variants every 3 s, with 24 seconds or more for each. The host withheld 7% of the time, so the latencies decide nothing.
+Cores are those of the shards with their send threads, and of the partitions' event loops with their matcher and publisher threads.
+
+| Variant | p50; median p99, ms | Gateways' cores | Partitions' cores | Adopted |
+|---|---|---|---|---|
+| From 16 connections | 3.5; 8.7 | 6.75 | 3.07 | yes |
+| From 8 connections | 4.0; 9.6 | 7.03 | 3.13 | no |
+| Send threads in the load generator too | 4.6; 10.4 | 6.69 | 3.06 | no |
+| A shard's rounds at least 150 µs apart | 4.3; 9.9 | 6.63 | 2.94 | no |
+| 300 µs apart, and the generator's 150 | 4.3; 9.5 | 6.01 | 2.92 | no |
+| [The event loop matches up to 1,024 entries](partition-stages.md#the-limit-for-matching-on-the-event-loop) | 4.2; 9.6 | 6.68 | 2.81 | no |
+
+On a Xeon machine with other light work, rounds 150 µs apart lowered the gateways' cores from 4.07 to 3.42 and the partitions' from 2.55 to 2.35, and raised the p50 from 1.04 to 1.10 ms.
+They stay off, because [an earlier comparison](gateway-cpu.md#options) on the EPYC machine had a higher p99 with 200 µs. `batch_micros: 150` for gateways turns them on.
+
+In whole runs after the change, the worst second of `slice` was 14.5 ms at 6% steal time, and that of `growing-book` 11.3 ms at 2%. Their slow seconds had slow commits, and no backlog of client writes.
+TLS connections do not use the thread. The shards of `wide-makers` are at most 64% busy.

@@ -29,3 +29,18 @@ Other partitions keep the default thresholds, because their own traffic finishes
 
 I blamed the trap in the journal on an uninitialized class, and then on the JVM's check of each jar's protection domain. Neither initializing the preloaded classes nor
 `-Djava.security.manager=disallow` removed it.
+
+## Result
+
+On the EPYC machine, the target of the second migration compiled 1,350 bytes in `slice` instead of 8,400, and under 800 in each second of `growing-book`. No handler of a frequent message was discarded at a cutover.
+The effect on the cutover's p99 was below the noise of those runs.
+
+## Other JVMs
+
+In one run of `slice` there, nodes with equal loads had different options. Cells are the event loop's share of a core, in percent. None was adopted.
+
+| Role | JDK 17 and the defaults | JDK 25 | JDK 17, the parallel collector and huge pages |
+|---|---|---|---|
+| Partition | 47 | 47 | 44 |
+| Journal | 38 | 38 | 39 |
+| Gateway shards | 77 to 89 | 77 to 86 | |

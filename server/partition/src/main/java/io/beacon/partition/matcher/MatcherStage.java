@@ -14,9 +14,6 @@ import org.agrona.DirectBuffer;
  * loop runs a small backlog itself. At any time only one thread matches. See journal/partition-stages.md.
  */
 public final class MatcherStage {
-    /** One commit of a surge fits, with a standby's entries. Those are about 0.4 ms of matching. */
-    private static final int MAX_INLINE_STEP_COUNT = 2;
-
     private final Matcher matcher;
     private final Stage stage;
     private final int maxInlineEntryCount;
@@ -33,7 +30,7 @@ public final class MatcherStage {
             Environment environment, PartitionSettings settings, MemoryBudget budget, PageAllocator allocator) {
         matcher = new Matcher(settings, budget, allocator);
         stage = environment.createStage("matcher", matcher::runStep);
-        maxInlineEntryCount = MAX_INLINE_STEP_COUNT * settings.roundWorkUnits();
+        maxInlineEntryCount = settings.sliceWorkUnits();
     }
 
     /** Runs or starts the matcher if it has work, and delivers the results that it has finished. */
@@ -42,10 +39,7 @@ public final class MatcherStage {
             waitingRequests.removeFirst();
         }
         if (needsRound() && !matcher.hasScheduledPairs() && newEntryCount <= maxInlineEntryCount) {
-            int stepCount = 1;
-            while (matcher.runStep() && stepCount < MAX_INLINE_STEP_COUNT) {
-                stepCount++;
-            }
+            matcher.runStep();
         }
         newEntryCount = 0;
         boolean startsThread = needsRound();
