@@ -29,22 +29,38 @@ from recording import read_manifest, select_traded_pairs
 HOST = "127.0.0.1"
 MIN_RUN_SECONDS, MAX_RUN_SECONDS = 15, 40
 RETRY_SECONDS, RESPONSE_TIMEOUT_SECONDS = 0.2, 120
+TOKEN_TIMEOUT_SECONDS = 30
 PAGE_SIZE = 1000
 
 
-def supervise_process(command: list[str], draw: random.Random, load_end: threading.Event, end: threading.Event,
-                      token_file: Path) -> None:
-    """Kills and restarts `command` until `load_end`, and after a rotation of the secret, which changes `token_file`.
+class Supervisor:
+    """Kills and restarts processes until `load_end`, and after a rotation of the secret, which changes `token_file`."""
 
-    Otherwise, a process that exits by itself stays stopped, which fails the check.
-    """
-    while not end.is_set():
-        token = token_file.read_text()
-        with open(f"{command[1]}.log", "a") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
-            if load_end.wait(draw.uniform(MIN_RUN_SECONDS, MAX_RUN_SECONDS)) or process.poll() is not None:
-                while token_file.read_text() == token and not end.wait(RETRY_SECONDS):
+    def __init__(self, findings: Findings, token_file: Path, draw: random.Random) -> None:
+        self.findings, self.token_file, self.random = findings, token_file, draw
+        self.load_end, self.end = threading.Event(), threading.Event()
+
+    def run_process(self, command: list[str], log_file: Path) -> None:
+        while not self.end.is_set():
+            token = self.token_file.read_text()
+            kill_time = time.monotonic() + self.random.uniform(MIN_RUN_SECONDS, MAX_RUN_SECONDS)
+            with log_file.open("a") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
+                while (process.poll() is None and not self.end.wait(RETRY_SECONDS) and self.token_file.read_text() == token
+                       and (self.load_end.is_set() or time.monotonic() < kill_time)):
                     pass
-            process.kill()
+                exit_code = process.poll()
+                process.kill()
+            if exit_code is not None and not self.has_exited_for_rotation(log_file, token):
+                self.findings.report_violation("api_process_exit", f"{log_file.name} {exit_code=}")
+
+    def has_exited_for_rotation(self, log_file: Path, token: str) -> bool:
+        """`token_file` changes a few seconds after the secret."""
+        if "AUTHENTICATION_FAILED" not in log_file.read_text().rstrip().rpartition("\n")[2]:
+            return False
+        deadline = time.monotonic() + TOKEN_TIMEOUT_SECONDS
+        while self.token_file.read_text() == token and time.monotonic() < deadline:
+            time.sleep(RETRY_SECONDS)
+        return self.token_file.read_text() != token
 
 
 def follow_account(port: int, api_key: str, reports: list[Row], end: threading.Event) -> None:
@@ -149,13 +165,15 @@ def main() -> int:
     parser.add_argument("--token-file", type=Path, required=True, help="replace it after a rotation of the secret")
     parser.add_argument("--seed", type=int, required=True)
     arguments = parser.parse_args()
-    draw, load_end, end = random.Random(arguments.seed), threading.Event(), threading.Event()
     check = ApiCheck(arguments.beacon, arguments.port, {api_key: [] for api_key in arguments.key_file.read_text().split()})
+    supervisor = Supervisor(check.findings, arguments.token_file, random.Random(arguments.seed))
+    load_end, end = supervisor.load_end, supervisor.end
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
         # Two sinks copy the same pairs, which must store no row twice.
-        for command in ["sink", "postgres"], ["sink", "postgres"], ["api", "--listen", f"{HOST}:{arguments.port}"]:
-            threading.Thread(target=supervise_process, args=([arguments.beacon, *command], draw, load_end, end, arguments.token_file)).start()
+        for name, command in (("sink-0", ["sink", "postgres"]), ("sink-1", ["sink", "postgres"]),
+                              ("api", ["api", "--listen", f"{HOST}:{arguments.port}"])):
+            threading.Thread(target=supervisor.run_process, args=([arguments.beacon, *command], Path(f"{name}.log"))).start()
         for api_key, reports in check.reports_by_key.items():
             threading.Thread(target=follow_account, args=(arguments.port, api_key, reports, end)).start()
         while not arguments.stop_file.exists():
