@@ -51,6 +51,9 @@ without a recorded restore. A slow clock dropped the restriction.
 
 The cost is that a copy which arrives after a change of the leader can revoke a newer key or repeat a restriction. `LateCatalogCopyTest` has both sides.
 
+The first version had a defect, which a model-run review found. An imported cancel-only got a new revision, and so looked like a later command to a second copy with a halt or a delisting. A stored
+restriction now never excludes a stricter one.
+
 **What cannot be decided.** After a restore, a copy of the original history and a copy of a later run on old disks, which nothing recognized, have the same form: both lack the restore. The first must not
 undo an enable, and the second may follow it. Only the clocks separate them. This takes a restore, then an exchange of every disk by hand, the exchange back, and a clock that is wrong by more than that took.
 

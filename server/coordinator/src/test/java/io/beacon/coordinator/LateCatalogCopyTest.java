@@ -265,6 +265,25 @@ class LateCatalogCopyTest {
         assertThat(cluster.getLog(1).tradingStatus).isEqualTo(restored ? TradingStatus.OPEN : TradingStatus.HALTED);
     }
 
+    /** The first import raises the pair's revision above that of the second copy. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldImportAStricterStatusFromASecondCopy(boolean restoredBetweenImports) throws IOException {
+        Catalog first = createLostVersion();
+        Catalog second = first.withVersion(first.version() + 1);
+        addPair("NEW");
+        offerCopy(first.withTradingStatuses(Map.of(1, TradingStatus.CANCEL_ONLY), Map.of(1, first.version())));
+        assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.CANCEL_ONLY);
+        if (restoredBetweenImports) {
+            cluster.markJournalRestored();
+            cluster.confirmRestore();
+        }
+
+        offerCopy(second.withTradingStatuses(Map.of(1, TradingStatus.DELISTED), Map.of(1, second.version())));
+
+        assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.DELISTED);
+    }
+
     /** The lost entries may have turned the check on for further pairs. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

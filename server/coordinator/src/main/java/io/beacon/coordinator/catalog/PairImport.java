@@ -130,7 +130,14 @@ final class PairImport {
         boolean laterThanOpening =
                 revision == LEGACY_REVISION ? copy.includesVersion(openVersion) : revision > openVersion;
         long commandVersion = Math.max(openVersion, stored.getStatusRevision(pairId));
-        if (CatalogImport.isConcurrentChange(stored, copy, revision, commandVersion, termStart)) {
+        // The revision of a stored restriction may be that of an earlier import, so it cannot exclude a stricter one.
+        TradingStatus storedStatus = stored.getTradingStatus(pairId);
+        boolean tightensRestriction = storedStatus != TradingStatus.OPEN
+                && storedStatus != status
+                && laterThanOpening
+                && !stored.includesVersion(revision);
+        if (tightensRestriction
+                || CatalogImport.isConcurrentChange(stored, copy, revision, commandVersion, termStart)) {
             // The pair's log may have a resume that the catalog does not list yet, so the revision exceeds every
             // request's.
             setStatus(pairId, status, Math.max(revision, stored.version() + 1));
