@@ -391,3 +391,29 @@ that, and had 48 refusals with one of two seeds.
 4. What do the clients of two zones see when the third is cut off?
 
 The first needs the 91 machines of `venue`, and the others the 90 of `venue-long-tail`, because the slowest of many machines sets every figure.
+
+## The target venue again: runs
+
+Runs 10 to 12 had the measured round trip without the longer average, and the drain of a starved partition. Runs 11 and 12 followed each other on the same
+machines. Run 10 was meant to use the quietest machines, but my script read an old probe, so its choice was arbitrary. All had 0 violations and 0 unresolved commands.
+
+| Run | Scenario, seed | Code | Settled p50, p99 | Worst window | Refused | Moves | UDP p99: median and worst machine |
+|---|---|---|---|---|---|---|---|
+| 10 | `venue-long-tail`, 762812647 | Current | 62, 436 | 1,311 | 0.33% | 91 | 20, 80 |
+| 11 | `venue`, 424915281 | 0.3.0 | 15, 63 | 178 | 0.07% | 43 | 20, 101 |
+| 12 | `venue`, 420963713 | Current | 18, 52 | 81 | 0.001% | 22 | 14, 40 |
+
+**No regression is visible.** The hosts were quieter in run 12, so this does not prove a gain either. Its median rose from 15 to 18 in the second half,
+when the journals' steal time doubled.
+
+**Refusals** fell from 1.7% to 0.33%, and to 0.05 to 0.35% in the seconds without a starved partition. The p99 of those seconds was 110 to 200, against 140 to 360 in run 3.
+The worst window was a partition that lost half of its cores from second 18. Its drain began 4 s later.
+
+**Standbys in a group of surges.** Pairs 1 and 3 had their standbys on the same spare, because a spare's delay level came first among the ties. Pair 1
+therefore needed a snapshot of 160 MB and 1 s. Each moved pair's standby was then reloaded on an empty spare, which the next surge took. Five such loads were
+released unused within 3 s, and one shared its spare with that snapshot; that spare's commit p99 was 91 in the second. Large standbys now spread over the
+spares, and a hot pair's standby does not move within 2 s of another surge's migration.
+
+**The coordinator.** A pair with 2 commands/s never fell below the idle threshold of 0.1/s, so each report and policy round visited all 4,000 pairs. With a
+threshold of 10/s, a follower's thread fell from 0.72 to 0.46 cores. The leader's fell only from 0.81 to 0.69. The likely reason is that its policy round may take a fifth of the thread, and now runs more often.
+Caching the occupancy was therefore not built.
