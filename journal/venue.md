@@ -417,3 +417,33 @@ spares, and a hot pair's standby does not move within 2 s of another surge's mig
 **The coordinator.** A pair with 2 commands/s never fell below the idle threshold of 0.1/s, so each report and policy round visited all 4,000 pairs. With a
 threshold of 10/s, a follower's thread fell from 0.72 to 0.46 cores. The leader's fell only from 0.81 to 0.69. The likely reason is that its policy round may take a fifth of the thread, and now runs more often.
 Caching the occupancy was therefore not built.
+
+### The last series
+
+Commit `4c9d8a32`, on other machines, which were chosen by a probe before each run. The two series took 331 core-hours. Steal time is that of the median
+gateway and the worst gateway or partition. Run 14 had 65,536 unresolved commands; no run had a violation.
+
+| Run | Scenario, seed | Settled p50, p99 | Worst window | Refused | Steal time | UDP p99: median and worst machine |
+|---|---|---|---|---|---|---|
+| 13 | `venue-long-tail`, 549412079 | 91, 299 | 1,360 | 0.51% | 0.8, 3.7 | 32, 91 |
+| 14 | The same with a cut, 214185148 | 434, 38,273 | infinite | 1.8% | 1.0, 4.0 | |
+| 15 | `venue`, 317154843 | 33, 140 | 336 | 0.08% | 1.0, 3.6 | 31, 74 |
+| 16 | `venue`, 113960396 | 38, 455 | 1,044 | 0.27% | 1.6, 3.9 | 43, 173 |
+| 17 | `venue`, 841875196 | 36, 157 | 354 | 0.02% | 1.4, 4.1 | 33, 134 |
+
+These hosts had twice the steal time and round trip of run 12, and the medians doubled too. The builds also differ by 45 minutes of changes, and 0.3.0 was not run
+here, so a regression between them is not excluded. The gain of the standby changes could not be separated from the hosts either. The coordinators' threads used
+0.65 to 0.92 cores in run 13, so their gain in run 10 may also be the hosts'. It needs a new profile.
+
+### A resume of 31 s
+
+In run 14 the zone returned at second 28. Its largest maker, with 195,000 commands/s, got no result until second 59.5. Its gateway then served 120,000 to
+195,000 commands in every second until the drain timeout at 67.8, when 663,391 were pending. So the session was not stuck, and the unresolved commands are its window.
+
+The zone's feed of pairs 2 and 3 had a gap of over a million outcomes in each. Between seconds 33 and 36 it started three replays of pair 2 for sessions and one more
+regeneration, all from sequence 0 and for outcomes beyond 4 million: it found no earlier checkpoint. Its replay threads were busy until after second 59. At 59.2
+it finished loading a checkpoint of pair 3, which no request needed any more.
+
+The link between these replays and the resume is only their timing. The suspicion is that one copy from the other feed failed, just after the cut or because
+the disk was behind, which the feed logged. A read that has fallen back to a replay does not try the copy again. Retrying it, or sending the gateway to the
+other feed, is the next step. Why pair 2 had no usable checkpoint is also open.
