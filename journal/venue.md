@@ -444,6 +444,9 @@ The zone's feed of pairs 2 and 3 had a gap of over a million outcomes in each. B
 regeneration, all from sequence 0 and for outcomes beyond 4 million: it found no earlier checkpoint. Its replay threads were busy until after second 59. At 59.2
 it finished loading a checkpoint of pair 3, which no request needed any more.
 
-The link between these replays and the resume is only their timing. The suspicion is that one copy from the other feed failed, just after the cut or because
-the disk was behind, which the feed logged. A read that has fallen back to a replay does not try the copy again. Retrying it, or sending the gateway to the
-other feed, is the next step. Why pair 2 had no usable checkpoint is also open.
+The maker's gateway received under 5 MB/s meanwhile, so it was waiting and not reading a long chain. At second 37, three of its shards had also lost their cursor on pair 2.
+
+The link between the replays and the resume is only their timing. A feed's read that has fallen back to a replay never tries the copy from the other feed
+again, and I first meant to add that retry. But the gateway itself moves a read to the other feed after 200 ms, and that feed logged no gap, so the retry would not
+explain 31 s. It was not built. The open questions are why the other feed did not answer, whether the wait was the session's or its shard's recovery, and why pair 2
+had no usable checkpoint. A gateway logs nothing about a slow resume, which is the first thing to add.
