@@ -62,9 +62,14 @@ class OrderBurstTest {
 
     @Test
     void shouldRefuseNoOrderThatArrivesDuringAShortBacklog() {
-        for (long seed = 1; seed <= 1000; seed++) {
-            checkPromise(countShortBacklogRefusals(seed) == 0, "seed=" + seed);
+        // In a rare seed, the first burst is complete before the second one. A further seed then replaces it.
+        int backlogSeedCount = 0;
+        for (long seed = 1; seed <= 1005 && backlogSeedCount < 1000; seed++) {
+            sendTwoBursts(seed);
+            checkPromise(run.trader.getRefusalCount() == 0, "seed=" + seed);
+            backlogSeedCount += backlogCount > 0 && queueObserver.maxQueuedCount > 0 ? 1 : 0;
         }
+        assertThat(backlogSeedCount).isEqualTo(1000);
     }
 
     @Test
@@ -85,14 +90,17 @@ class OrderBurstTest {
 
     /** The later orders exceed the credits, so they wait in the gateway. */
     private long countShortBacklogRefusals(long seed) {
-        run = new ScriptedRun(seed);
-        queueObserver = new QueueObserver();
-
-        sendBurst(5_000, BACKLOG_WORK_UNIT_NANOS, 4_000, 20);
+        sendTwoBursts(seed);
 
         assertThat(backlogCount).isPositive();
         assertThat(queueObserver.maxQueuedCount).isPositive();
         return run.trader.getRefusalCount();
+    }
+
+    private void sendTwoBursts(long seed) {
+        run = new ScriptedRun(seed);
+        queueObserver = new QueueObserver();
+        sendBurst(5_000, BACKLOG_WORK_UNIT_NANOS, 4_000, 20);
     }
 
     @ParameterizedTest
