@@ -12,7 +12,7 @@ agreed with the product on its first run, so `docs/matching-rules.md` was suffic
 Runs 1 to 7 used only the binary protocol without TLS. They checked promises 1 to 8 and 11 to 13, and the effect of the entries
 of promise 10. The [third check](#third-check-three-protocols-tls-and-market-data) covers the rest.
 The [fourth check](#fourth-check-acting-leaders-overload-and-long-resumes) adds overload, and the
-[eighth](#eighth-check-funds-auctions-upgrades-and-the-rest-api) is the latest.
+[ninth](#ninth-check-release-040) is the latest.
 
 | # | Promise | Source | How it is checked |
 |---|---|---|---|
@@ -743,3 +743,78 @@ These cases were also correct on real processes:
 - The upgrade was not interrupted inside a drain, did not use systemd, and was finalized only under one session's orders.
 - Not run: the profiles `retention` and `operations`, separate machines, and power loss.
 - In run 113, the cluster was ready only 57 s after a zone's simulated power loss, restart included.
+
+## Ninth check: release 0.4.0
+
+A ninth author, a model that wrote no product code, closed most gaps of the eighth check, and repeated the check on the release's code.
+
+**No recording lost an outcome or contradicted the matching rules. The sink had one wrong answer, which is fixed.** The last change of product code that was checked is 6802b9b0.
+
+| # | Promise | Source | How it is checked |
+|---|---|---|---|
+| 38 | A migration or takeover continues an uncross, with the outcomes that the rules give | Auctions | The `uncross` profile, with 60,000 orders per auction (40,000 in runs 117 and 121) |
+| 39 | An upgrade or a zone drain that is killed inside a drain can be continued or reversed | Runbooks | `interrupt_drain.py` in the `upgrade` profile |
+| 40 | The sink's tables equal the exports, also with two sinks, and each allowance follows from the transfers, trades and fees | PostgreSQL, funds | `ledger_check.py`, `api_process_exit` |
+| 41 | The example's ledger and the allowances have a constant sum, although the relay is killed | Funds | A script |
+| 42 | A planned stop keeps a revocation for a later restore, and the Java clients of 0.3.0 and 0.4.0 work with each other's gateways | 1ee514ce | Scripts |
+
+### Runs
+
+All runs shared one 32-core machine with other work, which usually saturated it. They say nothing about latency: with faults and that load, cutovers missed
+the 50 ms bound, for example 8 of 202 in run 119. "Commands" are those of the recorded sessions. Runs 126 to 133 are the check of the release.
+
+| Run | Commit | Profile | Seed | Commands | Outcomes | Handoffs | Longest stall in s |
+|---|---|---|---|---|---|---|---|
+| 116 | b374f177 | `retention` | 41002 | 455,985 | 2,300,214 | 860 | 3.4 |
+| 117 | b374f177 | `uncross` with the sink; **failed**, finding 43 | 41003 | 610,173 | 3,942,769 | 730 | 2.2 |
+| 118 | b374f177 | `upgrade`; **failed**, because the machine ran out of memory and the kernel killed `bench` | 41004 | 1,287,818 | 2,379,815 | 1,865 | 6.4 |
+| 119 | e1fe35f7 | `mixed` with `surge-peak.yaml`: 278,000 commands/s, 2.1M resting orders, six faults | 41005 | 288,447 | 19,475,120 | 205 | None |
+| 120 | d9498456 | `zones`, 4,000 pairs, restore; the final recording was repeated with timestamps | 41010 | 629,992 | 3,361,861 | 2,037 | 15.8 |
+| 121 | d9498456 | `uncross` with TLS and the sink | 41011 | 730,230 | 4,883,564 | 661 | 1.6 |
+| 122 | 15deb9aa | `overload` with half of `surge-peak.yaml`, and 3,520 connections on two shards | 41006 | 817,156 | 10,862,290 | 182 | 3.9 |
+| 123 | a949b2ea | `operations` with the sink; **failed**, finding 44 and `bench`'s keys | 41011 | 633,639 | 2,426,591 | 716 | 7.2 |
+| 124 | a949b2ea | `uncross` | 41012 | 481,009 | 3,978,040 | 559 | 3.8 |
+| 125 | c4cedfcf | `operations` with the sink; **failed**, `bench`'s keys | 41013 | 492,283 | 1,782,349 | 521 | 8.4 |
+| 126 | b70ebcad | `zones`, 4,000 pairs, restore | 52001 | 589,810 | 2,899,957 | 367 | 13.4 |
+| 127 | b70ebcad | `uncross` with TLS and the sink | 52002 | 705,462 | 5,233,779 | 696 | 3.1 |
+| 128 | b70ebcad | `operations` with the sink; **failed**, `bench`'s keys | 52003 | 592,945 | 2,469,757 | 684 | 10.3 |
+| 129 | b70ebcad | `upgrade` | 52004 | 1,086,731 | 2,647,230 | 1,642 | None |
+| 130 | b70ebcad | `overload` with 0.3 times `surge-peak.yaml` | 52006 | 818,106 | 6,750,306 | 128 | 21.8, around a kill of two replicas |
+| 131 | 6802b9b0 | `operations` with the sink | 53001 | 704,875 | 2,776,732 | 1,088 | 9.6 |
+| 132 | 6802b9b0 | `zones`, 4,000 pairs, restore | 53002 | 569,265 | 2,902,014 | 408 | 14.2 |
+| 133 | 6802b9b0 | `mixed` | 53003 | 598,940 | 2,634,617 | 753 | 5.3 |
+
+The failed runs had no violation in the recorded sessions or streams. The four `uncross` runs had 16 handoffs and 20 takeovers during a running uncross, and 2,447 commands that met one.
+
+These cases were also correct on real processes:
+
+- A ledger and a price page in a browser, built from the docs, on d9498456 and b70ebcad. The ledger's sum, the transfers, trades, tickers and candles equalled the exports after migrations,
+  kills of the relay, the sink and four roles, and the loss of both feeds' disks.
+- 4,000 small books at the limit of 256 MiB, through the restart of a partition and of the cluster. This closes finding 37.
+- The eighth check's scripts for funds and auctions. Two had an outdated expectation. An auction whose end falls into an outage now waits for `pair resume`, and a funds check that the operator
+  turns on again after a restore rejects an order as `INSUFFICIENT_FUNDS`.
+
+### Findings
+
+43. Fixed in 59b0dafb, and retested: the sink's `account_pairs` debited recalls from the fee account, but never credited its fees. After one trade and a recall it had -60 instead of 40. Without fees it was correct.
+44. Documented, and retested: the sink exits at `secret commit` with `AUTHENTICATION_FAILED`. The rotation now has a step that restarts it. A running `beacon api` answered correctly.
+45. Documented: `postgres.md` did not name the columns of `orders` and `transfers`.
+
+### Mistakes and gaps
+
+- Runs 123, 125 and 128 had 60 or 100 s of faults instead of 140. The rotation then came during the load, and revoked the keys that `bench` signs with the secret, so it ended with unresolved commands. Run 131 has the default.
+- Two runs have no result. In one, the rotation invalidated the recorder's admin token. In the other, the recorded sessions filled a book before the preload of `bench` did.
+- The stream subscriber sent no timestamps, so after a restore the feeds refused its reconnects, as documented.
+- With two sinks, one hid an exit of the other until a review noticed it. Runs 127 and 131 have `api_process_exit`.
+- A script with two late copies of the catalog holds both before and after 6802b9b0, so it does not confirm that fix. Only its unit test does.
+- Runs 122 and 130 aimed at the gateway's send thread, but did not measure how many writes it made.
+- Run 119 took over an hour to check, because the Python matcher keeps each side of a book in one list.
+- Not run: separate machines, real power loss, systemd, the finalization of an upgrade under load, and the drain of a partition with steal time.
+
+### Changed tests
+
+| Test | Review |
+|---|---|
+| `CrashIT` | e2b7c236 scaled its 50 s by a `CpuAvailabilityProbe`, which was less strict. 551bd66b removed the probe, and the test is as strict as its first version. |
+| `OrderBurstTest` | Seeds 1 to 1,000 still allow no refusal. Up to five further seeds replace those without a backlog. |
+| `MachineIdentityTest`, `StoredDataIT`, `CatalogCheckpointTest` | They follow the random cluster identifier and the new import rule. Another test has the former set-up of `CatalogCheckpointTest`, with the new result. |
