@@ -4,7 +4,7 @@ The runs behind [the performance page](../docs/performance.md). None had a viola
 in ms. Wait is the total time in seconds that the vCPUs waited for the host; above 60 a run is disturbed. Worst is the
 worst-window p99. The scenarios ran on several commits, and most were not repeated on the last one.
 
-[Runs of 67142b3](#runs-of-67142b3), the last section, has the current runs. The sections before [those of 5f24b5f](#runs-of-5f24b5f)
+The last section has the current runs. The sections before [those of 5f24b5f](#runs-of-5f24b5f)
 cover version 0.1.0.
 
 ## Runs on the code of 5dc5fae
@@ -491,3 +491,182 @@ The two commits alternated on one EPYC machine. The first `zone-loss` run of a71
 Without steal time, the newer commit saves 1.8 cores and has no better worst window. On an idle Xeon machine, its three `slice` runs had worst windows of 50.4, 5.05 and 14.3,
 at 5%, 0% and 1% of steal time. Single runs there gave `long-tail` a worst window of 10.3, a p50 of 1.15 and 2 moves on 10.2 cores, `capacity` a rate of 2.6M/s, and `choke` a
 response of 13.2 and a worst window of 39.2, with 0.15% refused.
+
+## Figures published before 0.4.0
+
+### The main job
+
+`slice` has 6,000 connections and 320,000 commands/s at its peak, 200,000/s of them on a pair with 2.1M resting orders. The policy moves that pair to its standby,
+and an operator then moves it by snapshot. Each cell has the median and the worst of three runs of commit `d5ccac89`. Steal time was 4% and 5% in the worst runs.
+
+| Measure | Floor | AMD EPYC | Intel Xeon | Result |
+|---|---|---|---|---|
+| Worst window | 8 | 20, 31 | 14, 50 | **Missed** |
+| Cutover p99 | 7 | 7.7, 9.3 | 6.4, 9.1 | Met only on Xeon |
+| Settled p50 | 1.7 | 2.4, 2.5 | 0.9, 1.6 | Met only on Xeon |
+| Cores of all nodes | 10 | 12.8, 12.9 | 10.2, 10.3 | **Missed** |
+| Refused | 0 | 0, 0 | 0, 0 | Floor met |
+| Migration by snapshot | 250 | 190, 211 | 169, 171 | Floor met |
+| Snapshot pause | 1 | 0.37, 0.53 | 0.33, 0.33 | Floor met |
+
+The gateways use about half of the CPU time, and the partitions over a quarter.
+
+### Targets
+
+Each run alternated with one of version 0.2.0, whose median has its own column. `choke` ran five times, on commit `27e646e5`.
+The others ran three times: `choke-saturated` and `slow-catch-up` on `d733b20e`, and the rest on `1ab13440`.
+Migration figures are those of each run's slowest migration.
+
+| Measure | Floor | Goal | Median | Worst | 0.2.0 | Result |
+|---|---|---|---|---|---|---|
+| `venue-local`: worst window | 25 | | 17 | 34 | 18 | Floor met |
+| `venue-local`: first response at a cutover, p99 | 50 | 25 | 21 | 30 | 17 | Goal met |
+| `choke`: cutover p99, and that of the first response | 50 | 15 | 23 | 33 | 13 | Floor met |
+| `choke`: worst window | 50 | 15 | 23 | 25 | 40 | Floor met |
+| `choke`: refused | 0 | 0 | 0 | 0 | 0 | Goal met |
+| `choke` without standbys: first response at a cutover, p99 | 50 | | 48 | 126 | 57 | Marginal |
+| `choke-saturated`: first response at a cutover, p99 | 100 | 25 | 44 | 123 | 97 | Floor met |
+| `slow-catch-up`: first response at a cutover, p99 | 50 | 25 | 23 | 34 | 28 | Goal met |
+| `weak-source`: first response at a cutover, p99 | 50 | 25 | 73 | 77 | 52 | **Missed** |
+| `weak-source`: worst window of `colocated` | 100 | 30 | 80 | 82 | 56 | Floor met |
+| `weak-source`: worst window of `hot` | 500 | 30 | 77 | 99 | 49 | Floor met |
+| `weak-source-saturated`: first response at a cutover, p99 | 50 | 25 | 49 | 87 | 68 | Marginal |
+| `weak-source-saturated`: worst window of `colocated` | 100 | 30 | 79 | 86 | 80 | Floor met |
+
+- The ranges of the two versions overlap in each latency figure, so these runs do not establish a difference.
+- Every cutover figure above 50 breaks promise 4, and is a [known issue](../docs/known-issues.md). In three runs of `54e11280`, `choke` also had one of 51.
+- Two single runs of `choke` on this version refused 0.15% and 1.9% of the commands, with worst windows of 39 and 311. The floor allows no refusal.
+- `venue-local` has 60,000 connections. A run makes 2 to 8 migrations, where the surge needs one.
+
+### 4,000 pairs
+
+`long-tail` spreads the load of `slice` over 4,000 pairs. Each ran three times on commit `64804e77`, and the table has the median and the worst run.
+Steal time was 6% in the worst run of `long-tail`, and under 1% in the others.
+
+| Scenario | Moves | Refused | Settled p50 | Worst window | Cores of all nodes |
+|---|---|---|---|---|---|
+| `long-tail` | 2, 2 | 0, 0 | 2.8, 5.9 | 23, 35 | 14.9, 15.2 |
+| `slice` | 2, 2 | 0, 0 | 2.2, 2.3 | 21, 22 | 14.8, 14.8 |
+
+With its nodes and generator on 12 cores of a machine that had other work, `long-tail` made 2 moves and left no command unresolved in each of three runs.
+The floors are 20 and 0. It refused up to 0.2% of the commands.
+
+### A lost zone and a starved source
+
+These are the median and the worst of three runs, in ms. All **miss** their floors, except the recovery after the pause and the worst window of `weak-source`.
+
+| Scenario | Measure | Result | Floor |
+|---|---|---|---|
+| `zone-loss`, on `d5ccac89` with up to 3% steal time | Recovery after the kill | 428, 494 | 250 |
+| | Recovery after the pause | 287, 301 | 500 |
+| | Worst second from 2 s after a fault | 142, 146 | 50 |
+| `weak-source`, on `5542f249` with 3 to 16% steal time | Response at a cutover or takeover | 54, 60 | 50 |
+| | Worst window | 47, 52 | 50 |
+| | Response without standbys, one run | 299 | 50 |
+
+### Gateways and logins
+
+| Measure | Floor | Runs | Result |
+|---|---|---|---|
+| `slice:16-cores`: worst window | 25 | 23, 45, 177 | **Missed** |
+| One of two gateways is killed at the peak of `slice`, with small books: recovery | 200 | 328, 352, 332 | **Missed** |
+| `many-sessions`: seconds for the start with 10,000 pairs and for 200,000 logins | 60 | 36, 42 | Floor met |
+
+The first two rows are of commit `7c915316`. The last is of `452597b5` and `29ebdfab`, on a 32-core Xeon machine with other load.
+
+### Funds and auctions
+
+Each scenario ran three times on commit `62627397`. `slice-funds` alternated with `slice`, at 0 to 19% of steal time. `uncross` ran on a machine that had other work.
+
+| Measure | Floor | Median | Worst | Result |
+|---|---|---|---|---|
+| `uncross`: the uncross of 2M orders | 3,000 | 1,381 | 1,525 | Floor met |
+| `uncross`: until a subscriber has its last fill | | 3,465 | 4,222 | |
+| `uncross`: worst window of the other pairs | 50 | 39 | 76 | Floor met |
+| `slice-funds`: worst window, against 16 and 44 for `slice` | 1.25× | 59 | 138 | **Missed** |
+
+In each run of `slice-funds`, the worst window is the second in which four auctions start; see the [known issues](../docs/known-issues.md). In the run without steal time, the worst of its other
+seconds was 12.6, against 7.8 for `slice`.
+
+### Measured on 0.2.0 only
+
+Five runs each: `slow-owner` of commit `4cdd4e00`, and the others of `dd7f6a94`.
+
+| Measure | Floor | Goal | Median | Worst | Result |
+|---|---|---|---|---|---|
+| `slow-owner`: worst window, with nothing refused | 500 | 100 | 87 | 121 | Goal met |
+| `fill-or-kill-burst`: worst window | 20 | 10 | 5.4 | 6.1 | Goal met |
+| `mass-cancel`: worst window, with nothing refused | 50 | 10 | 15 | 32 | Floor met |
+
+- In one run of `crash` on `9a3e27bb`, the longest recovery was 1,393, against a floor of 1,500 and a goal of 500.
+
+See also [matcher performance](../docs/matcher-performance.md), and the [venue on separate machines](../docs/deployment.md#measurements), which
+misses its floors.
+
+### Provisional figures
+
+A floor is defined on 5 runs. These are single runs of commits between `cd5a91c` and `c3372b8d`, mostly of shortened scenarios, with up
+to 28% of steal time.
+
+| Measure | Floor | Goal | Value | Result |
+|---|---|---|---|---|
+| `growing-book` without standbys: start of the surge to the migration | 1,000 | 250 | 178 | Goal met |
+| `growing-book` without standbys: worst window | 8 | 5 | 56 | **Missed** |
+| `staggered-surges`, `correlated`: migrations reversed within 5 s | 0 | 0 | 0 | Goal met |
+| `memory-limit`: worst window of `colocated` and `other` | 50 | 10 | 6.0 | Goal met |
+| `slice-tls`: worst window | 15 | 8 | 60 | **Missed** |
+| `peer-latency`: p99 when spinning, beside Aeron's 4.0 | 4.0 | 2.0 | 2.6 | Floor met |
+| `failover`: recovery, owner killed | 120 | 50 | 60 | Floor met |
+| `failover`: recovery, owner paused | 250 | 100 | 55 | Goal met |
+| `failover`: recovery, journal replica killed | 20 | 10 | 11 | Floor met |
+
+On `8d37aaa`, in one run each, one gateway held 300,000 commands/s over WebSocket, and 60,000/s over FIX, where no higher step was tried.
+
+
+## 0.4.0, alternately with 0.3.0
+
+One EPYC machine ran 981e19fe and 8bcbdee1 in turn; 0.3.0 ran only `slice`. Later product changes of 0.4.0 concern only the catalog's import. The names are shortened from those of `tools/run_scenarios.py`.
+
+`slice`'s worst window has a median of 7.9 against 10.2, and the ranges overlap, so these runs establish no gain. Its p50 is higher than that of 0.3.0 in each round, by 0.08 to 0.62 ms, and it
+uses 0.6 to 1.6 cores less. The load generator of 0.4.0 has [three compiler threads](gateway-failover.md), which shortens its own recovery from a killed gateway by about 25 ms.
+
+```text
+# 0.3.0, round 1: the virtual CPUs waited 13.06 s for the host
+slice err=0 worst=9.41/10.2/9.54/9.09 p50=2.45 ref=0 cores=14.8 steal%=1 mv=2/0 cut=8.64 resp=8.64 dur=174 pause=1.01
+# 8bcbdee1, round 1: the virtual CPUs waited 95.11 s for the host
+slice err=0 worst=33.5/17.2/34.8/16.5 p50=3.07 ref=0 to=0 cores=14.2 steal%=0 cut=12 resp=12 mv=2/0 dur=257 pause=1.57
+slice-funds-continuous err=0 worst=59.9/51.2/53.2/58.1 p50=2.75 ref=0 to=0 cores=13.5 steal%=0 cut=7.23 resp=7.23 mv=2/0 dur=205 pause=2
+long-tail err=0 worst=26.4/23.7/27/29.7 p50=4.7 ref=0 to=0 cores=15.3 steal%=1 cut=17.8 resp=17.8 mv=2/0 dur=246 pause=0.514
+choke err=0 worst=158/31.4/75.3/33 p50=8.26 ref=0.96 to=0 cores=15 steal%=1 cut=21 resp=21 mv=1/0 dur=12.1 pause=0
+weak-source err=0 worst=14.8/28.4/25.7/21.5 p50=2.14 ref=0 to=10 recovery=24 max=40.2 after_fault=5.38 cores=9.54 steal%=0 cut=37.9 resp=37.9 rate=257637
+zone-loss err=0 worst=258/229/233/225 p50=5.02 ref=0.165 to=48 recovery=324/241 max=324/241 after_fault=44.3/44.3 cores=16.5 steal%=0 cut=17.4 resp=17.4 mv=4/0 dur=193 pause=0
+failover err=0 worst=195/160/190/160 p50=3.82 ref=0.0763 to=2 recovery=50/37/14/222 max=58.9/51.7/25.7/222 after_fault=14.5/7.81/15.6/13.6 cores=14.8 steal%=2 cut=15.8 resp=15.8 mv=4/0 dur=228 pause=3.27
+growing-book err=0 worst=65.3/61.7/64.5/63.2 p50=2.78 ref=0 to=0 cores=14.6 steal%=0 cut=14.8 resp=14.8 mv=2/0 dur=333 pause=1.08
+wide-makers err=0 worst=14.8/14.7/15/11.1 p50=3.31 ref=0 to=0 cores=13.3 steal%=0 cut=9.09 resp=9.09 mv=2/0 dur=178 pause=0.797
+# 0.3.0, round 2: the virtual CPUs waited 0.71 s for the host
+slice err=0 worst=39.7/36.4/38.7/37.1 p50=2.14 ref=0 cores=14.4 steal%=0 mv=2/0 cut=20.4 resp=20.4 dur=208 pause=0.472
+# 8bcbdee1, round 2: the virtual CPUs waited 14.42 s for the host
+slice err=0 worst=7.52/7.36/7.52/7.93 p50=2.46 ref=0 to=0 cores=13 steal%=0 cut=8.7 resp=8.7 mv=2/0 dur=223 pause=0.464
+slice-funds-continuous err=0 worst=7.2/7.65/7.84/8.1 p50=2.4 ref=0 to=0 cores=13 steal%=0 cut=6.33 resp=6.33 mv=2/0 dur=207 pause=0.509
+long-tail err=0 worst=16.6/19.7/17.5/18.8 p50=2.85 ref=0 to=0 cores=13.7 steal%=0 cut=9.73 resp=9.73 mv=2/0 dur=187 pause=0.588
+choke err=0 worst=27.9/14.3/25.6/10.2 p50=4.93 ref=0 to=0 cores=15 steal%=0 cut=34.8 resp=34.8 mv=1/0 dur=21.3 pause=0
+weak-source err=0 worst=6.72/20.4/18/14.7 p50=2.17 ref=0 to=10 recovery=23 max=28.7 after_fault=7.58 cores=9.51 steal%=0 cut=26 resp=26 rate=257295
+zone-loss err=0 worst=206/179/204/180 p50=3.9 ref=0.134 to=48 recovery=264/219 max=264/219 after_fault=37.1/49.7 cores=16.4 steal%=0 cut=18.4 resp=18.4 mv=4/0 dur=139 pause=0
+failover err=0 worst=161/133/164/131 p50=2.64 ref=0.0698 to=2 recovery=48/37/12/187 max=66.6/43.8/17.7/187 after_fault=11.1/8.96/8.26/10.9 cores=13.4 steal%=0 cut=9.98 resp=9.98 mv=4/0 dur=193 pause=4.86
+growing-book err=0 worst=9.34/11.4/16.1/11.8 p50=2.37 ref=0 to=0 cores=13.7 steal%=0 cut=7.97 resp=7.97 mv=2/0 dur=226 pause=0.674
+wide-makers err=0 worst=21.5/21.5/21.6/14.3 p50=3.04 ref=0 to=0 cores=13.4 steal%=0 cut=15.9 resp=15.9 mv=2/0 dur=182 pause=0.388
+# 0.3.0, round 3: the virtual CPUs waited 1.06 s for the host
+slice err=0 worst=7.58/8.89/8.19/9.15 p50=2.14 ref=0 cores=14.4 steal%=0 mv=2/0 cut=6.11 resp=6.11 dur=185 pause=0.406
+# 8bcbdee1, round 3: the virtual CPUs waited 28.11 s for the host
+slice err=0 worst=6.91/6.66/7.29/7.23 p50=2.22 ref=0 to=0 cores=12.8 steal%=0 cut=7.68 resp=7.68 mv=2/0 dur=174 pause=0.665
+slice-funds-continuous err=0 worst=5.7/6.11/6.11/6.46 p50=2.17 ref=0 to=0 cores=12.6 steal%=0 cut=9.6 resp=9.6 mv=2/0 dur=191 pause=1.09
+long-tail err=0 worst=10.6/10.9/10.3/8.38 p50=3.15 ref=0 to=0 cores=13.7 steal%=0 cut=11.6 resp=11.6 mv=2/0 dur=179 pause=1.2
+choke err=0 worst=16.9/10.8/16.6/9.09 p50=4.77 ref=0 to=0 cores=14.7 steal%=0 cut=17.4 resp=17.4 mv=1/0 dur=9.65 pause=0
+weak-source err=0 worst=27/38.4/37.9/33.3 p50=2.08 ref=0 to=10 recovery=31 max=46.6 after_fault=6.37 cores=9.17 steal%=0 cut=45.6 resp=45.6 rate=256896
+zone-loss err=0 worst=243/168/239/169 p50=4.09 ref=0.148 to=48 recovery=279/208 max=279/208 after_fault=29.7/42.2 cores=16.5 steal%=0 cut=12.3 resp=12.3 mv=3/0 dur=162 pause=0
+failover err=0 worst=201/155/200/152 p50=2.91 ref=0.0693 to=2 recovery=42/43/10/225 max=52.5/57.3/15.4/225 after_fault=19.1/9.47/10.2/14.5 cores=14.6 steal%=0 cut=12.8 resp=12.8 mv=4/0 dur=222 pause=2.57
+growing-book err=0 worst=13.3/12.5/13.1/13.1 p50=3.28 ref=0 to=0 cores=14.5 steal%=2 cut=16.4 resp=16.4 mv=2/0 dur=272 pause=1.15
+wide-makers err=0 worst=15/15.5/15.1/11.5 p50=3.9 ref=0 to=0 cores=13.8 steal%=0 cut=12.7 resp=12.7 mv=2/0 dur=203 pause=0.734
+```
+
+The sink's catch-up on d010a617, three times each at a load average of about 55: `slice` gave 211,425, 171,039 and 169,380 outcomes/s, and `taker-surge` 8,184, 9,455 and 10,681 trades/s.
