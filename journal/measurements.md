@@ -670,3 +670,6 @@ wide-makers err=0 worst=15/15.5/15.1/11.5 p50=3.9 ref=0 to=0 cores=13.8 steal%=0
 ```
 
 The sink's catch-up on d010a617, three times each at a load average of about 55: `slice` gave 211,425, 171,039 and 169,380 outcomes/s, and `taker-surge` 8,184, 9,455 and 10,681 trades/s.
+
+Single runs of 552cd97b on the Xeon machine, the first of them beside a test cluster, had no violation or unresolved command. `websocket-capacity` had a worst window of 696 at 16% of steal time,
+and `fix-capacity` one of 183 at none; both ramp to find a limit, and I did not record their steps. `capacity` held only 1.0M/s at 11% of steal time, and refused 19% of all commands.
