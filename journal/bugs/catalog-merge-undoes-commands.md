@@ -12,6 +12,6 @@
   (`shouldKeepAnAccountDisabledAfterItsCommandVersionIsEvicted`).
 - **Later keys:** A revoked skipped range also covered a key that the newer disks issued between their return and the merge. The registry now has each key's
   creation time, for 8 bytes, and the merge exempts the keys that are newer than the copy (`shouldNotRevokeAKeyIssuedAfterTheRevocationOfALostRange`).
-- **Open:** A copy has no log. One that has evicted a repeated `account disable` is identical to one that never had it, so the merge must lose either that command or
-  the log's `account enable`. It keeps the account disabled (`DivergedCatalogsTest.shouldKeepAnAccountEnabledIfTheCopyHasEvictedOtherCommands`, expected to fail).
+- **Evicted commands:** Fixed in 1d11ef50, which replaced the merge with a [one-way import](../catalog-import.md) that evicts no command. Before that, a copy had no log. One that has evicted a repeated `account disable` is identical to one that never had it, so the merge must lose either that command or
+  the log's `account enable`. It kept the account disabled.
   Without eviction, every node's catalog would grow with each account that a command ever named.

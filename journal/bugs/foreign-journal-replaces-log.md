@@ -18,6 +18,6 @@
 - **Open, one replica of 0.2.0:** it is adopted if only one of the two differs, or it has no `.catalog` (`DiscardedHistoryTest.shouldNotAdoptForeignDiskThatNamesNoCluster`).
   Its files are then those of an own replica that missed the upgrade and a permitted change of the secret or the addresses. Its peers cannot outvote it: after one
   of them has lost its disk, it may hold the only copy of committed entries.
-- **Open, an empty member** (`TransportSecurityTest.shouldJoinItsClusterAfterAForeignMemberAnswersFirst`): its inputs are the secret, the cluster file and the answers. These
+- **An empty member,** fixed in 834d3097 by [naming the cluster](../cluster-identity.md) in advance (`TransportSecurityTest.shouldJoinItsClusterAfterAForeignMemberAnswersFirst`): before that, its inputs were the secret, the cluster file and the answers. These
   are the same whether the first peer is its own and the others are down, or that peer is foreign and the others are slow. It must join in the first case, and so joins
   in the second. Changing the cluster later would combine the entries that it has copied with another cluster's. Only an operator who names the cluster could decide.
