@@ -8,6 +8,7 @@ package io.beacon.cluster;
  * level  release  link protocol
  * 1      0.3.0    6
  * 2      0.4.0    6
+ * 3      0.5.0    7
  * </pre>
  */
 public enum Feature {
@@ -38,7 +39,7 @@ public enum Feature {
     public static final int OLDEST_LEVEL = 1;
 
     /** The level of a new cluster, and the highest one at which this build runs. */
-    public static final int NEWEST_LEVEL = 2;
+    public static final int NEWEST_LEVEL = 3;
 
     private final int level;
 
@@ -58,6 +59,7 @@ public enum Feature {
     public static int getProtocolVersion(int featureLevel) {
         return switch (featureLevel) {
             case 1, 2 -> 6;
+            case 3 -> 7;
             default ->
                 throw new IllegalStateException(
                         "this release does not support the cluster's feature level: featureLevel="
