@@ -15,7 +15,7 @@
   (`RestoredCatalogTest.shouldRefuseAReleasedJournalOfAnotherCluster`).
   A single such replica refuses to start if its `.catalog` has another secret and no address of the cluster file
   (`LiveCatalogTest.shouldRefuseAReleasedCopyWithAnotherSecretAndOtherAddresses`). An upgrade that also changes both must delete that file.
-- **Open, one replica of 0.2.0:** it is adopted if only one of the two differs, or it has no `.catalog` (`DiscardedHistoryTest.shouldNotAdoptForeignDiskThatNamesNoCluster`).
+- **One replica of 0.2.0,** fixed in 834d3097, since which data that names no cluster needs `upgrade adopt`. Before that, it was adopted if only one of the two differed, or it had no `.catalog`.
   Its files are then those of an own replica that missed the upgrade and a permitted change of the secret or the addresses. Its peers cannot outvote it: after one
   of them has lost its disk, it may hold the only copy of committed entries.
 - **An empty member,** fixed in 834d3097 by [naming the cluster](../cluster-identity.md) in advance (`TransportSecurityTest.shouldJoinItsClusterAfterAForeignMemberAnswersFirst`): before that, its inputs were the secret, the cluster file and the answers. These

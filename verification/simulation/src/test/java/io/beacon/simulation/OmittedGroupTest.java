@@ -3,18 +3,13 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
-import io.beacon.cluster.PairDefinition;
-import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class OmittedGroupTest {
-    private final ScriptedRun run = new ScriptedRun(1, createPlanWithTwoGroups());
+    private final ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
 
     @Test
     void shouldStopOnlyGroupThatRestoreHasLeftEmpty() {
@@ -37,24 +32,5 @@ class OmittedGroupTest {
         var result = run.cluster.callAdmin(AdminService::acceptJournalLoss);
         run.simulation.waitUntilReady();
         assertThat(result.join().message()).contains("PAIR-2");
-    }
-
-    private static ClusterPlan createPlanWithTwoGroups() {
-        ClusterPlan plan = ClusterPlan.createFixed();
-        List<Member> members = new ArrayList<>(plan.catalog().members());
-        for (int index = Catalog.JOURNAL_GROUP_SIZE; index < 2 * Catalog.JOURNAL_GROUP_SIZE; index++) {
-            members.add(new Member(Role.JOURNAL, index, "journal-" + index, ClusterPlan.PORT, false));
-        }
-        List<PairDefinition> pairs = new ArrayList<>(plan.catalog().pairs());
-        pairs.add(PairDefinition.createDefault(2, "PAIR-2", 1, 1));
-        return new ClusterPlan(
-                plan.catalog().withMembers(members).withPairs(pairs),
-                plan.partition(),
-                plan.journal(),
-                plan.journalClient(),
-                plan.checkpoint(),
-                plan.gateway(),
-                plan.feed(),
-                plan.coordinator());
     }
 }

@@ -1,0 +1,121 @@
+package io.beacon.gateway;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.DisconnectDecoder;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.LoginAcceptedDecoder;
+import io.beacon.protocol.codec.RefusalDecoder;
+import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A session resumes without a cursor for a pair that the registry has recorded for it. A fix may deliver the outcome or refuse the login. */
+class ResumeCursorTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final TestClient client = TestClient.createLoggedIn(cluster, 1, 0);
+
+    @Test
+    @ExpectedToFail(
+            value = "a resume replays nothing for a pair that it does not name",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReplayAnotherLoginsAckOnANewPair() {
+        checkDeliveredOrRefused(resumeAfterOtherLogin(2), "ACCEPTED");
+    }
+
+    @Test
+    void shouldReplayAnotherLoginsAckOnAPairWithACursor() {
+        assertThat(resumeAfterOtherLogin(1)).containsExactly("ACCEPTED", "LOGIN");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a resume fences only the pairs that it names",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReplayAFillOnAPairWhoseCursorIsOmitted() {
+        client.sendOrders(1, 1);
+        assertThat(client.waitForResults()).containsExactly("ACCEPTED 1");
+        client.close();
+        TestClient taker = TestClient.createLoggedIn(cluster, 2, 0);
+        taker.sendOrder(1, Side.SELL, 100, 1);
+        assertThat(taker.waitForResults()).contains("FILL 1");
+
+        checkDeliveredOrRefused(resumeWithoutCursor(1), "FILL");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the gateway trusts completeCursors over the registry",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotRefuseAnExecutedOrderWhoseCursorIsOmitted() {
+        checkDeliveredOrRefused(resumeAfterUnreadAck(true), "ACCEPTED");
+    }
+
+    @Test
+    void shouldResolveAnExecutedOrderWithoutCompleteCursors() {
+        assertThat(resumeAfterUnreadAck(false)).containsExactly("ACCEPTED", "LOGIN");
+    }
+
+    private List<String> resumeAfterOtherLogin(int otherLoginsPairId) {
+        client.sendList(1);
+        assertThat(client.waitForResults()).containsExactly("ACCEPTED 1");
+        client.close();
+        cluster.runForMillis(500);
+        TestClient other = TestClient.createLoggedIn(cluster, 1, 0);
+        other.sendOrders(otherLoginsPairId, 1);
+        assertThat(other.waitForResults()).containsExactly("ACCEPTED 1");
+        other.close();
+        return resumeWithoutCursor(2);
+    }
+
+    private List<String> resumeAfterUnreadAck(boolean completeCursors) {
+        client.setReadPaused(true);
+        client.sendOrders(1, 1);
+        cluster.waitUntil(() -> cluster.getPair(1).countEntries(EntryType.NEW_ORDER) == 1);
+        client.close();
+        client.completeCursors = completeCursors;
+        return resumeWithoutCursor(1);
+    }
+
+    /** Returns the messages that gateway 1 sends. TestClient does not read them, because it requires a cursor for each report. */
+    private List<String> resumeWithoutCursor(int pairId) {
+        cluster.runForMillis(500);
+        List<String> events = new ArrayList<>();
+        cluster.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (receiver == cluster.clientProcess && sender == cluster.gatewayProcesses[1]) {
+                events.add(describeMessage(buffer, offset));
+            }
+        });
+        client.cursors.remove(pairId);
+        client.connect(1);
+        client.setReadPaused(true);
+        client.sendLogin();
+        cluster.waitUntil(() -> events.contains("LOGIN") || events.contains("DISCONNECT"));
+        return events;
+    }
+
+    private static String describeMessage(DirectBuffer buffer, int offset) {
+        return switch (Messages.getTemplateId(buffer, offset)) {
+            case ExecutionReportDecoder.TEMPLATE_ID ->
+                Messages.wrapMessage(new ExecutionReportDecoder(), buffer, offset)
+                        .outcome()
+                        .outcomeType()
+                        .name();
+            case RefusalDecoder.TEMPLATE_ID -> "REFUSAL";
+            case LoginAcceptedDecoder.TEMPLATE_ID -> "LOGIN";
+            case DisconnectDecoder.TEMPLATE_ID -> "DISCONNECT";
+            default -> throw new AssertionError("templateId=" + Messages.getTemplateId(buffer, offset));
+        };
+    }
+
+    private static void checkDeliveredOrRefused(List<String> events, String expectedEvent) {
+        checkPromise(events.contains(expectedEvent) || events.equals(List.of("DISCONNECT")), "events=" + events);
+    }
+}

@@ -1,0 +1,66 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static io.beacon.simulation.Choices.SECOND;
+import static io.beacon.simulation.ScriptedRun.PAIR_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Traders cannot cancel during an outage of 9 s or more around an auction's end time, so the auction has to continue. */
+class AuctionOutageTest {
+    private static final long AUCTION_NANOS = 10 * SECOND;
+
+    private final ScriptedRun run = new ScriptedRun(1);
+
+    @Test
+    @ExpectedToFail(
+            value = "the owner does not count its own pause as an outage",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotOpenIfTheOwnerContinuesJustAfterTheEndTime() {
+        String status = runOutage(Role.PARTITION, 9_000, 300);
+
+        checkPromise(status.equals("AUCTION"), "tradingStatus=" + status);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a queued entry opens the pair however late it commits",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotOpenIfTheJournalFailsJustBeforeTheEndTime() {
+        String status = runOutage(Role.JOURNAL, 20, 10_000);
+
+        checkPromise(status.equals("AUCTION"), "tradingStatus=" + status);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PARTITION, 9000, 3000", "JOURNAL, 3000, 10000"})
+    void shouldNotOpenIfTheOutageExtendsFarOnBothSides(Role role, int millisBeforeEnd, int millisAfterEnd) {
+        assertThat(runOutage(role, millisBeforeEnd, millisAfterEnd)).isEqualTo("AUCTION");
+    }
+
+    /** Pauses every member of role, and returns the pair's status once the cluster has recovered. */
+    private String runOutage(Role role, int millisBeforeEnd, int millisAfterEnd) {
+        run.simulation.restrictions.startAuction(
+                PAIR_ID, run.world.getHost(run.source.host()).getEpochNanos() + AUCTION_NANOS);
+        run.world.runFor(AUCTION_NANOS - millisBeforeEnd * MILLISECOND);
+        assertThat(getTradingStatus()).isEqualTo("AUCTION");
+
+        long outageNanos = (millisBeforeEnd + millisAfterEnd) * MILLISECOND;
+        run.cluster.catalog.getMembers(role).forEach(member -> run.injectFault(member, NodeFault.PAUSE, outageNanos));
+        run.world.runFor(outageNanos + 5 * SECOND);
+        run.simulation.waitUntilReady();
+        return getTradingStatus();
+    }
+
+    private String getTradingStatus() {
+        return run.cluster.callAdmin(AdminService::getStatus).findPair(PAIR_ID).tradingStatus();
+    }
+}

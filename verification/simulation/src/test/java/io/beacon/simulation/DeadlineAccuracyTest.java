@@ -1,0 +1,223 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static io.beacon.simulation.Choices.SECOND;
+import static io.beacon.simulation.ScriptedRun.PAIR_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Member;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A maker has the only bid, and a timeout for it. Each expected failure has a control without its trigger. Times are simulated. */
+class DeadlineAccuracyTest {
+    private static final int MAKER_ID = 900;
+    private static final long MAX_LATENESS_NANOS = 25 * MILLISECOND;
+
+    private final ScriptedRun run = new ScriptedRun(1);
+    private final List<Long> fillTimestampsNanos = new ArrayList<>();
+    private Trader maker;
+    private Trader otherMaker;
+    private long lastClientOrderId;
+    private int cancellationCount;
+
+    @BeforeEach
+    void startMakers() {
+        for (Trader trader : run.simulation.workload.getLiveTraders()) {
+            trader.sendCommand(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.MASS_CANCEL, Side.NONE, 0));
+        }
+        maker = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(MAKER_ID, MAKER_ID, false));
+        otherMaker = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(901, 901, false));
+        run.world.runFor(SECOND);
+        run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (Messages.getTemplateId(buffer, offset) == ExecutionReportDecoder.TEMPLATE_ID) {
+                recordReport(Messages.wrapMessage(new ExecutionReportDecoder(), buffer, offset)
+                        .outcome());
+            }
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the owner journals no timeout until the previous one is applied",
+            withExceptions = BrokenPromiseException.class)
+    void shouldFillNoExpiredOrderAfterTwoDeadlinesInAJournalStall() {
+        checkPromise(!fillsLateInJournalStall(true), "an order was filled over 25 ms after its deadline");
+    }
+
+    @Test
+    void shouldFillNoExpiredOrderAfterOneDeadlineInAJournalStall() {
+        assertThat(fillsLateInJournalStall(false)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the owner can queue commands before its overdue tick",
+            withExceptions = BrokenPromiseException.class)
+    void shouldFillNoExpiredOrderAfterAPauseOfTheOwner() {
+        checkPromise(
+                !fillsLateAfterFault(
+                        () -> run.injectFault(run.cluster.findOwner(PAIR_ID), NodeFault.PAUSE, 200 * MILLISECOND)),
+                "an order was filled over 25 ms after its deadline");
+    }
+
+    @Test
+    void shouldFillNoExpiredOrderWithoutAPause() {
+        assertThat(fillsLateAfterFault(() -> {})).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "each newer deadline resets the clock's offset",
+            withExceptions = BrokenPromiseException.class)
+    void shouldExpireOnTimeAfterAMigrationToASlowerClock() {
+        checkPromise(expiresBesideRenewals(-20 * SECOND), "the order rests 1 s after its deadline");
+    }
+
+    @Test
+    void shouldExpireOnTimeAfterAMigrationToAnEqualClock() {
+        assertThat(expiresBesideRenewals(0)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the owner compares the deadline with its wall clock",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotExpireEarlyAfterAMigrationToAFasterClock() {
+        placeBid(30_000);
+
+        migrateToClock(60 * SECOND);
+        run.world.runFor(SECOND);
+
+        checkPromise(cancellationCount == 0, "the order was cancelled within 2 s of timeoutMillis=30000");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the owner compares the deadline with its wall clock",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotExpireEarlyAfterAForwardStepOfTheOwnersClock() {
+        placeBid(30_000);
+        run.world.runFor(SECOND);
+        assertThat(cancellationCount).isZero();
+
+        run.world.getHost(run.source.host()).setClockSkewNanos(60 * SECOND);
+        run.world.runFor(SECOND);
+
+        checkPromise(cancellationCount == 0, "the order was cancelled within 3 s of timeoutMillis=30000");
+    }
+
+    /** The order of the commit, the taker's order and the owner's tick varies, so each round has another stall duration. */
+    private boolean fillsLateInJournalStall(boolean hasEarlierDeadline) {
+        for (int round = 0; round < 30; round++) {
+            if (hasEarlierDeadline) {
+                sendAcceptedCommand(otherMaker, Trader.Command.createCancelAllAfter(PAIR_ID, 100));
+            }
+            long deadlineNanos = placeBid(200);
+            for (Member replica : run.journals.subList(0, 2)) {
+                run.injectFault(replica, NodeFault.PAUSE, (400 + 3 * round) * MILLISECOND);
+            }
+            run.world.runFor(300 * MILLISECOND);
+            sendSells(300);
+            if (hasLateFill(deadlineNanos)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The taker's order arrives just after the fault's start. The deadline is 50 ms later. */
+    private boolean fillsLateAfterFault(Runnable injectFault) {
+        for (int round = 0; round < 30; round++) {
+            long deadlineNanos = placeBid(50);
+            injectFault.run();
+            sendSells(1);
+            if (hasLateFill(deadlineNanos)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean expiresBesideRenewals(long targetSkewNanos) {
+        placeBid(3_000);
+        migrateToClock(targetSkewNanos);
+        assertThat(cancellationCount).isZero();
+        for (int count = 0; count < 8; count++) {
+            sendAcceptedCommand(otherMaker, Trader.Command.createCancelAllAfter(PAIR_ID, 3_000));
+            run.world.runFor(500 * MILLISECOND);
+        }
+        return cancellationCount == 1;
+    }
+
+    private void migrateToClock(long skewNanos) {
+        run.world.getHost(run.target.host()).setClockSkewNanos(skewNanos);
+        assertThat(run.waitUntilFinished(run.startMigration()).isCompleted()).isTrue();
+    }
+
+    /** Returns the deadline on the owner's clock. */
+    private long placeBid(int timeoutMillis) {
+        sendAcceptedCommand(maker, ScriptedRun.createRestingOrder(++lastClientOrderId));
+        return sendAcceptedCommand(maker, Trader.Command.createCancelAllAfter(PAIR_ID, timeoutMillis))
+                + timeoutMillis * MILLISECOND;
+    }
+
+    /** Returns the ack's timestamp. */
+    private long sendAcceptedCommand(Trader trader, Trader.Command command) {
+        AtomicLong timestampNanos = new AtomicLong();
+        trader.setAckListener(ack -> timestampNanos.set(ack.timestampNanos()));
+        long acceptedCount = trader.getAcceptedCount();
+        trader.sendCommand(command);
+        assertThat(run.world.runUntil(() -> trader.getAcceptedCount() > acceptedCount, SECOND))
+                .isTrue();
+        return timestampNanos.get();
+    }
+
+    /** Sends one market order per millisecond. */
+    private void sendSells(int orderCount) {
+        for (int count = 0; count < orderCount; count++) {
+            run.trader.sendCommand(new Trader.Command(
+                    PAIR_ID,
+                    EntryType.NEW_ORDER,
+                    Side.SELL,
+                    OrderType.MARKET,
+                    SelfTradePrevention.CANCEL_TAKER,
+                    1L << 40,
+                    0,
+                    1,
+                    0));
+            run.world.runFor(MILLISECOND);
+        }
+    }
+
+    /** Requires that each of the maker's orders is filled or cancelled within 1 s. */
+    private boolean hasLateFill(long deadlineNanos) {
+        run.world.runFor(SECOND);
+        assertThat(fillTimestampsNanos.size() + cancellationCount).isEqualTo(lastClientOrderId);
+        return fillTimestampsNanos.stream().anyMatch(fillNanos -> fillNanos > deadlineNanos + MAX_LATENESS_NANOS);
+    }
+
+    private void recordReport(OutcomeDecoder outcome) {
+        if (outcome.sessionId() == MAKER_ID && outcome.outcomeType() == OutcomeType.FILL) {
+            fillTimestampsNanos.add(outcome.timestampNanos());
+        } else if (outcome.sessionId() == MAKER_ID && outcome.reason() == OutcomeReason.CANCEL_ALL_AFTER) {
+            cancellationCount++;
+        }
+    }
+}

@@ -1,0 +1,247 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static io.beacon.simulation.Choices.SECOND;
+import static io.beacon.simulation.ScriptedRun.PAIR_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.client.ClientContext;
+import io.beacon.client.ClientSession;
+import io.beacon.client.ClientSettings;
+import io.beacon.client.SessionListener;
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.RefusalDecoder;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.Address;
+import io.beacon.runtime.ConnectionKind;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A Java client's session while one of two journal groups has no quorum, or its gateway drains. Times are simulated. */
+class SessionOutageTest {
+    /** The registry and ScriptedRun's pair are in journal group 0, and this pair is in group 1. */
+    private static final int OTHER_PAIR_ID = 2;
+
+    private static final ApiKeys.Identity IDENTITY = new ApiKeys.Identity(100, 100, false);
+
+    private final ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
+    private final List<Member> gateways = run.cluster.catalog.getMembers(Role.GATEWAY);
+    private int lastClientId = 100;
+
+    @Test
+    @ExpectedToFail(
+            value = "a login's fence stops the deadline before the login is accepted",
+            withExceptions = BrokenPromiseException.class)
+    void shouldEndTheGracePeriodWhileTheResumeWaitsForAnotherPair() {
+        checkPromise(
+                cancelsAfterGracePeriod(true), "the order rests 3 s after a disconnect with cancelGraceMillis=500");
+    }
+
+    @Test
+    void shouldEndTheGracePeriodWithoutAResume() {
+        assertThat(cancelsAfterGracePeriod(false)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the grace period's fence records the pair before the order is admitted",
+            withExceptions = BrokenPromiseException.class)
+    void shouldAcceptALoginAfterARefusedOrderWithAGracePeriod() {
+        checkPromise(logsInAfterRefusedOrder(60_000), "the login waits for the pair of a refused order");
+    }
+
+    @Test
+    void shouldAcceptALoginAfterARefusedOrderWithoutAGracePeriod() {
+        assertThat(logsInAfterRefusedOrder(0)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the progress timeout applies to every session",
+            withExceptions = BrokenPromiseException.class)
+    void shouldKeepACancelOnDisconnectSessionWhileItsCancelWaits() {
+        Trader maker = startTrader(true, 0);
+        placeOrder(maker, PAIR_ID);
+        placeOrder(maker, OTHER_PAIR_ID);
+        stopQuorum(1);
+        run.world.runFor(15 * SECOND);
+        assertThat(maker.getConnectionLossCount()).isZero();
+
+        maker.sendCommand(Trader.Command.createWithoutOrder(OTHER_PAIR_ID, EntryType.CANCEL, Side.NONE, 1));
+        run.world.runFor(15 * SECOND);
+
+        checkPromise(maker.getConnectionLossCount() == 0, "the client has left its working gateway");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a gateway reports readiness while the registry cannot commit",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotReturnToTheFirstGatewayDuringAnOutageOfTheRegistry() {
+        checkPromise(staysLoggedInWithoutRegistry(true), "the client has left its working gateway, and cannot log in");
+    }
+
+    @Test
+    void shouldStayOnTheFirstGatewayDuringAnOutageOfTheRegistry() {
+        assertThat(staysLoggedInWithoutRegistry(false)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the client moves only with a standby connection",
+            withExceptions = BrokenPromiseException.class)
+    void shouldLeaveADrainingGatewayBehindOneAddress() {
+        checkPromise(leavesDrainingGateway(1), "the session is on the draining gateway after 30 s");
+    }
+
+    @Test
+    void shouldLeaveADrainingGatewayWithTwoAddresses() {
+        assertThat(leavesDrainingGateway(2)).isTrue();
+    }
+
+    private boolean cancelsAfterGracePeriod(boolean resumes) {
+        Trader maker = startTrader(true, 500);
+        long otherOrderCount = countOrdersAfter(SECOND);
+        placeOrder(maker, PAIR_ID);
+        placeOrder(maker, OTHER_PAIR_ID);
+        stopQuorum(1);
+        assertThat(countOrdersAfter(SECOND)).isEqualTo(otherOrderCount + 1);
+
+        if (resumes) {
+            maker.process.execute(maker.session::reconnect);
+        } else {
+            maker.stopProcess(false);
+        }
+
+        long orderCount = countOrdersAfter(3 * SECOND);
+        assertThat(maker.canSend()).isFalse();
+        return orderCount == otherOrderCount;
+    }
+
+    private boolean logsInAfterRefusedOrder(int cancelGraceMillis) {
+        Trader earlier = startTrader(true, cancelGraceMillis);
+        stopQuorum(1);
+        run.world.runFor(2 * SECOND);
+        earlier.sendCommand(createOrder(OTHER_PAIR_ID));
+        run.world.runFor(SECOND);
+        assertThat(earlier.getRefusalCount()).isOne();
+        earlier.stopProcess(false);
+        run.world.runFor(SECOND);
+
+        return run.world.runUntil(createTrader(false, 0)::canSend, 5 * SECOND);
+    }
+
+    private boolean staysLoggedInWithoutRegistry(boolean failsOver) {
+        Trader trader = startTrader(false, 0);
+        placeOrder(trader, OTHER_PAIR_ID);
+        if (failsOver) {
+            run.injectFault(gateways.get(0), NodeFault.KILL, SECOND);
+            run.world.runFor(2 * SECOND);
+            assertThat(trader.session.getGatewayAddress())
+                    .isEqualTo(gateways.get(1).getClientAddress());
+        }
+        assertThat(trader.canSend()).isTrue();
+
+        stopQuorum(0);
+
+        return !run.world.runUntil(() -> !trader.session.isLoggedIn(), 40 * SECOND);
+    }
+
+    /** With one address, each connection goes to the next gateway, as behind a load balancer. */
+    private boolean leavesDrainingGateway(int addressCount) {
+        run.simulation.workload.getLiveTraders().forEach(trader -> trader.stopProcess(false));
+        List<Address> addresses =
+                gateways.stream().map(Member::getClientAddress).toList();
+        SimulatedProcess process = run.world.startProcess("client", environment -> {});
+        AtomicInteger connectionCount = new AtomicInteger();
+        ClientContext context = new ClientContext(
+                process.getEnvironment(), ClientSettings.createDefault(), (address, handler) -> process.getEnvironment()
+                        .connect(
+                                addressCount == 1 ? addresses.get(connectionCount.getAndIncrement() % 2) : address,
+                                ConnectionKind.SERVER,
+                                handler));
+        ClientSession session = new ClientSession(
+                context,
+                addresses.subList(0, addressCount),
+                run.cluster.apiKeys.createKey(IDENTITY),
+                false,
+                new SessionListener() {
+                    @Override
+                    public void onAck(long tag, ExecutionReportDecoder report) {}
+
+                    @Override
+                    public void onRefusal(long tag, RefusalDecoder refusal) {}
+                });
+        process.execute(session::start);
+        run.world.runFor(2 * SECOND);
+        assertThat(session.getGeneration()).isOne();
+
+        run.cluster.callAdmin(admin -> admin.setMemberDraining(gateways.get(0).getName(), true));
+        run.world.runFor(30 * SECOND);
+
+        assertThat(run.cluster.callAdmin(AdminService::getUpgradeStatus).nextStep())
+                .contains(gateways.get(0).getName());
+        assertThat(session.isLoggedIn()).isTrue();
+        return session.getGeneration() > 1;
+    }
+
+    private void stopQuorum(int journalGroupId) {
+        for (Member replica :
+                run.cluster.catalog.getJournalGroup(journalGroupId).subList(0, 2)) {
+            run.injectFault(replica, NodeFault.KILL, 100 * SECOND);
+        }
+    }
+
+    private long countOrdersAfter(long delayNanos) {
+        run.world.runFor(delayNanos);
+        return run.cluster.callAdmin(AdminService::getStatus).findPair(PAIR_ID).restingOrderCount();
+    }
+
+    private void placeOrder(Trader trader, int pairId) {
+        long acceptedCount = trader.getAcceptedCount();
+        trader.sendCommand(createOrder(pairId));
+        assertThat(run.world.runUntil(() -> trader.getAcceptedCount() > acceptedCount, SECOND))
+                .isTrue();
+    }
+
+    private static Trader.Command createOrder(int pairId) {
+        return new Trader.Command(
+                pairId,
+                EntryType.NEW_ORDER,
+                Side.BUY,
+                OrderType.GOOD_TILL_CANCELLED,
+                SelfTradePrevention.CANCEL_TAKER,
+                1,
+                1,
+                1,
+                0);
+    }
+
+    private Trader startTrader(boolean cancelOnDisconnect, int cancelGraceMillis) {
+        Trader trader = createTrader(cancelOnDisconnect, cancelGraceMillis);
+        assertThat(run.world.runUntil(trader::canSend, SECOND)).isTrue();
+        return trader;
+    }
+
+    private Trader createTrader(boolean cancelOnDisconnect, int cancelGraceMillis) {
+        return new Trader(
+                run.cluster,
+                run.simulation.workload.history.createWriter(),
+                ++lastClientId,
+                IDENTITY,
+                cancelOnDisconnect,
+                cancelGraceMillis,
+                gateways.stream().map(Member::getClientAddress).toList());
+    }
+}
