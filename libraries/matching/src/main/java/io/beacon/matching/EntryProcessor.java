@@ -2,6 +2,7 @@ package io.beacon.matching;
 
 import static io.beacon.matching.RecordPool.NO_RECORD;
 
+import io.beacon.protocol.CommandType;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
@@ -168,17 +169,12 @@ final class EntryProcessor {
         }
         if (SessionTable.isRevoked(session)) {
             handlers[type].rejectEntry(entry, session, OutcomeReason.KEY_REVOKED);
-        } else if (SessionTable.isDisabled(session) && needsEnabledAccount(type)) {
+        } else if (SessionTable.isDisabled(session)
+                && CommandType.needsEnabledAccount(EntryRecord.getEntryType(entry))) {
             handlers[type].rejectEntry(entry, session, OutcomeReason.ACCOUNT_DISABLED);
         } else {
             precedingReports.holdCommand(entry, sessionIndex);
         }
-    }
-
-    private static boolean needsEnabledAccount(int type) {
-        return type == NEW_ORDER
-                || type == EntryType.REPLACE.value()
-                || (Records.isFundsCommand(type) && type != EntryType.QUERY_FUNDS.value());
     }
 
     /** Two tests are faster than a virtual call with an unpredictable target. */

@@ -38,7 +38,8 @@ public final class Records {
 
     /** Returns whether the raw entryType is one of the four client commands of docs/funds.md. */
     public static boolean isFundsCommand(int entryType) {
-        return entryType >= EntryType.GRANT_FUNDS.value() && entryType <= EntryType.RECONCILE_FUNDS.value();
+        CommandType type = CommandType.findForEntry(EntryType.get((short) entryType));
+        return type != null && type.isFundsCommand();
     }
 
     /** Returns the client order identifier in the session's reserved range that has the lower 32 bits of orderNumber. */

@@ -1,6 +1,7 @@
 package io.beacon.gateway;
 
 import io.beacon.cluster.OwnerConfirmations;
+import io.beacon.protocol.CommandType;
 import io.beacon.protocol.codec.RefusalReason;
 
 /** Refuses a client's command, or passes it to its pair's channel. */
@@ -16,18 +17,19 @@ final class CommandAdmission {
     /** command must already be in the session's reorder buffer. */
     void admitCommand(Session session, Slot command, CommandFields fields) {
         SessionPair sessionPair = command.sessionPair;
-        boolean refusable = fields.isRefusable();
+        CommandType type = fields.getCommandType();
+        boolean refusable = type.isRefusable();
         if (sessionPair == null) {
             refuseUnknownPair(session, command);
         } else if (!fields.isPermitted(session.getAccountId(), session.hasTransferKey(), router)) {
             session.refuseCommand(command, RefusalReason.NOT_PERMITTED);
-        } else if (session.isAccountDisabled() && fields.isOrder()) {
+        } else if (session.isAccountDisabled() && !type.isPermittedWhileDisabled()) {
             refuseDisabledAccount(session, command);
         } else if (refusable && command.arrivalNanos > fields.deadlineNanos) {
             session.refuseCommand(command, RefusalReason.PAIR_UNAVAILABLE);
         } else if (refusable && !session.getRateLimiter().tryAcquirePermit(clock.getNanos())) {
             session.refuseCommand(command, RefusalReason.RATE_LIMIT);
-        } else if (!fields.isOrder() && sessionPair.channel.canListFullBook()) {
+        } else if (!type.isAllocating() && sessionPair.channel.canListFullBook()) {
             sessionPair.channel.submitEntry(sessionPair, command, false); // A list then uses a cancel's credit.
         } else if (refusable && !sessionPair.channel.tryAdmitOrder(sessionPair)) {
             session.refuseCommand(command, RefusalReason.OVERLOADED);

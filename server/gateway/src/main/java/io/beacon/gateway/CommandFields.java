@@ -1,10 +1,11 @@
 package io.beacon.gateway;
 
 import io.beacon.cluster.Feature;
-import io.beacon.protocol.Records;
+import io.beacon.protocol.CommandType;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
+import java.util.Objects;
 import org.agrona.MutableDirectBuffer;
 
 /**
@@ -44,19 +45,14 @@ public final class CommandFields {
         return this;
     }
 
-    /** Returns whether admission control applies. Cancels and session entries are never refused for load. */
-    boolean isRefusable() {
-        return isOrder() || entryType == EntryType.LIST_ORDERS || Records.isFundsCommand(entryType.value());
-    }
-
-    /** Returns whether the command can trade, or is a grant, which needs memory as an order does. */
-    boolean isOrder() {
-        return entryType == EntryType.NEW_ORDER || entryType == EntryType.REPLACE || entryType == EntryType.GRANT_FUNDS;
+    /** Throws NullPointerException if entryType is not that of a client's command. */
+    CommandType getCommandType() {
+        return Objects.requireNonNull(CommandType.findForEntry(entryType));
     }
 
     /** A transfer key sends only funds commands. Of those, a trading key sends only the query of its own account. */
     boolean isPermitted(int accountId, boolean transferKey, Router router) {
-        if (!Records.isFundsCommand(entryType.value())) {
+        if (!getCommandType().isFundsCommand()) {
             return !transferKey
                     && (entryType != EntryType.CANCEL_ALL_AFTER || router.isEnabled(Feature.MATCHING_RULES_4));
         }

@@ -71,7 +71,8 @@ public final class ReportEncoder {
                     case PAIR_UNAVAILABLE -> "the command waited too long for an owner of its pair";
                     case NOT_SEQUENCED -> "the command did not reach its pair before the connection ended";
                     case RATE_LIMIT -> "the session is above max_orders_per_second";
-                    case ACCOUNT_DISABLED -> "the account may only cancel and list orders";
+                    case ACCOUNT_DISABLED ->
+                        "the account is disabled, and may only cancel, list orders and query funds";
                     case NOT_PERMITTED -> "this kind of key cannot send the command, or the upgrade is not finalized";
                     default -> "the command was not sequenced";
                 };

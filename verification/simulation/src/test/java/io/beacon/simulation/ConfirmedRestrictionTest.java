@@ -10,6 +10,7 @@ import io.beacon.cluster.PairSubscription;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
+import io.beacon.protocol.CommandType;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryEncoder;
@@ -58,6 +59,25 @@ class ConfirmedRestrictionTest {
 
         waitForSuccess(run.simulation.restrictions.setAccountDisabled(MAKER_ID, false));
         assertThat(placeMakerOrder()).isEqualTo("ACCEPTED NONE");
+    }
+
+    /** The pair has not seen the session, so only the owner's check of each command can apply the restriction. */
+    @ParameterizedTest
+    @EnumSource(CommandType.class)
+    void shouldApplyADisableToTheFirstCommandOfASession(CommandType type) {
+        waitForSuccess(run.simulation.restrictions.setAccountDisabled(MAKER_ID, true));
+
+        assertThat(sendMakerCommand(type).equals("REJECTED ACCOUNT_DISABLED"))
+                .isEqualTo(!type.name().matches(".*CANCEL.*|LIST_ORDERS|QUERY_FUNDS"));
+    }
+
+    @ParameterizedTest
+    @EnumSource(CommandType.class)
+    void shouldApplyARevocationToTheFirstCommandOfASession(CommandType type) {
+        stopTraders();
+        waitForSuccess(new Response(run.cluster.callAdmin(admin -> admin.revokeKeysAfter(MAKER_ID - 1))));
+
+        assertThat(sendMakerCommand(type)).isEqualTo("REJECTED KEY_REVOKED");
     }
 
     /** The registry lists no key of the simulation, as it lists none of release 0.1.0. */
@@ -216,8 +236,12 @@ class ConfirmedRestrictionTest {
 
     /** Returns the order's last outcome. */
     private String placeMakerOrder() {
+        return sendMakerCommand(CommandType.NEW_ORDER);
+    }
+
+    private String sendMakerCommand(CommandType type) {
         run.simulation.waitUntil("the subscription", () -> shard.subscription.isActive() ? null : "it is inactive");
-        shard.sendEntry(createEntry(EntryType.NEW_ORDER, MAKER_ID)
+        shard.sendEntry(createEntry(EntryType.valueOf(type.name()), MAKER_ID)
                 .side(Side.BUY)
                 .orderType(OrderType.GOOD_TILL_CANCELLED)
                 .quantity(1_000_000));

@@ -6,6 +6,7 @@ import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.partition.sequencer.SettingsReconciler;
+import io.beacon.protocol.CommandType;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
@@ -97,7 +98,7 @@ final class AccessReconciler {
             if (rules.isSessionRevoked().test(command.sessionId())) {
                 enqueueCorrection(new Correction(EntryType.REVOKE_SESSION, command.sessionId(), command.accountId()));
             } else if (rules.isAccountDisabled().test(command.accountId())
-                    && (command.entryType() == EntryType.NEW_ORDER || command.entryType() == EntryType.REPLACE)) {
+                    && CommandType.needsEnabledAccount(command.entryType())) {
                 enqueueCorrection(new Correction(EntryType.DISABLE_SESSION, command.sessionId(), command.accountId()));
             }
         }
