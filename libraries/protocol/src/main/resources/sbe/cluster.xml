@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages between gateways, feeds, partitions and coordinators. Template identifiers 100 to 199. A payload is
      the bytes between the fixed block and the end of the frame. -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.beacon.protocol.codec" id="2" version="0"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.beacon.protocol.codec" id="2" version="1"
                    byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
@@ -444,6 +444,8 @@
       <field name="offeredCommandCount" id="34" type="int64"/>
             <!-- The work of applying the entries after checkpointSequence. -->
             <field name="replayWorkCount" id="60" type="int64"/>
+      <!-- 1 if the pair neither trades nor transfers until `beacon funds reconcile`. -->
+      <field name="unreconciled" id="141" type="uint8" sinceVersion="1"/>
     </group>
     <!-- For each journal group in turn: how long a probe has waited for its quorum. -->
     <group name="journalGroups" id="122">
@@ -680,10 +682,13 @@
     <field name="generation" id="4" type="int64"/>
   </sbe:message>
 
-  <!-- Starting feed to each coordinator: the entry of its last stored outcome, which a takeover must find. -->
+  <!-- Starting feed to each coordinator: the entry of its last stored outcome, which a takeover must find. The leader
+       passes each journal group's newest one to the partitions and the replicas. -->
   <sbe:message name="CommittedEntry" id="172">
     <field name="pairId" id="1" type="int32"/>
     <field name="sequence" id="2" type="int64"/>
     <field name="timestampNanos" id="3" type="int64"/>
+    <!-- Only to a partition: as in TakeOverPair. -->
+    <field name="maxDiskGeneration" id="4" type="int64" sinceVersion="1"/>
   </sbe:message>
 </sbe:messageSchema>

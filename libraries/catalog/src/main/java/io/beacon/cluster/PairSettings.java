@@ -142,11 +142,6 @@ public record PairSettings(
 
     /** The result is not validated. */
     public PairDefinition applyTo(PairDefinition pair, int revision) {
-        return applyTo(pair, revision, 0);
-    }
-
-    /** The same for an operator's command at commandEpochNanos. */
-    public PairDefinition applyTo(PairDefinition pair, int revision, long commandEpochNanos) {
         return new PairDefinition(
                 pair.pairId(),
                 pair.symbol(),
@@ -166,19 +161,17 @@ public record PairSettings(
                         revision,
                         requireNonNullElse(referencePriceTicks, pair.rules().referencePrice()),
                         referencePriceTicks == null ? pair.rules().referenceRevision() : revision,
-                        applyToFunds(pair.rules(), commandEpochNanos)));
+                        applyToFunds(pair.rules())));
     }
 
     /** The funds check is never turned off. */
-    private @Nullable FundsRules applyToFunds(TradingRules rules, long commandEpochNanos) {
+    private @Nullable FundsRules applyToFunds(TradingRules rules) {
         FundsRules current = rules.getFundsOrNone();
-        boolean enabling = !current.fundsCheck() && Boolean.TRUE.equals(fundsCheck);
         FundsRules changed = new FundsRules(
-                current.fundsCheck() || enabling,
+                current.fundsCheck() || Boolean.TRUE.equals(fundsCheck),
                 requireNonNullElse(makerFeePpm, current.makerFeePpm()),
                 requireNonNullElse(takerFeePpm, current.takerFeePpm()),
-                requireNonNullElse(minNotionalUnits, current.minNotional()),
-                enabling ? commandEpochNanos : current.enabledEpochNanos());
+                requireNonNullElse(minNotionalUnits, current.minNotional()));
         return changed.equals(current) ? rules.funds() : changed;
     }
 }

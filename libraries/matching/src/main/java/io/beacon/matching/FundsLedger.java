@@ -49,7 +49,7 @@ final class FundsLedger {
             allowances.findOrAddAccount(Records.FEE_ACCOUNT_ID);
             controls.endUncross();
             controls.setUnfundedOrders(book.getOrderCount() > 0);
-            // The log has lost the entry that first turned the check on, and all transfers with it.
+            // A discarded history may have had the check, and transfers. Only release 0.4.0 wrote another value than 0.
             if (NativeMemory.getLong(entry + FundsRulesEntryDecoder.enabledEpochNanosEncodingOffset())
                     < controls.historyBounds.getGeneration()) {
                 controls.requireReconciliation();

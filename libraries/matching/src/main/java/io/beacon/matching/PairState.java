@@ -201,6 +201,15 @@ public final class PairState implements AutoCloseable {
         return controls.getAccessRevision();
     }
 
+    public boolean hasFundsCheck() {
+        return funds.isEnabled();
+    }
+
+    /** Returns whether the pair waits for RECONCILE_FUNDS. */
+    public boolean isUnreconciled() {
+        return controls.isUnreconciled();
+    }
+
     public TradingStatus getTradingStatus() {
         return controls.getTradingStatus();
     }

@@ -59,6 +59,7 @@ public final class CoordinatorContext {
     public boolean openingCatalogLog;
 
     public RandomGenerator keyNonceSource;
+    public final RandomGenerator random;
 
     /** Returns the client of a journal group, which the first call connects. */
     public final IntFunction<JournalClient> journalSource;
@@ -70,7 +71,8 @@ public final class CoordinatorContext {
             ApiKeys apiKeys,
             CoordinatorSettings settings) {
         this.member = member;
-        keyNonceSource = environment.getRandom();
+        random = environment.getRandom();
+        keyNonceSource = random;
         this.fileCatalog = fileCatalog;
         this.settings = settings;
         clock = new RunClock(environment, MAX_CLOCK_STEP_NANOS);

@@ -56,11 +56,12 @@ public final class Instructions {
         sendMessage(partition, payload == null ? NO_PAYLOAD : new UnsafeBuffer(payload));
     }
 
-    public void sendRequiredEntry(PartitionView partition, JournalLosses.LogEntry required) {
+    public void sendRequiredEntry(PartitionView partition, JournalLosses.LogEntry required, long maxDiskGeneration) {
         message.beginMessage(new CommittedEntryEncoder())
                 .pairId(required.logId())
                 .sequence(required.entry().sequence())
-                .timestampNanos(required.entry().timestampNanos());
+                .timestampNanos(required.entry().timestampNanos())
+                .maxDiskGeneration(maxDiskGeneration);
         sendMessage(partition, NO_PAYLOAD);
     }
 

@@ -78,7 +78,7 @@ public final class Leader {
         migrations = new MigrationDriver(context, control, placements, ownership, standbys, store, records);
         requests = new PendingRequests(clock);
         tradingStatuses = new TradingStatusChanges(context, catalogs, requests);
-        pairSettings = new PairSettingsChanges(context);
+        pairSettings = new PairSettingsChanges(context, catalogs, requests);
         pairAdditions = new PairAdditions(context);
         accessChanges = new AccessChanges(context, catalogs, requests);
         restoreConfirmation = new RestoreConfirmation(context, log, catalogs, requests);
@@ -92,7 +92,7 @@ public final class Leader {
             return;
         }
         newestEntries.removeAcceptedEntries();
-        ownership.reconcileOwners(pair -> !newestEntries.isAwaitingVerification(pair), Long.MAX_VALUE);
+        ownership.reconcileOwners(this::mayStartOwner, this::getMaxGeneration);
         migrations.reconcileMigrations();
         tradingStatuses.advanceChanges();
         pairSettings.advanceChanges();
@@ -109,12 +109,27 @@ public final class Leader {
             placements.updatePlacements(activePairs);
             pairSizes.updateRecord();
             newestEntries.updateRecord();
-            newestEntries.sendRequiredEntries();
+            newestEntries.sendRequiredEntries(this::getMaxGeneration);
             lossAcceptances.updateRecord();
             requests.expireRequests();
             keys.updateSessionIdLimit();
             accessChanges.replaceLostRevision();
         }
+    }
+
+    /** A pair of the catalog's group gets no owner in a new history until this leader has seen it, and has suspended the logins. */
+    private long getMaxGeneration(int group) {
+        return group == CatalogLog.JOURNAL_GROUP ? catalogs.getRecordedGeneration() : Long.MAX_VALUE;
+    }
+
+    private boolean mayStartOwner(PairView pair) {
+        int group = pair.definition.journalGroup();
+        boolean mayHaveLostHistory = pair.lastOwner == null
+                && group != CatalogLog.JOURNAL_GROUP
+                && catalogs.hasRecordedRestore()
+                && !newestEntries.hasEntry(group);
+        return (!mayHaveLostHistory || lossAcceptances.requireNewHistory(group))
+                && !newestEntries.isAwaitingVerification(pair);
     }
 
     private void reserveSpareMemory() {

@@ -103,7 +103,7 @@ final class TestPartition implements LogWriter.Listener {
     }
 
     void recordAcceptedLoss() {
-        journal.recordAcceptedLoss(1);
+        journal.recordAcceptedLoss();
     }
 
     boolean isIdle() {

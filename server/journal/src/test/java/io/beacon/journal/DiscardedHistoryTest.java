@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Reader;
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.simulatedruntime.SimulatedDisk;
+import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -197,6 +200,23 @@ class DiscardedHistoryTest {
     }
 
     @Test
+    void shouldGiveEachRestoreOfABackupAnotherHistoryIfTheClocksAreBehindIt() throws IOException {
+        commitEpochs();
+        restoreReplicas(copyImages(), 3);
+        List<SimulatedDisk.Image> backups = copyImages();
+        long backupGeneration = readHistoryGeneration();
+        IntStream.range(0, 3)
+                .forEach(index -> group.world.getHost("journal-" + index).setClockSkewNanos(-3600 * SECOND));
+
+        restoreReplicas(backups, 3);
+        long firstGeneration = readHistoryGeneration();
+        restoreReplicas(backups, 3);
+
+        assertThat(firstGeneration).isGreaterThan(backupGeneration);
+        assertThat(readHistoryGeneration()).isGreaterThan(backupGeneration).isNotEqualTo(firstGeneration);
+    }
+
+    @Test
     void shouldRequireConsentToDeclareLostOnRestoredDisk() throws IOException {
         group.killReplica(2);
         group.killReplica(0);
@@ -248,6 +268,16 @@ class DiscardedHistoryTest {
         }
         group.world.runFor(SECOND);
         client.process.kill();
+    }
+
+    private long readHistoryGeneration() {
+        List<Long> generations = new ArrayList<>();
+        SimulatedProcess client =
+                group.world.startProcess("reader", environment -> new JournalClient(environment, group.catalog, 0)
+                        .readHistoryGeneration(generations::add));
+        group.world.runFor(SECOND);
+        client.kill();
+        return generations.get(0);
     }
 
     private List<SimulatedDisk.Image> copyImages() {

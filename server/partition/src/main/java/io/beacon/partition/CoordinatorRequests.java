@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the coordinators' requests and passes them to the pairs. */
 final class CoordinatorRequests {
@@ -49,12 +50,15 @@ final class CoordinatorRequests {
                         DisconnectedGateways.decodePayload(buffer, offset, length));
             case CommittedEntryDecoder.TEMPLATE_ID -> {
                 CommittedEntryDecoder entry = Messages.wrapMessage(new CommittedEntryDecoder(), buffer, offset);
-                // Only a leader sends it, so it also ends the limit of an acting leader's order.
-                requireDisks(
-                        entry.pairId(),
-                        entry.pairId(),
-                        new EntryMark(entry.sequence(), entry.timestampNanos()),
-                        Long.MAX_VALUE);
+                JournalClient journal = findJournal(entry.pairId());
+                if (journal != null) {
+                    // Only a leader sends it, so it also replaces the limit of an acting leader's order.
+                    journal.setMaxGeneration(
+                            entry.maxDiskGeneration() == CommittedEntryDecoder.maxDiskGenerationNullValue()
+                                    ? Long.MAX_VALUE
+                                    : entry.maxDiskGeneration());
+                    requireEntry(journal, entry.pairId(), new EntryMark(entry.sequence(), entry.timestampNanos()));
+                }
             }
             case FollowPairDecoder.TEMPLATE_ID ->
                 followPair(Messages.wrapMessage(new FollowPairDecoder(), buffer, offset));
@@ -100,16 +104,17 @@ final class CoordinatorRequests {
         }
         PairLifecycle pair = pairs.findOrAddPair(request.pairId());
         if (pair != null) {
-            requireDisks(
-                    request.pairId(),
-                    request.requiredLogId(),
-                    new EntryMark(request.requiredSequence(), request.requiredTimestampNanos()),
-                    request.maxDiskGeneration());
-            PairDefinition definition = request.lossAccepted() == BooleanType.TRUE
-                    ? context.getCatalog().findPair(request.pairId())
-                    : null;
-            if (definition != null) {
-                context.getJournal(definition).recordAcceptedLoss(request.acceptanceGeneration());
+            JournalClient journal = findJournal(request.pairId());
+            if (journal != null) {
+                // EPOCH_START names the disks' history, so they must have applied the acceptance.
+                journal.setGenerationRange(request.acceptanceGeneration(), request.maxDiskGeneration());
+                if (request.lossAccepted() == BooleanType.TRUE) {
+                    journal.recordAcceptedLoss();
+                }
+                requireEntry(
+                        journal,
+                        request.requiredLogId(),
+                        new EntryMark(request.requiredSequence(), request.requiredTimestampNanos()));
             }
             pair.setExpectedSizeBytes(request.expectedSizeBytes());
             pair.requestTakeover(
@@ -120,14 +125,12 @@ final class CoordinatorRequests {
         }
     }
 
-    /** Applies to the journal group of pairId. */
-    private void requireDisks(int pairId, int logId, EntryMark entry, long maxDiskGeneration) {
+    private @Nullable JournalClient findJournal(int pairId) {
         PairDefinition definition = context.getCatalog().findPair(pairId);
-        if (definition == null) {
-            return;
-        }
-        JournalClient journal = context.getJournal(definition);
-        journal.setMaxDiskGeneration(maxDiskGeneration);
+        return definition == null ? null : context.getJournal(definition);
+    }
+
+    private void requireEntry(JournalClient journal, int logId, EntryMark entry) {
         Runnable onAccepted = () -> journal.setRequiredEntry(RequiredEntry.NONE);
         journal.setRequiredEntry(new RequiredEntry(
                 logId, entry.sequence(), () -> context.getLosses().reportLoss(logId, entry, "a takeover", onAccepted)));

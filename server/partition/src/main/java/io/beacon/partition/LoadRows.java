@@ -129,6 +129,7 @@ final class LoadRows {
                 .sizeBytes(replica == null ? 0 : replica.getSizeBytes())
                 .requiredBytes(MemoryBudget.computeRequiredBytes(pair.getChargedBytes()))
                 .outOfMemory((short) (owned != null && owned.isOutOfMemory() ? 1 : 0))
+                .unreconciled((short) (replica != null && replica.isUnreconciled() ? 1 : 0))
                 .workUnitCount(replica == null ? 0 : replica.getWorkUnitCount())
                 .offeredCommandCount(owned == null ? 0 : owned.getOfferedCommandCount())
                 .replayWorkCount(lifecycle.getReplayWorkCount())

@@ -135,7 +135,7 @@ final class ScriptedCoordinator implements ConnectionHandler {
 
     /** Sends what the leader sends after an accepted loss. */
     void resetRequiredEntry(int partitionId) {
-        beginMessage(new CommittedEntryEncoder()).pairId(PAIR_ID);
+        beginMessage(new CommittedEntryEncoder()).pairId(PAIR_ID).maxDiskGeneration(Long.MAX_VALUE);
         sendRequest(partitionId);
     }
 

@@ -185,12 +185,14 @@ final class JournalArchiveCommands {
                     file.getCatalog().withClusterId(clusterId),
                     offload == null ? null : new JournalRestore.Offload(offload.directory, offload.keptFileCount));
             List<Member> restorableMembers = new ArrayList<>();
+            List<Member> emptyMembers = new ArrayList<>();
             for (Member member : selectMembers(file)) {
                 int group = member.index() / Catalog.JOURNAL_GROUP_SIZE;
                 if (stored.isCommitted()
                         && !stored.hasLogs(group)
                         && !backup.hasManifest(file.getCatalog().getJournalGroup(group))) {
                     JournalRestore.requireEmptyJournal(member, file.getDataDirectory(member));
+                    emptyMembers.add(member);
                     LOG.warn(
                             "the replica starts empty, because its group has no pair in the backup: member={}",
                             member.getName());
@@ -204,6 +206,9 @@ final class JournalArchiveCommands {
                 LOG.warn(
                         "a machine with an empty data directory needs this line in its cluster file: cluster_id: \"{}\"",
                         clusterId);
+            }
+            for (Member member : emptyMembers) {
+                restore.restoreEmptyReplica(member, file.getDataDirectory(member));
             }
             for (Member member : restorableMembers) {
                 manifests.put(member.getName(), restore.restoreReplica(member, file.getDataDirectory(member)));

@@ -156,18 +156,25 @@ class FundsIT {
         cluster.confirmRestore();
 
         assertThat(runCommand(recall, 3)).contains("funds_not_reconciled");
-        String summary = runCommand("funds show BTC-USD", 0).strip();
-        String reconcile = summary.substring(summary.indexOf("funds reconcile"));
-        assertThat(runCommand(reconcile, 3)).contains("pair halt");
-        runCommand("pair halt BTC-USD", 0);
-        runCommand(reconcile, 0);
+        reconcilePair("BTC-USD");
         runCommand("pair migrate BTC-USD", 0);
         assertThat(runCommand(recall, 0)).contains("transfer 2 returned 1.000 base");
+    }
+
+    /** Leaves the pair halted. */
+    private void reconcilePair(String symbol) {
+        String summary = runCommand("funds show " + symbol, 0).strip();
+        String reconcile = summary.substring(summary.indexOf("funds reconcile"));
+        assertThat(runCommand(reconcile, 3)).contains("pair halt");
+        runCommand("pair halt " + symbol, 0);
+        runCommand(reconcile, 0);
     }
 
     /** Each of 1,000 rounds grants 3 SOL and recalls 1. The relay is killed between sending transfers and storing their results. */
     private void verifyRelayExample(Path databaseDirectory) throws Exception {
         runCommand("pair add SOL-USD --funds-check", 0);
+        reconcilePair("SOL-USD"); // The restore may have lost a pair with this symbol.
+        runCommand("pair resume SOL-USD", 0);
         String apiKey = runCommand("key create 101 --transfer", 0).strip();
         try (PostgresServer server = new PostgresServer(databaseDirectory)) {
             String url = "jdbc:" + server.url.replace("beacon@", "") + "?user=beacon";

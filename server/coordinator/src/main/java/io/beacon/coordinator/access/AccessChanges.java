@@ -12,12 +12,16 @@ import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.CatalogKeeper;
 import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.coordinator.catalog.CommandHistory.CommandType;
+import io.beacon.coordinator.view.PairRevision;
+import io.beacon.coordinator.view.PairView;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +33,7 @@ public final class AccessChanges {
 
     private record Change(
             long revision,
+            Set<Long> issuedRevisions,
             AtomicBoolean committed,
             int accountId,
             boolean denied,
@@ -86,14 +91,14 @@ public final class AccessChanges {
     }
 
     public void advanceChanges() {
-        if (changes.isEmpty()) {
-            return;
-        }
-        long appliedRevision = computeAppliedRevision();
+        changes.forEach(change ->
+                change.issuedRevisions().add(catalogs.getLatest().keys().accessRevision()));
+        // The revisions ascend, so no change is in effect before an earlier one.
         for (Change change : List.copyOf(changes)) {
-            if (change.committed().get()
-                    && change.revision() <= appliedRevision
-                    && !change.result().isDone()) {
+            if (!change.committed().get() || !isInEffect(change)) {
+                break;
+            }
+            if (!change.result().isDone()) {
                 PendingRequests.acknowledgeRequest(change.result(), change.message());
             }
         }
@@ -111,7 +116,7 @@ public final class AccessChanges {
             return;
         }
         if ((context.view.maxAccessRevision > revision
-                        && streamPairRevisions().anyMatch(pairRevision -> pairRevision > revision))
+                        && streamTradingPairs().anyMatch(pair -> PairRevision.ACCESS.isAhead(pair, revision)))
                 || (revision == 0 && !hasSameLists(catalog, Catalog.EMPTY))) {
             storeRevision(null, UnaryOperator.identity(), () -> {});
         }
@@ -127,8 +132,9 @@ public final class AccessChanges {
         AtomicBoolean committed = new AtomicBoolean();
         storeRevision(
                 denied ? null : new Command(CommandType.ENABLE_ACCOUNT, accountId), change, () -> committed.set(true));
-        changes.add(new Change(
-                catalogs.getLatest().keys().accessRevision(), committed, accountId, denied, result, message));
+        long revision = catalogs.getLatest().keys().accessRevision();
+        changes.add(
+                new Change(revision, new HashSet<>(Set.of(revision)), committed, accountId, denied, result, message));
         return result;
     }
 
@@ -139,24 +145,23 @@ public final class AccessChanges {
             return changed.withKeys(changed.keys().withAccessRevision(changed.version()));
         };
         catalogs.storeCommand(
-                command, revisedChange, streamPairRevisions().max().orElse(0), onCommitted);
-    }
-
-    /** Returns the highest revision that is in effect on every trading pair and running gateway. */
-    private long computeAppliedRevision() {
-        LongStream gatewayVersions = context.view.nodes.stream()
-                .filter(node -> node.member.role() == Role.GATEWAY && context.failures.isRunning(node))
-                .mapToLong(node -> node.catalogVersion);
-        return LongStream.concat(gatewayVersions, streamPairRevisions()).min().orElse(Long.MAX_VALUE);
-    }
-
-    /** Every copy applies only committed entries, so any copy's report shows a revision of the pair's log. */
-    private LongStream streamPairRevisions() {
-        return context.view.pairs.stream()
-                .filter(pair -> pair.definition.isTradingPair())
-                .mapToLong(pair -> pair.copies.stream()
-                        .mapToLong(copy -> copy.accessRevision)
+                command,
+                revisedChange,
+                streamTradingPairs()
+                        .mapToLong(PairRevision.ACCESS::getHighestReported)
                         .max()
-                        .orElse(0));
+                        .orElse(0),
+                onCommitted);
+    }
+
+    private boolean isInEffect(Change change) {
+        return context.view.nodes.stream()
+                        .filter(node -> node.member.role() == Role.GATEWAY && context.failures.isRunning(node))
+                        .allMatch(node -> node.catalogVersion >= change.revision())
+                && streamTradingPairs().allMatch(pair -> PairRevision.ACCESS.isApplied(pair, change.issuedRevisions()));
+    }
+
+    private Stream<PairView> streamTradingPairs() {
+        return context.view.pairs.stream().filter(pair -> pair.definition.isTradingPair());
     }
 }

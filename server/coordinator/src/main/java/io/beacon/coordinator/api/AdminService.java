@@ -40,6 +40,7 @@ import io.beacon.coordinator.status.StatusBuilder;
 import io.beacon.coordinator.status.UpgradePlanner;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.Environment;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -184,12 +185,14 @@ public final class AdminService {
         if (losses.isEmpty()) {
             throw createConflict("no node has reported lost entries");
         }
-        CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
+        CompletableFuture<Acknowledgement> result =
+                leader.requests.addRequest("two replicas of each of those groups, and " + STORE);
         String nextStep = context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP)
                 ? "\n" + ClusterStatus.SUSPENDED_LOGINS_PROBLEM
                 : "";
-        leader.lossAcceptances.acceptLosses(
+        Environment.Cancellable acceptance = leader.lossAcceptances.acceptLosses(
                 createAcknowledger(result, "the loss is accepted:\n" + String.join("\n", losses) + nextStep));
+        var unused = result.whenComplete((acknowledgement, failure) -> acceptance.cancel());
         return result;
     }
 

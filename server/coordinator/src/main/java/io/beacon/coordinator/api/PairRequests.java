@@ -125,7 +125,7 @@ final class PairRequests {
     CompletableFuture<PairDefinition> changePairSettings(int pairId, PairSettings settings) {
         PairView pair = requirePair(context.view, pairId);
         requireListed(pair);
-        return leader.pairSettings.startChange(pair, settings, leader.catalogs, leader.requests);
+        return leader.pairSettings.startChange(pair, settings);
     }
 
     CompletableFuture<PairDefinition> addPair(AddPairRequest request) {
@@ -141,8 +141,7 @@ final class PairRequests {
                 leader.catalogs.getLatest(),
                 leader.control.drainingPartitionIds,
                 context.failures::hasJournalQuorum,
-                request,
-                context.clock.getEpochNanos());
+                request);
         Catalog changed = CatalogAdditions.addPair(leader.catalogs.getLatest(), pair);
         CompletableFuture<PairDefinition> result =
                 leader.requests.addRequest(AdminService.STORE + ", and the owner of the session registry");

@@ -84,11 +84,7 @@ public final class CatalogAdditions {
     }
 
     public static PairDefinition createPair(
-            Catalog catalog,
-            Set<Integer> drainingPartitionIds,
-            IntPredicate hasJournalQuorum,
-            AddPairRequest request,
-            long epochNanos) {
+            Catalog catalog, Set<Integer> drainingPartitionIds, IntPredicate hasJournalQuorum, AddPairRequest request) {
         String symbol = request.symbol() == null ? "" : request.symbol();
         try {
             PairDefinition.requireValidSymbol(symbol);
@@ -136,7 +132,7 @@ public final class CatalogAdditions {
                 defaults.maxRestingOrderCount());
         PairSettings settings = request.settings();
         if (settings != null) {
-            pair = settings.applyTo(pair, TradingRules.CLUSTER_FILE_REVISION + 1, epochNanos);
+            pair = settings.applyTo(pair, TradingRules.CLUSTER_FILE_REVISION + 1);
             PairSettingsChanges.requireValidSettings(settings, pair, catalog);
         }
         return pair;

@@ -93,6 +93,16 @@ public final class CatalogKeeper {
         return uncommittedRestoreCount > 0 || restores.hasUnrecordedRestore();
     }
 
+    /** Returns the history generation of the catalog's group at the last recorded restore, or 0. */
+    public long getRecordedGeneration() {
+        return restores.getRecordedGeneration();
+    }
+
+    /** Returns whether the catalog's log has ever continued after a restore or an accepted loss. */
+    public boolean hasRecordedRestore() {
+        return restores.hasRecordedRestore();
+    }
+
     /** Throws AdminException if a new pair or key could get an identifier that an earlier restore of the same backup has used. */
     public void requireUniqueIdentifiers() {
         if (!restores.getUnreportedGroups().isEmpty()) {
@@ -117,7 +127,7 @@ public final class CatalogKeeper {
             return;
         }
         boolean restored = restores.hasUnrecordedRestore() || restores.isLogBehind(copies);
-        if (!haveNodesReported() || (restored && !haveCopiesArrived())) {
+        if (restores.isAwaitingGeneration() || !haveNodesReported() || (restored && !haveCopiesArrived())) {
             return;
         }
         Catalog stored = firstCatalog == null ? importCopies(copies) : firstCatalog.pollCatalog();

@@ -222,7 +222,9 @@ public final class DocumentLog implements LogWriter.Listener {
         }
     }
 
+    /** Follows the group's history during the term, without an append: the open reader polls the replicas. */
     long getDiskGeneration() {
+        onDiskGeneration(journal.getPolledGeneration());
         return diskGeneration;
     }
 

@@ -11,71 +11,122 @@ import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.api.PendingRequests;
 import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.coordinator.catalog.CommandHistory.CommandType;
-import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairRevision;
 import io.beacon.coordinator.view.PairView;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stores a pair's new settings in the catalog, from which its owner journals them, and waits for the owner's report. */
+/**
+ * Stores a pair's new settings in the catalog, from which its owner journals them, and waits for the owner's report. A change
+ * is stored only while the pair has an owner: a restored catalog can be behind the pair's log, whose revision must not be reused.
+ */
 public final class PairSettingsChanges {
-    private record Change(PairView pair, PairDefinition definition, CompletableFuture<PairDefinition> result) {}
+    private static final class Change {
+        final PairView pair;
+        final PairSettings settings;
+        final CompletableFuture<PairDefinition> result;
+        final Set<Long> issuedRevisions = new HashSet<>();
+        /** Is null until the change is appended to the catalog's log. */
+        @Nullable
+        PairDefinition definition;
+
+        boolean committed;
+
+        Change(PairView pair, PairSettings settings, CompletableFuture<PairDefinition> result) {
+            this.pair = pair;
+            this.settings = settings;
+            this.result = result;
+        }
+    }
 
     private static final Logger LOG = LoggerFactory.getLogger(PairSettingsChanges.class);
 
     private final CoordinatorContext context;
+    private final CatalogKeeper catalogs;
+    private final PendingRequests requests;
     private final List<Change> changes = new ArrayList<>();
 
-    public PairSettingsChanges(CoordinatorContext context) {
+    public PairSettingsChanges(CoordinatorContext context, CatalogKeeper catalogs, PendingRequests requests) {
         this.context = context;
+        this.catalogs = catalogs;
+        this.requests = requests;
     }
 
-    public CompletableFuture<PairDefinition> startChange(
-            PairView pair, PairSettings settings, CatalogKeeper catalogs, PendingRequests requests) {
+    public CompletableFuture<PairDefinition> startChange(PairView pair, PairSettings settings) {
         if (settings.equals(PairSettings.EMPTY)) {
             throw new AdminException(Kind.INVALID_REQUEST, "the request has no setting: pairId=" + pair.getId());
         }
-        Catalog catalog = catalogs.getLatest();
-        PairDefinition current = Objects.requireNonNull(catalog.findPair(pair.getId()));
-        // The owner is ahead of a catalog that was restored from an older backup than the pair's journal.
-        PairDefinition changed = settings.applyTo(
-                current,
-                1
-                        + Math.max(
-                                TradingRules.CLUSTER_FILE_REVISION,
-                                Math.max(current.rules().revision(), getOwnerRevision(pair))),
-                context.clock.getEpochNanos());
-        requireValidSettings(settings, changed, catalog);
-        CompletableFuture<PairDefinition> result = requests.addRequest("the owner of pair " + pair.getId());
-        LOG.info("changing a pair's settings: {}", changed);
-        catalogs.storeCommand(
-                new Command(
-                        CommandType.CHANGE_PAIR_SETTINGS,
-                        pair.getId(),
-                        List.copyOf(settings.convertToMap().keySet())),
-                next -> next.withPairs(catalog.pairs().stream()
-                        .map(other -> other.pairId() == pair.getId() ? changed : other)
-                        .toList()),
-                0,
-                () -> changes.add(new Change(pair, changed, result)));
-        return result;
+        var unused = createDefinition(pair, settings);
+        Change change = new Change(pair, settings, requests.addRequest("the owner of pair " + pair.getId()));
+        changes.add(change);
+        advanceChanges();
+        return change.result;
     }
 
     public void advanceChanges() {
-        for (Change change : changes) {
-            if (getOwnerRevision(change.pair()) >= change.definition().rules().revision()) {
-                change.result().complete(change.definition());
+        changes.removeIf(change -> change.result.isDone());
+        for (Change change : List.copyOf(changes)) {
+            if (context.failures.findOwner(change.pair) != null) {
+                advanceChange(change);
             }
         }
-        changes.removeIf(change -> change.result().isDone());
     }
 
-    private int getOwnerRevision(PairView pair) {
-        PairCopy owner = context.failures.findOwner(pair);
-        return owner == null ? 0 : owner.rulesRevision;
+    private void advanceChange(Change change) {
+        PairDefinition stored = change.definition;
+        if (stored == null) {
+            try {
+                storeChange(change);
+            } catch (AdminException e) {
+                change.result.completeExceptionally(e); // An earlier change has made this one invalid.
+            }
+            return;
+        }
+        change.issuedRevisions.add(
+                (long) getLatestDefinition(change.pair).rules().revision());
+        if (change.committed && PairRevision.SETTINGS.isApplied(change.pair, change.issuedRevisions)) {
+            change.result.complete(stored);
+        }
+    }
+
+    private void storeChange(Change change) {
+        int pairId = change.pair.getId();
+        PairDefinition changed = createDefinition(change.pair, change.settings);
+        LOG.info("changing a pair's settings: {}", changed);
+        change.definition = changed;
+        change.issuedRevisions.add((long) changed.rules().revision());
+        catalogs.storeCommand(
+                new Command(
+                        CommandType.CHANGE_PAIR_SETTINGS,
+                        pairId,
+                        List.copyOf(change.settings.convertToMap().keySet())),
+                next -> next.withPairs(next.pairs().stream()
+                        .map(other -> other.pairId() == pairId ? changed : other)
+                        .toList()),
+                0,
+                () -> change.committed = true);
+    }
+
+    /** Throws AdminException if the result is invalid. */
+    private PairDefinition createDefinition(PairView pair, PairSettings settings) {
+        PairDefinition current = getLatestDefinition(pair);
+        long usedRevision = Math.max(
+                Math.max(TradingRules.CLUSTER_FILE_REVISION, current.rules().revision()),
+                PairRevision.SETTINGS.getHighestReported(pair));
+        PairDefinition changed = settings.applyTo(current, Math.toIntExact(usedRevision + 1));
+        requireValidSettings(settings, changed, catalogs.getLatest());
+        return changed;
+    }
+
+    private PairDefinition getLatestDefinition(PairView pair) {
+        return Objects.requireNonNullElse(catalogs.getLatest().findPair(pair.getId()), pair.definition);
     }
 
     /** changed is the result of settings. Throws AdminException. */

@@ -46,7 +46,20 @@ final class RestoreDetector {
     }
 
     boolean hasUnrecordedRestore() {
-        return getGeneration() > document.generation();
+        return Math.max(log.getDiskGeneration(), getAcceptanceGeneration()) > document.generation();
+    }
+
+    long getRecordedGeneration() {
+        return document.generation();
+    }
+
+    boolean hasRecordedRestore() {
+        return log.getRecords().containsKey(KEY);
+    }
+
+    /** Returns whether the disks have not applied an accepted loss yet, so that the new history has no generation to record. */
+    boolean isAwaitingGeneration() {
+        return getAcceptanceGeneration() > Math.max(log.getDiskGeneration(), document.generation());
     }
 
     /**
@@ -81,7 +94,7 @@ final class RestoreDetector {
     /** Call it after appending the result of {@link #applyRestore}, so that the record cannot commit without that. */
     void recordRestore() {
         document = new Document(
-                Math.max(document.generation(), getGeneration()),
+                Math.max(document.generation(), log.getDiskGeneration()),
                 IntStream.range(CatalogLog.JOURNAL_GROUP + 1, log.getCatalog().getJournalGroupCount())
                         .boxed()
                         .toList());
@@ -119,9 +132,7 @@ final class RestoreDetector {
                         > Catalog.JOURNAL_GROUP_SIZE / 2;
     }
 
-    private long getGeneration() {
-        return Math.max(
-                log.getDiskGeneration(),
-                context.losses.getAcceptance(CatalogLog.JOURNAL_GROUP).generation());
+    private long getAcceptanceGeneration() {
+        return context.losses.getAcceptance(CatalogLog.JOURNAL_GROUP).generation();
     }
 }

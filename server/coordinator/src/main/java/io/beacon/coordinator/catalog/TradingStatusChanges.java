@@ -1,6 +1,5 @@
 package io.beacon.coordinator.catalog;
 
-import io.beacon.cluster.Catalog;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.Instructions;
 import io.beacon.coordinator.admin.AdminException;
@@ -8,6 +7,7 @@ import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
 import io.beacon.coordinator.api.PendingRequests;
 import io.beacon.coordinator.view.PairCopy;
+import io.beacon.coordinator.view.PairRevision;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.RunClock;
@@ -61,13 +61,17 @@ public final class TradingStatusChanges {
                 auctionEndNanos,
                 requests.addRequest("the journal, and the owner of pair " + pair.getId()));
         changes.put(pair.getId(), change);
-        Catalog catalog = catalogs.getLatest();
-        // The pair is ahead of a catalog whose log has lost entries.
-        long version =
-                pair.copies.stream().mapToLong(copy -> copy.statusRevision).reduce(catalog.version(), Math::max);
-        catalogs.storeCatalog(catalog, version, () -> change.revisionCommitted = true);
-        change.revision = catalogs.getLatest().version();
+        storeRevision(change);
         return change.result;
+    }
+
+    private void storeRevision(Change change) {
+        change.revisionCommitted = false;
+        catalogs.storeCatalog(
+                catalogs.getLatest(),
+                PairRevision.TRADING_STATUS.getHighestReported(change.pair),
+                () -> change.revisionCommitted = true);
+        change.revision = catalogs.getLatest().version();
     }
 
     public void advanceChanges() {
@@ -86,6 +90,8 @@ public final class TradingStatusChanges {
             PendingRequests.acknowledgeRequest(change.result, change.pair.definition.symbol() + " is " + status);
         } else if (owner.tradingStatus == TradingStatus.DELISTED.value() && change.status != TradingStatus.DELISTED) {
             change.result.completeExceptionally(createDelistedConflict(change.pair));
+        } else if (PairRevision.TRADING_STATUS.isAhead(change.pair, change.revision)) {
+            storeRevision(change);
         } else if (context.clock.hasElapsed(change.sentNanos, Instructions.REPEAT_INTERVAL_MILLIS)) {
             change.sentNanos = context.clock.getNanos();
             context.instructions.sendTradingStatus(owner, change.status, change.revision, change.auctionEndNanos);

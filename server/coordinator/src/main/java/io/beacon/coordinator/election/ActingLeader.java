@@ -91,7 +91,7 @@ public final class ActingLeader {
         ownership.reconcileOwners(
                 pair -> pair.lastOwner != null
                         || inUseByGroup.computeIfAbsent(pair.definition.journalGroup(), this::isGroupInUse),
-                context.view.confirmedDiskGeneration);
+                group -> context.view.confirmedDiskGeneration);
     }
 
     private OwnershipReconciler createReconciler() {

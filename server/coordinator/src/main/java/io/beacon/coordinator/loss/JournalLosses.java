@@ -21,7 +21,6 @@ import io.beacon.protocol.codec.LossEvidenceDecoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.Connection;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +44,7 @@ public final class JournalLosses {
     /**
      * Covers one group's entries up to a timestamp, so that a node that was down at the time does not stop it again.
      *
-     * @param generation increases with each acceptance
+     * @param generation exceeds that of the previous acceptance and of the disks, which it gives a new history
      * @param lastTimestampNanos decreases if the group continues with an earlier timestamp, because clocks differ
      */
     public record Acceptance(long generation, long lastTimestampNanos) {
@@ -209,19 +207,14 @@ public final class JournalLosses {
         return acceptancesByGroup.containsKey(group);
     }
 
-    /** Returns a new acceptance for each group with evidence. The clock of an entry's owner may be ahead of epochNanos. */
-    Map<Integer, Acceptance> createAcceptances(long epochNanos) {
-        Map<Integer, Acceptance> created = new TreeMap<>();
+    /** Returns the last timestamp to accept for each group with evidence. The clock of an entry's owner may be ahead of epochNanos. */
+    Map<Integer, Long> computeLastLostTimestamps(long epochNanos) {
+        Map<Integer, Long> timestampsByGroup = new TreeMap<>();
         for (LogEntry lost : holdersByLostEntry.keySet()) {
-            int group = getGroup(lost.logId());
-            created.merge(
-                    group,
-                    new Acceptance(
-                            Math.max(getAcceptance(group).generation() + 1, epochNanos),
-                            Math.max(lost.entry().timestampNanos(), epochNanos)),
-                    BinaryOperator.maxBy(Comparator.comparingLong(Acceptance::lastTimestampNanos)));
+            timestampsByGroup.merge(
+                    getGroup(lost.logId()), Math.max(lost.entry().timestampNanos(), epochNanos), Math::max);
         }
-        return created;
+        return timestampsByGroup;
     }
 
     boolean isAccepted(LogEntry lost) {

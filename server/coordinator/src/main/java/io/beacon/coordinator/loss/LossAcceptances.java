@@ -4,6 +4,10 @@ import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.loss.JournalLosses.Acceptance;
 import io.beacon.coordinator.store.StoredRecord;
+import io.beacon.journal.HistoryGenerations;
+import io.beacon.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -36,9 +40,47 @@ public final class LossAcceptances {
         acceptancesByGroup.forEach(context.losses::applyAcceptance);
     }
 
-    /** Stores and applies an acceptance of all reported losses, then runs onApplied. */
-    public void acceptLosses(Runnable onApplied) {
-        Map<Integer, Acceptance> created = context.losses.createAcceptances(context.clock.getEpochNanos());
+    /**
+     * Stores and applies an acceptance of all reported losses, then runs onApplied. It first waits for the history generation of
+     * each of their groups, and the result cancels that wait.
+     */
+    public Environment.Cancellable acceptLosses(Runnable onApplied) {
+        Map<Integer, Long> timestampsByGroup = context.losses.computeLastLostTimestamps(context.clock.getEpochNanos());
+        Map<Integer, Acceptance> created = new TreeMap<>();
+        List<Environment.Cancellable> queries = new ArrayList<>();
+        timestampsByGroup.forEach((group, lastTimestampNanos) ->
+                queries.add(context.journalSource.apply(group).readHistoryGeneration(diskGeneration -> {
+                    created.put(group, createAcceptance(group, diskGeneration, lastTimestampNanos));
+                    if (created.size() == timestampsByGroup.size()) {
+                        storeAcceptances(created, onApplied);
+                    }
+                })));
+        return () -> queries.forEach(Environment.Cancellable::cancel);
+    }
+
+    /**
+     * Gives a new history to a group of which a restored catalog knows no entry, by an acceptance that covers none. The lost
+     * entries may have added and used it, and `journal restore` reaches only the groups in the cluster file. Returns whether
+     * the group's takeovers may start.
+     */
+    public boolean requireNewHistory(int group) {
+        if (!acceptancesByGroup.containsKey(group) && !context.losses.hasAcceptance(group)) {
+            storeAcceptances(Map.of(group, createAcceptance(group, 0, Long.MIN_VALUE)), () -> {});
+        }
+        return context.losses.hasAcceptance(group);
+    }
+
+    private Acceptance createAcceptance(int group, long diskGeneration, long lastTimestampNanos) {
+        long previousGeneration = Math.max(
+                acceptancesByGroup.getOrDefault(group, Acceptance.NONE).generation(),
+                context.losses.getAcceptance(group).generation());
+        return new Acceptance(
+                HistoryGenerations.createGeneration(
+                        Math.max(previousGeneration, diskGeneration), context.clock.getEpochNanos(), context.random),
+                lastTimestampNanos);
+    }
+
+    private void storeAcceptances(Map<Integer, Acceptance> created, Runnable onApplied) {
         acceptancesByGroup.putAll(created);
         record.writeDocument(() -> {
             created.forEach(context.losses::applyAcceptance);

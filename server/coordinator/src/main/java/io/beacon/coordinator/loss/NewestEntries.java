@@ -11,6 +11,7 @@ import io.beacon.runtime.RecordStore;
 import io.beacon.runtime.RunClock;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 
 /**
  * The leader's record, in the store, of each journal group's newest reported entry. Old disks lack that entry, so a starting cluster
@@ -84,6 +85,12 @@ public final class NewestEntries {
         return !context.clock.hasElapsed(verification.reachableSinceNanos, context.settings.takeoverTimeoutMillis());
     }
 
+    /** Returns whether the catalog's log or the store has an entry of group, or a node has reported one. */
+    public boolean hasEntry(int group) {
+        updateEntries();
+        return entriesByGroup.containsKey(group);
+    }
+
     public void updateRecord() {
         updateEntries();
         entriesByGroup.forEach((group, entry) -> {
@@ -107,9 +114,11 @@ public final class NewestEntries {
     }
 
     /** Lets a running owner detect that its group's disks were exchanged, even if its own log has lost nothing. */
-    public void sendRequiredEntries() {
+    public void sendRequiredEntries(IntToLongFunction maxGenerationByGroup) {
         for (LogEntry entry : context.losses.listNewestGroupEntries()) {
-            context.view.partitions.forEach(partition -> context.instructions.sendRequiredEntry(partition, entry));
+            long maxGeneration = maxGenerationByGroup.applyAsLong(context.losses.getGroup(entry.logId()));
+            context.view.partitions.forEach(
+                    partition -> context.instructions.sendRequiredEntry(partition, entry, maxGeneration));
         }
     }
 

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ public final class OwnershipReconciler {
         long observedEpoch;
         long orderedNanos;
         long sentNanos;
+        long sentMaxGeneration;
         int reassignmentCount;
 
         Recovery(long startNanos) {
@@ -87,7 +89,7 @@ public final class OwnershipReconciler {
     private @Nullable MemoryReservations roundReservations;
     private List<PairView> roundPairs = List.of();
     private int roundOrderCount;
-    private long maxDiskGeneration;
+    private IntToLongFunction maxGenerationByGroup = group -> 0;
 
     public OwnershipReconciler(CoordinatorContext context, ControlState control, Placements placements) {
         this.context = context;
@@ -108,9 +110,9 @@ public final class OwnershipReconciler {
         return recoveries.containsKey(pair);
     }
 
-    /** No ordered takeover appends to journal disks whose generation exceeds maxDiskGeneration. */
-    public void reconcileOwners(Predicate<PairView> filter, long maxDiskGeneration) {
-        this.maxDiskGeneration = maxDiskGeneration;
+    /** No ordered takeover appends to journal disks whose generation exceeds their value of maxGenerationByGroup. */
+    public void reconcileOwners(Predicate<PairView> filter, IntToLongFunction maxGenerationByGroup) {
+        this.maxGenerationByGroup = maxGenerationByGroup;
 
         optionalTakeovers.refundMovesOfFailedOwners();
         clusterStart.updateProgress();
@@ -191,6 +193,7 @@ public final class OwnershipReconciler {
 
     /** Also repeats an order that the target has not confirmed, and cancels a takeover that is stuck. */
     private boolean isTakeoverProgressing(PairView pair, Recovery recovery) {
+        int group = pair.definition.journalGroup();
         PairCopy stuck = null;
         for (PairCopy copy : pair.copies) {
             // An ordered takeover is not abandoned for a stall, because two successors would fence each other.
@@ -201,8 +204,12 @@ public final class OwnershipReconciler {
                 boolean timedOut = hasTimedOut(pair, recovery, copy.partition.takeoverProgressNanos);
                 if (!timedOut && !stalls.isSuccessorCutOff(copy.partition, pair, recovery.getDoublingCount())) {
                     if (copy.partition == recovery.target
-                            && !copy.partition.reachesJournal(pair.definition.journalGroup())) {
-                        repeatOrder(pair, recovery, copy.partition); // It would otherwise expire.
+                            && (!copy.partition.reachesJournal(group)
+                                    || recovery.sentMaxGeneration != maxGenerationByGroup.applyAsLong(group))) {
+                        repeatOrder(
+                                pair,
+                                recovery,
+                                copy.partition); // It would otherwise expire, or ignore the new history.
                     }
                     return true;
                 }
@@ -353,7 +360,8 @@ public final class OwnershipReconciler {
         }
         // The validity counts from the target's last report, which may be one timeout old.
         long maxDelayNanos = context.failures.getTimeoutNanos() + target.pingResponses.getMeanResponseTimeNanos();
-        context.instructions.sendTakeOver(target, pair, context.losses, maxDiskGeneration, 2 * maxDelayNanos);
+        recovery.sentMaxGeneration = maxGenerationByGroup.applyAsLong(pair.definition.journalGroup());
+        context.instructions.sendTakeOver(target, pair, context.losses, recovery.sentMaxGeneration, 2 * maxDelayNanos);
     }
 
     private String describeCause(PairView pair, @Nullable PairCopy stalledOwner) {

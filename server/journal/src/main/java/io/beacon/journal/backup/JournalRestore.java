@@ -37,13 +37,23 @@ public final class JournalRestore {
     /** Gives a replica without a journal the state of the backup. After an interruption it does not start until this is repeated. */
     public Manifest restoreReplica(Member replica, Path dataDirectory) throws IOException {
         Manifest manifest = readVerifiedManifest(replica);
+        createJournal(replica, dataDirectory, manifest);
+        return manifest;
+    }
+
+    /** The same for a group that the backup lacks. Its journal is empty, and has a new history like any restored one. */
+    public void restoreEmptyReplica(Member replica, Path dataDirectory) throws IOException {
+        createJournal(replica, dataDirectory, null);
+    }
+
+    private void createJournal(Member replica, Path dataDirectory, @Nullable Manifest manifest) throws IOException {
         String clusterId =
                 ClusterMarkers.verifyMarker(dataDirectory.resolve(JournalFiles.WAL_DIRECTORY), catalog.clusterId());
         try (FileDisk disk = FileDisk.open(dataDirectory)) {
             JournalFiles files = new JournalFiles(disk, replica.index(), new AtomicLong(), clusterId);
             files.offloadedId().set(Marker.OFFLOADED_ID.readValue(files));
             if (isRestoredFrom(manifest, files)) {
-                return manifest;
+                return;
             }
             beginRestore(files, dataDirectory);
             ClusterMarkers.writeMarker(disk, JournalFiles.WAL_DIRECTORY, clusterId);
@@ -56,7 +66,6 @@ public final class JournalRestore {
             disk.renameFile(JournalFiles.RESTORING_MARKER_PATH, JournalFiles.RESTORED_MARKER_PATH);
             files.syncDirectory(JournalFiles.WAL_DIRECTORY);
         }
-        return manifest;
     }
 
     /** Throws IllegalArgumentException if the backup of the group of replica is missing, or newer than that of group 0. */
@@ -66,14 +75,15 @@ public final class JournalRestore {
         return manifest;
     }
 
-    /** Throws IllegalArgumentException if dataDirectory has a journal, or a part of an interrupted restore. */
+    /** Throws IllegalArgumentException if dataDirectory has a journal that {@link #restoreEmptyReplica} has not created. */
     public static void requireEmptyJournal(Member replica, Path dataDirectory) throws IOException {
         try (FileDisk disk = FileDisk.open(dataDirectory)) {
             JournalFiles files = new JournalFiles(disk, replica.index());
             files.offloadedId().set(Marker.OFFLOADED_ID.readValue(files));
             if (files.findNewestArchiveId(0) > 0
-                    || !files.listSegmentIds().isEmpty()
-                    || files.hasMarker(JournalFiles.RESTORING_MARKER_PATH)) {
+                    || !(files.listSegmentIds().isEmpty()
+                            || files.hasMarker(JournalFiles.RESTORING_MARKER_PATH)
+                            || files.hasMarker(JournalFiles.RESTORED_MARKER_PATH))) {
                 throw createExistingJournalException(dataDirectory);
             }
         }
@@ -99,11 +109,12 @@ public final class JournalRestore {
     }
 
     /** Returns whether an earlier command has completed this replica, which has not voted since. */
-    private boolean isRestoredFrom(Manifest manifest, JournalFiles files) throws IOException {
-        long fileId = manifest.lastFileId();
+    private boolean isRestoredFrom(@Nullable Manifest manifest, JournalFiles files) throws IOException {
+        long fileId = manifest == null ? 0 : manifest.lastFileId();
         return files.hasMarker(JournalFiles.RESTORED_MARKER_PATH)
                 && files.findNewestArchiveId(0) == fileId
-                && files.readWholeArchive(fileId).equals(readConvertedFile(manifest, fileId, files));
+                && (manifest == null
+                        || files.readWholeArchive(fileId).equals(readConvertedFile(manifest, fileId, files)));
     }
 
     private ByteBuffer readConvertedFile(Manifest manifest, long fileId, JournalFiles files) throws IOException {
@@ -130,17 +141,18 @@ public final class JournalRestore {
     }
 
     /** A replica without any segment would consider its disk lost, so it gets an empty one. */
-    private void restoreFiles(Manifest manifest, JournalFiles files) throws IOException {
+    private void restoreFiles(@Nullable Manifest manifest, JournalFiles files) throws IOException {
+        long lastFileId = manifest == null ? 0 : manifest.lastFileId();
         long keptFileCount = Marker.KEPT_FILE_COUNT.readValue(files);
-        long offloadedId = keptFileCount == 0 ? 0 : Math.max(0, manifest.lastFileId() - keptFileCount);
+        long offloadedId = keptFileCount == 0 ? 0 : Math.max(0, lastFileId - keptFileCount);
         if (files.offloadedId().getAndSet(offloadedId) != offloadedId) {
             Marker.OFFLOADED_ID.writeValue(files, offloadedId);
             files.syncDirectory(JournalFiles.ARCHIVE_DIRECTORY);
         }
-        for (long fileId = 1; fileId <= manifest.lastFileId(); fileId++) {
+        for (long fileId = 1; manifest != null && fileId <= lastFileId; fileId++) {
             files.writeVerifiedArchive(fileId, readConvertedFile(manifest, fileId, files));
         }
-        long segmentId = manifest.lastFileId() + 1;
+        long segmentId = lastFileId + 1;
         files.writeFile(
                 JournalFiles.getSegmentPath(segmentId), SegmentFormat.encodeHeader(files.memberIndex(), segmentId, 1));
         files.syncDirectory(JournalFiles.WAL_DIRECTORY);

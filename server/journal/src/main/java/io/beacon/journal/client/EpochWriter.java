@@ -88,7 +88,7 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
             long diskGeneration,
             Listener listener) {
         this.diskGeneration = diskGeneration;
-        channel.usedDiskGeneration = Math.max(channel.usedDiskGeneration, diskGeneration);
+        channel.usedDiskGeneration = diskGeneration;
         this.channel = channel;
         this.pairId = pairId;
         this.promise = promise;
@@ -120,8 +120,8 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         new EpochEntryEncoder()
                 .wrap(entry, 0)
                 .entryType(EntryType.EPOCH_START)
-                .historyBreak(pairId < JournalClient.CATALOG_LOG_ID ? channel.historyBreak : HistoryBreak.NONE)
-                .historyGeneration(pairId < JournalClient.CATALOG_LOG_ID ? channel.historyGeneration : 0)
+                .historyBreak(selectHistoryBreak())
+                .historyGeneration(diskGeneration)
                 .epoch(promise.epoch())
                 .incarnation(incarnation)
                 .partitionId(promise.partitionId())
@@ -134,6 +134,16 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
             onLinkChange(index);
         }
         listener.onStart(promise.epoch(), epochStartSequence, entry, 0);
+    }
+
+    private HistoryBreak selectHistoryBreak() {
+        if (pairId >= JournalClient.CATALOG_LOG_ID) {
+            return HistoryBreak.NONE;
+        }
+        if (channel.lossAccepted) {
+            return HistoryBreak.ACCEPTED_LOSS;
+        }
+        return diskGeneration == 0 ? HistoryBreak.NONE : HistoryBreak.RESTORE;
     }
 
     @Override
@@ -174,6 +184,11 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     @Override
     public long getEpoch() {
         return promise.epoch();
+    }
+
+    @Override
+    public long getHistoryGeneration() {
+        return diskGeneration;
     }
 
     @Override
@@ -218,6 +233,15 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     @Override
     public void onAck(
             int replicaIndex, int streamId, long matchSequence, long incarnationVector, long maxDiskGeneration) {
+        if (maxDiskGeneration < diskGeneration) {
+            // The replica has another history, or has not learned of this one yet.
+            onRefusal(replicaIndex, streamId);
+            return;
+        }
+        if (maxDiskGeneration > diskGeneration) {
+            listener.onDiskGeneration(maxDiskGeneration);
+            disksReplaced |= listener.endsOnNewerDisks();
+        }
         Follower follower = followers[replicaIndex];
         follower.matchSequence = follower.incarnationVector == incarnationVector
                 ? Math.max(follower.matchSequence, matchSequence)
@@ -227,7 +251,6 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
             startStream(replicaIndex, matchSequence);
         }
         long sequence = findQuorumMatch(replicaIndex);
-        disksReplaced |= maxDiskGeneration > diskGeneration && listener.endsOnNewerDisks();
         if (disksReplaced) {
             // The writer may hold the only copy of committed entries, so it replicates those first.
             if (sequence >= committedSequence) {

@@ -9,7 +9,6 @@ import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
-import io.beacon.protocol.codec.HistoryBreak;
 import io.beacon.replay.EntrySource;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
@@ -18,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
@@ -174,9 +174,8 @@ public final class JournalClient implements EntrySource {
     }
 
     /** Makes every later EPOCH_START of a pair record that an operator has accepted a loss of this group. */
-    public void recordAcceptedLoss(long generation) {
-        writers.historyGeneration = Math.max(writers.historyGeneration, generation);
-        writers.historyBreak = HistoryBreak.ACCEPTED_LOSS;
+    public void recordAcceptedLoss() {
+        writers.lossAccepted = true;
     }
 
     /** Passes whether the log still holds entry, which was committed. It waits for the journal without a timeout. */
@@ -216,14 +215,32 @@ public final class JournalClient implements EntrySource {
         return readers.getDiskGeneration();
     }
 
-    /** A takeover waits while the group's disks have a generation above maxDiskGeneration. */
-    public void setMaxDiskGeneration(long maxDiskGeneration) {
-        writers.maxDiskGeneration = maxDiskGeneration;
+    /**
+     * Returns the highest history generation that a connected voter has reported in response to a poll, or 0. Polls are sent
+     * while a reader is open.
+     */
+    public long getPolledGeneration() {
+        return readers.getPolledGeneration();
     }
 
-    /** Until the next {@link #setMaxDiskGeneration}, takeovers ignore disks that were restored after this client's last epoch started. */
-    public void excludeNewerDisks() {
-        writers.maxDiskGeneration = writers.usedDiskGeneration;
+    /** Passes the identity of the group's history, once two voters have answered. It waits for them without a timeout. */
+    public Environment.Cancellable readHistoryGeneration(LongConsumer onResult) {
+        return readers.readHistoryGeneration(onResult);
+    }
+
+    /** A takeover ignores the replicas whose generation is not from minGeneration to maxGeneration. */
+    public void setGenerationRange(long minGeneration, long maxGeneration) {
+        writers.minDiskGeneration = minGeneration;
+        setMaxGeneration(maxGeneration);
+    }
+
+    public void setMaxGeneration(long maxGeneration) {
+        writers.maxDiskGeneration = maxGeneration;
+    }
+
+    /** Until the next {@link #setGenerationRange}, takeovers accept only the history in which this client's last epoch started. */
+    public void excludeOtherHistories() {
+        setGenerationRange(writers.usedDiskGeneration, writers.usedDiskGeneration);
     }
 
     /** The listener runs whenever a connection to a replica opens. */

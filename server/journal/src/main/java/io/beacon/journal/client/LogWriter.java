@@ -33,7 +33,7 @@ public interface LogWriter {
             return 0;
         }
 
-        /** A replica has answered a takeover. Its highest disk generation increases with each restore or accepted loss. */
+        /** A replica has answered a takeover, or has acknowledged an append in a newer history than the writer's. */
         default void onDiskGeneration(long generation) {}
 
         /** Returns whether a restore or an accepted loss ends the epoch with onFenced. Such disks may have forgotten a later promise. */
@@ -55,6 +55,12 @@ public interface LogWriter {
 
     /** Returns the writer's epoch; it is final from onStart on. */
     long getEpoch();
+
+    /**
+     * Returns the identity of the group's history in which the epoch started, or 0 if the group has had no restore or accepted
+     * loss. It is final from onStart on.
+     */
+    long getHistoryGeneration();
 
     /**
      * Sets whether a reader is waiting for each commit, which is the initial state. An idle writer then tells the replicas

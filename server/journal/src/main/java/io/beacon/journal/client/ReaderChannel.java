@@ -4,6 +4,7 @@ import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
 
 import io.beacon.cluster.Member;
 import io.beacon.journal.ReplicaLinks;
+import io.beacon.journal.recovery.DiskGenerations;
 import io.beacon.journal.recovery.DiskHistory;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.EntryMark;
@@ -26,9 +27,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -39,8 +43,11 @@ import org.agrona.collections.Int2ObjectHashMap;
  * <p>Each reader watches its log on all replicas. One poll per replica returns the logs that changed, so an idle reader costs nothing.
  */
 public final class ReaderChannel implements ReplicaLinks.Listener {
+    private record GenerationQuery(long requestNanos, LongConsumer onResult) {}
+
     private static final long TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final long NO_GENERATION = -1;
     private static final long MIN_SLOW_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     private final Environment environment;
@@ -63,6 +70,10 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
     /** For each replica, when the last poll was sent that it answered as a voter. */
     private final long[] polledNanos = new long[JOURNAL_GROUP_SIZE];
 
+    /** For each replica, its history generation in that answer, or NO_GENERATION if the connection has changed since. */
+    private final long[] polledGenerations = new long[JOURNAL_GROUP_SIZE];
+
+    private final ArrayDeque<GenerationQuery> generationQueries = new ArrayDeque<>();
     private final ArrayDeque<CommittedLogReader> activeReaders = new ArrayDeque<>();
     private final IntToLongFunction resultGenerations = resultDecoder::diskGenerations;
     private final int[] delayedReadCounts = new int[JOURNAL_GROUP_SIZE];
@@ -97,7 +108,9 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
         for (int remainingCount = activeReaders.size(); remainingCount > 0; remainingCount--) {
             activeReaders.remove().onTimer();
         }
-        for (int index = 0; index < JOURNAL_GROUP_SIZE && !readersById.isEmpty(); index++) {
+        for (int index = 0;
+                index < JOURNAL_GROUP_SIZE && !(readersById.isEmpty() && generationQueries.isEmpty());
+                index++) {
             sendPoll(index);
         }
     }
@@ -165,6 +178,31 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
                 .orElse(0);
     }
 
+    long getPolledGeneration() {
+        return Math.max(Math.max(0, polledGenerations[0]), Math.max(polledGenerations[1], polledGenerations[2]));
+    }
+
+    Environment.Cancellable readHistoryGeneration(LongConsumer onResult) {
+        GenerationQuery query = new GenerationQuery(getNanos(), onResult);
+        generationQueries.add(query);
+        probeReplicas();
+        return () -> generationQueries.remove(query);
+    }
+
+    private void completeGenerationQueries() {
+        while (!generationQueries.isEmpty()) {
+            long requestNanos = generationQueries.element().requestNanos();
+            LongSummaryStatistics generations = IntStream.range(0, JOURNAL_GROUP_SIZE)
+                    .filter(index -> polledGenerations[index] != NO_GENERATION && polledNanos[index] >= requestNanos)
+                    .mapToLong(index -> polledGenerations[index])
+                    .summaryStatistics();
+            if (generations.getCount() <= JOURNAL_GROUP_SIZE / 2) {
+                return;
+            }
+            generationQueries.remove().onResult().accept(generations.getMax());
+        }
+    }
+
     void removeReader(int readerId) {
         if (readersById.remove(readerId) != null) {
             message.beginMessage(new JournalUnwatchEncoder()).readerId(readerId);
@@ -223,6 +261,7 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
     @Override
     public void onLinkChange(int replicaIndex) {
         Arrays.fill(reportedGenerations[replicaIndex], 0);
+        polledGenerations[replicaIndex] = NO_GENERATION;
         ignoredReplicas.clear(replicaIndex);
         copyReaders().forEach(reader -> reader.onLinkChange(replicaIndex));
         if (links.isConnected(replicaIndex)) {
@@ -270,6 +309,9 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
         }
         if (current && changes.voting() == BooleanType.TRUE) {
             polledNanos[replicaIndex] = changes.requestNanos();
+            polledGenerations[replicaIndex] =
+                    DiskGenerations.createFrom(changes::diskGenerations).getMaxGeneration();
+            completeGenerationQueries();
         }
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * committed. Until then any setback, such as the loss of the only replica with the adopted log, starts a higher term.
  */
 public final class Takeover implements LogWriter, WriterChannel.Endpoint {
-    private record Grant(LogPosition end, long incarnationVector, long requiredLogSequence) {}
+    private record Grant(LogPosition end, long incarnationVector, long diskGeneration, long requiredLogSequence) {}
 
     private static final int MIN_COMMIT_TIMEOUT_TICKS = 10;
     private static final int MAX_COMMIT_TIMEOUT_TICKS = 320;
@@ -110,6 +110,11 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     }
 
     @Override
+    public long getHistoryGeneration() {
+        return diskGeneration;
+    }
+
+    @Override
     public void setFollowedClosely(boolean followedClosely) {
         if (writer != null) {
             writer.setFollowedClosely(followedClosely);
@@ -165,18 +170,18 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
             long incarnationVector,
             long maxDiskGeneration,
             long requiredLogSequence) {
-        if (maxDiskGeneration > channel.maxDiskGeneration) {
+        if (maxDiskGeneration < channel.minDiskGeneration || maxDiskGeneration > channel.maxDiskGeneration) {
             return;
         }
-        diskGeneration = Math.max(diskGeneration, maxDiskGeneration);
         listener.onDiskGeneration(maxDiskGeneration);
-        grants[replicaIndex] = new Grant(end, incarnationVector, requiredLogSequence);
+        grants[replicaIndex] = new Grant(end, incarnationVector, maxDiskGeneration, requiredLogSequence);
         for (int index = 0; index < grants.length; index++) {
             Grant other = grants[index];
             if (index != replicaIndex
                     && other != null
                     && IncarnationVectors.canFormQuorum(
                             replicaIndex, incarnationVector, index, other.incarnationVector())) {
+                diskGeneration = Math.max(maxDiskGeneration, other.diskGeneration());
                 adoptLog(
                         other.end().isAfter(end) ? other.end() : end,
                         Math.max(requiredLogSequence, other.requiredLogSequence()));
@@ -253,6 +258,11 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     }
 
     private final class WriterListener implements Listener {
+        @Override
+        public void onDiskGeneration(long generation) {
+            listener.onDiskGeneration(generation);
+        }
+
         @Override
         public boolean endsOnNewerDisks() {
             return listener.endsOnNewerDisks();

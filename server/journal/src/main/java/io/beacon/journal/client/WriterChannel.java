@@ -11,7 +11,6 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.BooleanType;
-import io.beacon.protocol.codec.HistoryBreak;
 import io.beacon.protocol.codec.JournalAckDecoder;
 import io.beacon.protocol.codec.JournalAcksDecoder;
 import io.beacon.protocol.codec.JournalAppendProbeEncoder;
@@ -118,14 +117,12 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     private int encodedLength;
 
     RequiredEntry requiredEntry = RequiredEntry.NONE;
+    long minDiskGeneration;
     long maxDiskGeneration = Long.MAX_VALUE;
-    /** The highest disk generation on which a writer of this channel has started. */
+    /** The disk generation on which the last writer of this channel has started. */
     long usedDiskGeneration;
-
-    /** What the writers of pairs record in EPOCH_START. */
-    HistoryBreak historyBreak = HistoryBreak.NONE;
-
-    long historyGeneration;
+    /** Whether the writers of pairs record an accepted loss in EPOCH_START. */
+    boolean lossAccepted;
 
     public WriterChannel(Environment environment, Supplier<List<Member>> replicas, JournalClientSettings settings) {
         this.environment = environment;
@@ -414,10 +411,6 @@ public final class WriterChannel implements ReplicaLinks.Listener {
                 relay.forwardVector(replicaIndex, grant.incarnationVector());
                 Endpoint endpoint = endpointsByOwnerId.get(grant.ownerId());
                 if (endpoint != null) {
-                    historyGeneration = Math.max(historyGeneration, grant.maxDiskGeneration());
-                    if (grant.maxDiskGeneration() > 0 && historyBreak == HistoryBreak.NONE) {
-                        historyBreak = HistoryBreak.RESTORE;
-                    }
                     LogPosition end = new LogPosition(grant.lastSequence(), grant.lastEpoch());
                     endpoint.onFenceGranted(
                             replicaIndex,

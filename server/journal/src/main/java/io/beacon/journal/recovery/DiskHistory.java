@@ -2,6 +2,7 @@ package io.beacon.journal.recovery;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.journal.HistoryGenerations;
 import io.beacon.journal.replica.DurableReplies;
 import io.beacon.journal.storage.JournalStorage;
 import io.beacon.runtime.Environment;
@@ -86,13 +87,19 @@ public final class DiskHistory {
         return discardReason == null;
     }
 
-    boolean isOlderThan(long generation) {
-        return getGeneration(getGenerations(), self) < generation;
+    /** Does nothing if this disk has already applied the acceptance, or continues a history that has. */
+    void applyAcceptance(long acceptanceGeneration, List<Member> lostPeers) {
+        if (getGeneration(getGenerations(), self) < acceptanceGeneration) {
+            raiseGenerations(
+                    HistoryGenerations.deriveGeneration(
+                            acceptanceGeneration, getGenerations().getMaxGeneration()),
+                    lostPeers);
+        }
     }
 
-    /** Generations follow the wall clock, so that two restores of one backup do not get the same one. */
     long createGeneration() {
-        return Math.max(getGenerations().getMaxGeneration() + 1, environment.getEpochNanos());
+        return HistoryGenerations.createGeneration(
+                getGenerations().getMaxGeneration(), environment.getEpochNanos(), environment.getRandom());
     }
 
     /** Returns the generation that a restored peer has already created, if any, so that a leader sees one restore. */

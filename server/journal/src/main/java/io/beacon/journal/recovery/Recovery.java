@@ -177,8 +177,8 @@ public final class Recovery {
 
     /** Applies `accept-loss` to a voter. A peer that was declared lost and has not returned may hold the lost entries. */
     public void onLossAccepted(long generation) {
-        if (isRecovered() && history.isOlderThan(generation)) {
-            history.raiseGenerations(generation, peers.listLostPeers());
+        if (isRecovered()) {
+            history.applyAcceptance(generation, peers.listLostPeers());
         }
     }
 
@@ -368,7 +368,8 @@ public final class Recovery {
 
     private void onHistorySkipped() {
         skippedHistory = new SkippedHistory();
-        if (IncarnationVectors.getIncarnation(storage.getState().getIncarnationVector(), replicaIndex) == 0) {
+        if (IncarnationVectors.getIncarnation(storage.getState().getIncarnationVector(), replicaIndex) == 0
+                && !storage.isRestored()) {
             phase = Phase.INITIALIZING;
             storage.markComplete(this::registerIncarnation);
         } else {

@@ -102,6 +102,7 @@ final class WarmUpCoordinator implements ConnectionHandler {
                 .observedSequence(0)
                 .observedTimestampNanos(0)
                 .expiryMonotonicNanos(Long.MAX_VALUE)
+                .acceptanceGeneration(0)
                 .maxDiskGeneration(0)
                 .pairId(pairId)
                 .observedEpoch(observedEpoch);

@@ -132,7 +132,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
      */
     void requestTakeBack(long grantedEpoch, Int2IntHashMap disconnectedMillis) {
         takingBack = true;
-        context.getJournal(definition).excludeNewerDisks(); // Only a leader may start an owner after a restore.
+        context.getJournal(definition).excludeOtherHistories(); // Only a leader may start an owner after a restore.
         requestTakeover(grantedEpoch, disconnectedMillis);
     }
 

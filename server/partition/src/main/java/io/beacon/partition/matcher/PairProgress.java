@@ -28,6 +28,8 @@ final class PairProgress {
     long sizeBytes;
     boolean hasQueuedScans;
     boolean uncrossing;
+    boolean fundsCheck;
+    boolean unreconciled;
     long auctionEndNanos;
 
     @Nullable
@@ -52,6 +54,8 @@ final class PairProgress {
         reusableRecordCount = state.getReusableRecordCount();
         hasQueuedScans = state.hasQueuedScans();
         uncrossing = state.isUncrossing();
+        fundsCheck = state.hasFundsCheck();
+        unreconciled = state.isUnreconciled();
         auctionEndNanos = state.getAuctionEndNanos();
         nextSessionDeadline = state.findNextSessionDeadline();
         sizeBytes = state.getSizeBytes();

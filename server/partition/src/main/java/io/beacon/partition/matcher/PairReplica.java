@@ -237,6 +237,14 @@ public final class PairReplica {
         return progress.rulesRevision;
     }
 
+    public boolean hasFundsCheck() {
+        return progress.fundsCheck;
+    }
+
+    public boolean isUnreconciled() {
+        return progress.unreconciled;
+    }
+
     public long getStatusRevision() {
         return progress.statusRevision;
     }

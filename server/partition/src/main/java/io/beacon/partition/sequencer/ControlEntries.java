@@ -69,8 +69,7 @@ public final class ControlEntries {
                 .fundsCheck(rules.fundsCheck() ? BooleanType.TRUE : BooleanType.FALSE)
                 .makerFeePpm(rules.makerFeePpm())
                 .takerFeePpm(rules.takerFeePpm())
-                .minNotional(rules.minNotional())
-                .enabledEpochNanos(rules.enabledEpochNanos());
+                .minNotional(rules.minNotional());
         return buffer;
     }
 

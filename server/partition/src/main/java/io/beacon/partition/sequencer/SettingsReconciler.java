@@ -24,6 +24,7 @@ public final class SettingsReconciler {
     private PairDefinition definition;
     private int enqueuedRevision = -1;
     private int enqueuedRulesVersion;
+    private boolean fundsCheckEnqueued;
 
     public SettingsReconciler(PairReplica replica, Sequencer sequencer) {
         this.replica = replica;
@@ -49,13 +50,26 @@ public final class SettingsReconciler {
             sequencer.enqueueEntries(
                     sequencer.getControlEntries().encodeConfiguration(definition, enqueuedRulesVersion), 0, 1);
             if (revised && funds != null) {
-                sequencer.enqueueEntries(sequencer.getControlEntries().encodeFundsRules(funds), 0, 1);
+                enqueueFundsRules(funds);
             }
             if (revised) {
                 enqueuedRevision = revision;
                 sequencer.enqueueEntries(sequencer.getControlEntries().encodeRules(definition.rules()), 0, 1);
             }
         }
+        // Groups that were restored from different backups can disagree on a revision, but no revision ends the check.
+        if (funds != null
+                && funds.fundsCheck()
+                && !fundsCheckEnqueued
+                && !replica.hasFundsCheck()
+                && catalog.isEnabled(Feature.FUNDS)) {
+            enqueueFundsRules(funds);
+        }
+    }
+
+    private void enqueueFundsRules(FundsRules funds) {
+        fundsCheckEnqueued |= funds.fundsCheck();
+        sequencer.enqueueEntries(sequencer.getControlEntries().encodeFundsRules(funds), 0, 1);
     }
 
     public int getEnqueuedRulesVersion() {

@@ -1,0 +1,166 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulation.Choices.SECOND;
+import static io.beacon.simulation.HistoryFixture.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeReason;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every restore or accepted loss starts a new history, whatever the clocks say, and whatever outlives the old one notices. */
+class HistoryIdentityTest {
+    private static final ApiKeys.Identity TRADER = new ApiKeys.Identity(997, 997, false);
+
+    @Test
+    void shouldStopAPairWhoseLostCheckWasEnabledWithAFastClock() {
+        HistoryFixture fixture = new HistoryFixture(1, 1);
+        var images = fixture.copyDisks(1);
+        fixture.setClockSkew(Role.COORDINATOR, HOUR);
+        fixture.enableFundsCheck();
+        fixture.setClockSkew(Role.COORDINATOR, 0);
+        grantAndRecall(fixture);
+
+        fixture.exchangeDisks(images);
+        fixture.acceptLoss();
+
+        assertUnreconciled(fixture);
+    }
+
+    @Test
+    void shouldStartAHistoryAtALossThatFollowsARestoreWithAFastClock() {
+        HistoryFixture fixture = new HistoryFixture(1, 0);
+        fixture.setClockSkew(Role.JOURNAL, HOUR);
+        fixture.restoreBackup(fixture.copyDisks(0, 1));
+        fixture.run.confirmRestore();
+        fixture.waitUntilOwned();
+        fixture.setClockSkew(Role.JOURNAL, 0);
+        var images = fixture.copyDisks(0);
+        fixture.sendCommand(TRADER, ScriptedRun.createRestingOrder(1));
+        Member replica = fixture.run.journals.get(1);
+        var discardedImage = fixture.run.cluster.getDisk(replica).copyImage();
+
+        fixture.exchangeDisks(images);
+        fixture.acceptLoss();
+        fixture.run.world.runFor(5 * SECOND);
+
+        assertThat(areLoginsSuspended(fixture)).isTrue();
+        fixture.stopMembers(replica::equals, SECOND);
+        fixture.run.cluster.getDisk(replica).restoreImage(discardedImage);
+        fixture.run.world.runFor(5 * SECOND);
+        assertThat(fixture.run.cluster.callAdmin(AdminService::getStatus).problems())
+                .anyMatch(problem -> problem.startsWith("journal-1: its disk may hold a discarded history"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void shouldStopAPairWhoseLostCheckIsEnabledAgain(int group) {
+        HistoryFixture fixture = new HistoryFixture(1, group);
+        var backup = fixture.copyDisks(0, 1);
+        fixture.enableFundsCheck();
+        grantAndRecall(fixture);
+
+        fixture.restoreBackup(backup);
+        fixture.run.confirmRestore();
+        fixture.enableFundsCheck();
+
+        assertUnreconciled(fixture);
+    }
+
+    @Test
+    void shouldStopAFundedPairOfAGroupThatTheBackupLacks() {
+        HistoryFixture fixture = new HistoryFixture(1, 0);
+        fixture.restoreBackup(fixture.copyDisks(0));
+        fixture.run.confirmRestore();
+        fixture.waitUntilOwned();
+
+        var pair = fixture.addFundedPair(1);
+
+        assertThat(fixture.sendCommand(
+                                HistoryFixture.ISSUER,
+                                FundsWorkload.createCommand(pair.pairId(), EntryType.GRANT_FUNDS, 1, 1, 1_000, 0))
+                        .getRejectionCounts())
+                .containsOnlyKeys(OutcomeReason.FUNDS_NOT_RECONCILED);
+    }
+
+    @Test
+    void shouldApplyASettingOfAPairThatIsAheadOfTheCatalogAndHasNoOwner() {
+        HistoryFixture fixture = new HistoryFixture(1, 1);
+        var backup = fixture.copyDisks(0);
+        fixture.changeSetting("max_price_ticks", 900_000);
+        backup.putAll(fixture.copyDisks(1));
+        fixture.restoreBackup(backup);
+        fixture.run.world.runFor(SECOND + 1);
+        long partitionStartNanos = fixture.run.world.getMonotonicNanos() + 30 * SECOND;
+        fixture.stopMembers(member -> member.role() == Role.PARTITION, 30 * SECOND);
+        fixture.run.confirmRestore();
+        fixture.run.world.runFor(partitionStartNanos - 3 * SECOND - fixture.run.world.getMonotonicNanos());
+        assertThat(fixture.run.cluster.findOwner(ScriptedRun.PAIR_ID)).isNull();
+
+        fixture.changeSetting("min_quantity_lots", 5);
+
+        assertThat(fixture.sendCommand(TRADER, ScriptedRun.createRestingOrder(1))
+                        .getRejectionCounts())
+                .containsOnlyKeys(OutcomeReason.INVALID_QUANTITY);
+    }
+
+    @Test
+    void shouldEnableTheCatalogsCheckOnAPairWithAnotherHistoryOfSettings() {
+        HistoryFixture fixture = new HistoryFixture(1, 1);
+        var firstBackup = fixture.copyDisks(0, 1);
+        fixture.changeSetting("max_price_ticks", 900_000);
+        var mixedBackup = fixture.copyDisks(1);
+        fixture.restoreBackup(firstBackup);
+        fixture.run.confirmRestore();
+        fixture.enableFundsCheck();
+        mixedBackup.putAll(fixture.copyDisks(0));
+
+        fixture.restoreBackup(mixedBackup);
+        fixture.run.world.runFor(10 * SECOND);
+        fixture.run.cluster.callAdmin(AdminService::acceptJournalLoss);
+        fixture.run.confirmRestore();
+
+        assertUnreconciled(fixture);
+    }
+
+    @Test
+    void shouldSuspendLoginsAtADeclaredLossAndNotAtTheNextElection() {
+        HistoryFixture fixture = new HistoryFixture(1, 0);
+        ScriptedRun run = fixture.run;
+        fixture.stopTraders();
+        run.world.runFor(3 * SECOND);
+        Member leader = Objects.requireNonNull(run.cluster.findLeader());
+        fixture.declareLoss(0);
+
+        assertThat(run.cluster.findLeader()).isEqualTo(leader);
+        assertThat(areLoginsSuspended(fixture)).isTrue();
+        run.confirmRestore();
+        run.injectFault(leader, NodeFault.KILL, SECOND);
+        run.world.runFor(15 * SECOND);
+        assertThat(areLoginsSuspended(fixture)).isFalse();
+    }
+
+    private static boolean areLoginsSuspended(HistoryFixture fixture) {
+        return fixture.run.cluster.callAdmin(AdminService::getAccessSummary).loginsSuspended();
+    }
+
+    private static void grantAndRecall(HistoryFixture fixture) {
+        assertThat(fixture.sendTransfer(EntryType.GRANT_FUNDS, 1).getAcceptedCount())
+                .isOne();
+        assertThat(fixture.sendTransfer(EntryType.RECALL_FUNDS, 2).getAcceptedCount())
+                .isOne();
+    }
+
+    private static void assertUnreconciled(HistoryFixture fixture) {
+        fixture.waitUntilOwned();
+        assertThat(fixture.sendTransfer(EntryType.GRANT_FUNDS, 1).getRejectionCounts())
+                .containsOnlyKeys(OutcomeReason.FUNDS_NOT_RECONCILED);
+    }
+}
