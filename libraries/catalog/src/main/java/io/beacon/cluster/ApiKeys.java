@@ -97,6 +97,29 @@ public final class ApiKeys {
         return state.secretFingerprint().isEmpty() || fingerprints.contains(state.secretFingerprint());
     }
 
+    /** Returns why this node gives no final answer for a key that {@link #authenticateKey} has refused, or null if it does. */
+    public synchronized @Nullable String findRetryReason(String key) {
+        if (lacksSigningSecret(key)) {
+            return "this node lacks the staged secret";
+        }
+        return followsUnknownRestore(key)
+                ? "the key was created after a restore that this node's catalog lacks, possibly in a separate copy of the cluster"
+                : null;
+    }
+
+    /** Returns whether key is correctly signed, and names a later restore than the catalog, which may be outdated. */
+    public synchronized boolean followsUnknownRestore(String key) {
+        Matcher matcher = KEY.matcher(key);
+        if (!matcher.matches()) {
+            return false;
+        }
+        byte[] nonce = decodeNonce(matcher);
+        loadSecrets();
+        return getGeneration(nonce) > stateSource.get().getKeyGeneration(Integer.MAX_VALUE)
+                && macs.stream()
+                        .anyMatch(mac -> isEqualKey(signKey(mac, SIGNATURE_PREFIX, decodeIdentity(matcher), nonce), key));
+    }
+
     /** Returns whether a refused key may be valid, because the catalog or the key shows a staged secret that this machine lacks. */
     public synchronized boolean lacksSigningSecret(String key) {
         if (!matchesSecret(stateSource.get())) {
@@ -148,12 +171,7 @@ public final class ApiKeys {
         if (!matcher.matches()) {
             return null;
         }
-        Identity identity = new Identity(
-                Integer.parseInt(matcher.group(1)),
-                Integer.parseInt(matcher.group(2)),
-                matcher.group(3).equals("p"),
-                matcher.group(3).equals("r"),
-                matcher.group(3).equals("f"));
+        Identity identity = decodeIdentity(matcher);
         byte[] nonce = decodeNonce(matcher);
         KeyState state = stateSource.get();
         loadSecrets();
@@ -167,7 +185,7 @@ public final class ApiKeys {
 
     /** A derived key has no generation. */
     private boolean hasLostGeneration(KeyState state, Identity identity, byte[] nonce, String key) {
-        long generation = Integer.toUnsignedLong(ByteBuffer.wrap(nonce).getInt());
+        long generation = getGeneration(nonce);
         boolean duplicate = state.duplicateRanges().stream()
                 .anyMatch(range -> range.keyGeneration() == generation
                         && range.sessionIds().containsSession(identity.sessionId()));
@@ -203,9 +221,24 @@ public final class ApiKeys {
     private static boolean isSignedBy(Mac mac, KeyState state, Identity identity, byte[] nonce, String key) {
         boolean acceptsLegacySignature = !state.legacyKeysListed()
                 || state.unregisteredRanges().stream().anyMatch(range -> range.containsSession(identity.sessionId()));
-        return isEqualKey(signKey(mac, SIGNATURE_PREFIX, identity, nonce), key)
+        // A restored copy has the same secret, and its keys name its own restore.
+        return (isEqualKey(signKey(mac, SIGNATURE_PREFIX, identity, nonce), key)
+                        && state.includesKeyGeneration(getGeneration(nonce)))
                 || isEqualKey(deriveKey(mac, identity), key)
                 || (acceptsLegacySignature && isEqualKey(signKey(mac, LEGACY_SIGNATURE_PREFIX, identity, nonce), key));
+    }
+
+    private static Identity decodeIdentity(Matcher matcher) {
+        return new Identity(
+                Integer.parseInt(matcher.group(1)),
+                Integer.parseInt(matcher.group(2)),
+                matcher.group(3).equals("p"),
+                matcher.group(3).equals("r"),
+                matcher.group(3).equals("f"));
+    }
+
+    private static long getGeneration(byte[] nonce) {
+        return Integer.toUnsignedLong(ByteBuffer.wrap(nonce).getInt());
     }
 
     private static byte[] decodeNonce(Matcher key) {

@@ -80,10 +80,14 @@ public record KeyState(
                 .orElse(0);
     }
 
+    /** Returns whether this state has recorded the restore that started keyGeneration. Generation 0 precedes every restore. */
+    public boolean includesKeyGeneration(long keyGeneration) {
+        return keyGeneration == 0 || lostRanges.stream().anyMatch(known -> known.keyGeneration() == keyGeneration);
+    }
+
     /** Returns whether this state has recorded the restore that skipped range. */
     public boolean includesRestore(LostRange range) {
-        return range.keyGeneration() == 0
-                || lostRanges.stream().anyMatch(known -> known.keyGeneration() == range.keyGeneration());
+        return includesKeyGeneration(range.keyGeneration());
     }
 
     public KeyState withSessionIdLimit(int limit) {

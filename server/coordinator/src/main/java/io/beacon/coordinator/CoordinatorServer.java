@@ -1,5 +1,7 @@
 package io.beacon.coordinator;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.beacon.coordinator.store.RootOwnership;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
@@ -59,12 +61,13 @@ public final class CoordinatorServer implements AutoCloseable {
         ZooKeeperCredentials credentials = new ZooKeeperCredentials(
                 secrets.getNewest(), !settings.zookeeperConnectString().isEmpty(), zooKeeperTls);
         secrets.addListener(() -> credentials.replaceSaslSecret(secrets.getNewest()));
+        AtomicBoolean hasCommittedCatalog = new AtomicBoolean(storedCatalog.isCommitted());
         ZooKeeperStore store = new ZooKeeperStore(
                 environmentThread,
                 member.getName(),
                 connectString,
                 credentials,
-                settings.zookeeperRootPath(),
+                new RootOwnership(settings.zookeeperRootPath(), catalog.clusterId(), hasCommittedCatalog::get),
                 settings.zookeeperSessionTimeoutMillis());
         CoordinatorNode node = new CoordinatorNode(
                 environment, catalog, member, new ApiKeys(secrets, () -> KeyState.EMPTY), store, settings);
@@ -73,6 +76,7 @@ public final class CoordinatorServer implements AutoCloseable {
                 catalog.getMembers(Role.COORDINATOR),
                 tls,
                 secrets,
+                catalog.clusterId(),
                 node.getAdmin(),
                 monitor,
                 environmentThread);
@@ -82,7 +86,8 @@ public final class CoordinatorServer implements AutoCloseable {
         node.setStoreProblemSource(() -> server.problemSources.stream()
                 .flatMap(source -> source.get().stream())
                 .toList());
-        node.setStoredCatalog(storedCatalog, catalogListener);
+        node.setStoredCatalog(
+                storedCatalog, catalogListener.andThen(received -> hasCommittedCatalog.compareAndSet(false, received.isCommitted())));
         node.setKeyNonceSource(new SecureRandom());
         node.start();
         return server;

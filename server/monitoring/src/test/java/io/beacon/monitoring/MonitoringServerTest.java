@@ -61,7 +61,7 @@ class MonitoringServerTest {
             environment.execute(() -> environment.addMetricSource(source));
             monitor.addEnvironment(threadName, environment);
         }
-        server = new MonitoringServer(address, null, monitor, new ReadAccess(address, new ClusterSecrets(SECRET)));
+        server = new MonitoringServer(address, null, monitor, new ReadAccess(address, new ClusterSecrets(SECRET), ""));
     }
 
     @AfterEach
@@ -142,12 +142,12 @@ class MonitoringServerTest {
     @Test
     void shouldRequireTheTokenExceptOnLoopback() {
         String authorization = "Bearer " + ReadAccess.createToken(SECRET);
-        ReadAccess local = new ReadAccess(address, new ClusterSecrets(SECRET));
+        ReadAccess local = new ReadAccess(address, new ClusterSecrets(SECRET), "");
         assertThat(local.isAllowed("localhost:9", null)).isTrue();
         assertThat(local.isAllowed("console.example:9", null)).isFalse();
         assertThat(local.isAllowed(null, null)).isFalse();
         assertThat(local.isAllowed("localhost:9", "Bearer 00")).isFalse();
-        ReadAccess remote = new ReadAccess(new Address("node.example", 9), new ClusterSecrets(SECRET));
+        ReadAccess remote = new ReadAccess(new Address("node.example", 9), new ClusterSecrets(SECRET), "");
         assertThat(remote.isAllowed("localhost:9", null)).isFalse();
         assertThat(remote.isAllowed("node.example:9", authorization)).isTrue();
         assertThat(monitor.handleRequest("/metrics", () -> false).status()).isEqualTo(401);

@@ -1,5 +1,6 @@
 package io.beacon.node;
 
+import java.util.stream.Stream;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.ClusterIdFile;
 import io.beacon.cluster.ClusterIds;
@@ -93,6 +94,18 @@ public final class MachineIdentity {
     /** Assigns the machine to clusterId, for a command that is about to write members' data of that cluster. */
     public void assignTo(String clusterId) throws IOException {
         var unused = assignClusterId(() -> clusterId);
+    }
+
+    /** Returns whether the data directory has anything but the secret files, as it does once a member or a restore has run. */
+    public boolean hasBeenUsed() throws IOException {
+        if (!Files.isDirectory(file.getDataDirectory())) {
+            return false;
+        }
+        String secretName = file.getSecretFile().getFileName().toString();
+        try (Stream<Path> paths = Files.list(file.getDataDirectory())) {
+            return paths.map(path -> path.getFileName().toString())
+                    .anyMatch(name -> !name.startsWith(secretName) && !name.equals("lost+found"));
+        }
     }
 
     /** Returns whether any member on this machine has data, of whichever cluster. */

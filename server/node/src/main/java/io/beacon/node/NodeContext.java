@@ -136,7 +136,7 @@ public final class NodeContext {
         });
         if (member.role() != Role.COORDINATOR) {
             Address address = member.getHttpAddress();
-            var unused = new MonitoringServer(address, security.serverTls(), monitor, new ReadAccess(address, secrets));
+            var unused = new MonitoringServer(address, security.serverTls(), monitor, new ReadAccess(address, secrets, file.getCatalog().clusterId()));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.beacon.cli;
 
+import io.beacon.runtime.security.ClusterSecrets;
+import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.KeyState;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
@@ -88,14 +90,18 @@ final class KeyCommand {
 
     @Command(name = "monitoring-token", description = "Print the read-only bearer token for metrics and the console.")
     int printMonitoringToken(@Mixin AdminOptions options) {
-        String token = ReadAccess.createToken(options.cluster.readFile().readSecret());
-        options.printResult(Map.of("token", token), result -> token);
-        return ExitCode.OK;
+        return printToken(options, ReadAccess.TOKEN_LABEL);
     }
 
     @Command(name = "admin-token", description = "Print the bearer token of the admin API.")
     int printAdminToken(@Mixin AdminOptions options) {
-        String token = AdminTokens.createToken(options.cluster.readFile().readSecret());
+        return printToken(options, AdminTokens.LABEL);
+    }
+
+    /** A restored copy has the original's secret, so the token names the cluster once the machine belongs to one. */
+    private static int printToken(AdminOptions options, String label) {
+        ClusterFile file = options.cluster.readFile();
+        String token = ClusterSecrets.createBearerToken(file.readSecret(), label, file.resolveClusterId());
         options.printResult(Map.of("token", token), result -> token);
         return ExitCode.OK;
     }

@@ -1,5 +1,7 @@
 package io.beacon.cli;
 
+import java.nio.file.Files;
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.MemberNumbering;
@@ -28,22 +30,28 @@ final class RestoredIdentity {
         boolean configured = !file.getConfiguredClusterId().equals(ClusterIdentity.NONE);
         boolean hasData = assigned && machine.hasMemberData();
         boolean copy = copyRequested || (!hasData && describesSeparateCopy(file.getDeclaredCatalog(), stored));
-        String clusterId = machineId;
-        if (!configured && !hasData) {
-            clusterId = copy ? file.createClusterId() : backupId;
+        if (assigned && !machineId.equals(backupId)) {
+            // A wrong backup has other addresses too, so only a new machine with the backup's secret implies a copy.
+            if (!copyRequested && !(copy && configured && !machine.hasBeenUsed() && hasBackupSecret(file, stored))) {
+                throw new IllegalArgumentException(
+                        "the backup has the data of another cluster than this machine's: backupClusterId=" + backupId
+                                + ", expectedClusterId=" + machineId
+                                + "; to make this cluster a copy of that one, empty the directories of all its members and add --as-copy;"
+                                + " to restore that cluster here, set cluster_id to backupClusterId");
+            }
+            return machineId;
         }
-        if (copy && clusterId.equals(backupId)) {
+        if (copy && (configured || hasData)) {
             throw new IllegalArgumentException(
                     "a separate copy needs another cluster_id than the original: clusterId=" + backupId
                             + "; set a new one in the cluster file and add --as-copy, or, to move the original, list its replicas in restored_journals");
         }
-        if (!copyRequested && !clusterId.equals(backupId) && clusterId.equals(machineId)) {
-            throw new IllegalArgumentException(
-                    "the backup has the data of another cluster than this machine's: backupClusterId=" + backupId
-                            + ", expectedClusterId=" + machineId
-                            + "; to make this cluster a copy of that one, empty the directories of all its members and add --as-copy");
-        }
-        return clusterId;
+        return copy ? file.createClusterId() : backupId;
+    }
+
+    private static boolean hasBackupSecret(ClusterFile file, Catalog stored) {
+        return Files.exists(file.getSecretFile())
+                && new ApiKeys(file.readSecrets(), stored::keys).matchesSecret(stored.keys());
     }
 
     private static boolean describesSeparateCopy(Catalog file, Catalog stored) {

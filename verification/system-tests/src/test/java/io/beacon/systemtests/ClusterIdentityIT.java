@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import io.beacon.client.BeaconClient;
 import io.beacon.client.Order;
 import io.beacon.cluster.Catalog;
@@ -113,7 +117,7 @@ class ClusterIdentityIT {
     }
 
     @Test
-    void shouldKeepARestoredCopyOutOfTheOriginalCluster() throws IOException {
+    void shouldKeepARestoredCopyOutOfTheOriginalCluster() throws Exception {
         String backup = directory.resolve("backup").toString();
         try (TestCluster original = new TestCluster(CLUSTER, directory);
                 TestCluster copy = new TestCluster(
@@ -126,6 +130,11 @@ class ClusterIdentityIT {
             assertThat(runCommand(copy.file, "export", "book", "BTC-USD")).contains("1001");
             assertThat(copy.admin.getCatalog().clusterId())
                     .isNotEqualTo(original.admin.getCatalog().clusterId());
+            for (String command : List.of("admin-token", "monitoring-token")) {
+                String token = runCommand(copy.file, "key", command).strip();
+                assertThat(requestOverview(copy, token)).isEqualTo(200);
+                assertThat(requestOverview(original, token)).isEqualTo(401);
+            }
             copy.processes.stop();
 
             // The copy's gateway starts with the original's addresses.
@@ -312,5 +321,17 @@ class ClusterIdentityIT {
                         .isTrue();
             }
         }
+    }
+
+    private static int requestOverview(TestCluster cluster, String token) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://" + cluster.file.getMember("coordinator-0").getHttpAddress() + "/v1/overview"))
+                .header("Authorization", "Bearer " + token)
+                .build();
+        return HttpClient.newBuilder()
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .build()
+                .send(request, HttpResponse.BodyHandlers.discarding())
+                .statusCode();
     }
 }

@@ -6,7 +6,8 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Function;
+import java.util.HexFormat;
+import java.util.stream.Stream;
 
 /** The secrets that a process accepts: one, or two during a rotation (docs/security.md). Thread safe. */
 public final class ClusterSecrets {
@@ -31,11 +32,20 @@ public final class ClusterSecrets {
         return secrets.get(0);
     }
 
-    /** Returns whether authorization is the HTTP header with the token that createToken derives from an accepted secret. */
-    public boolean acceptsBearerToken(String authorization, Function<byte[], String> createToken) {
+    /**
+     * Returns the bearer token for label, which does not reveal secret. Only the cluster with clusterId accepts it. With
+     * {@link ClusterIdentity#NONE} every cluster that has the secret does, which suits only a tool that holds the secret.
+     */
+    public static String createBearerToken(byte[] secret, String label, String clusterId) {
+        return HexFormat.of()
+                .formatHex(Hmac.deriveKey(secret, clusterId.equals(ClusterIdentity.NONE) ? label : label + ":" + clusterId));
+    }
+
+    /** Returns whether authorization is the HTTP header with a token for label that clusterId accepts. */
+    public boolean acceptsBearerToken(String authorization, String label, String clusterId) {
         return secrets.stream()
-                .anyMatch(secret -> MessageDigest.isEqual(
-                        authorization.getBytes(UTF_8), ("Bearer " + createToken.apply(secret)).getBytes(UTF_8)));
+                .flatMap(secret -> Stream.of(clusterId, ClusterIdentity.NONE).map(id -> createBearerToken(secret, label, id)))
+                .anyMatch(token -> MessageDigest.isEqual(authorization.getBytes(UTF_8), ("Bearer " + token).getBytes(UTF_8)));
     }
 
     /** The listener runs in {@link #replaceSecrets}, if the newest secret has changed. */

@@ -1,13 +1,16 @@
 package io.beacon.coordinator.admin;
 
-import io.beacon.runtime.security.Hmac;
-import java.util.HexFormat;
+import io.beacon.runtime.security.ClusterIdentity;
+import io.beacon.runtime.security.ClusterSecrets;
 
-/** Derives the admin API's bearer token. The token does not reveal the cluster secret. */
+/** Derives the admin API's bearer token; see {@link ClusterSecrets#createBearerToken}. */
 public final class AdminTokens {
+    public static final String LABEL = "beacon-admin-1";
+
     private AdminTokens() {}
 
+    /** Returns the token of a tool that holds clusterSecret. */
     public static String createToken(byte[] clusterSecret) {
-        return HexFormat.of().formatHex(Hmac.deriveKey(clusterSecret, "beacon-admin-1"));
+        return ClusterSecrets.createBearerToken(clusterSecret, LABEL, ClusterIdentity.NONE);
     }
 }

@@ -70,6 +70,7 @@ public final class AdminServer implements AutoCloseable {
     private final AdminService admin;
     private final Executor environmentThread;
     private final ClusterSecrets secrets;
+    private final String clusterId;
     private final NodeMonitor monitor;
     private final ReadAccess readAccess;
     /** The console of each coordinator may call every other one, to follow the leader. */
@@ -82,11 +83,12 @@ public final class AdminServer implements AutoCloseable {
             List<Member> coordinators,
             @Nullable ServerTls tls,
             ClusterSecrets secrets,
+            String clusterId,
             AdminService admin,
             NodeMonitor monitor,
             Executor environmentThread) {
         this.monitor = monitor;
-        readAccess = new ReadAccess(address, secrets);
+        readAccess = new ReadAccess(address, secrets, clusterId);
         consoleOrigins = coordinators.stream()
                 .map(member -> member.formatHttpOrigin(tls != null))
                 .toList();
@@ -95,6 +97,7 @@ public final class AdminServer implements AutoCloseable {
         this.admin = admin;
         this.environmentThread = environmentThread;
         this.secrets = secrets;
+        this.clusterId = clusterId;
         ChannelFuture bound = new ServerBootstrap()
                 .group(group)
                 .channel(NioServerSocketChannel.class)
@@ -142,7 +145,7 @@ public final class AdminServer implements AutoCloseable {
         }
         String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
         boolean authorized =
-                authorization != null && secrets.acceptsBearerToken(authorization, AdminTokens::createToken);
+                authorization != null && secrets.acceptsBearerToken(authorization, AdminTokens.LABEL, clusterId);
         if (method.equals("GET")) {
             boolean readAllowed =
                     authorized || readAccess.isAllowed(request.headers().get(HttpHeaderNames.HOST), authorization);

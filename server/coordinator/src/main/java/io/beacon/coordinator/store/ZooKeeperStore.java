@@ -46,6 +46,7 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
 
     private final Executor environmentThread;
     private final String coordinatorName;
+    private final RootOwnership ownership;
     private final String electionPath;
     private final String recordsPath;
     private final CuratorFramework client;
@@ -65,10 +66,12 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
             String coordinatorName,
             String connectString,
             ZooKeeperCredentials credentials,
-            String rootPath,
+            RootOwnership ownership,
             int sessionTimeoutMillis) {
         this.environmentThread = environmentThread;
         this.coordinatorName = coordinatorName;
+        this.ownership = ownership;
+        String rootPath = ownership.rootPath();
         electionPath = rootPath + "/election";
         recordsPath = rootPath + "/records";
         client = credentials
@@ -175,10 +178,15 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
         void joinElection() {
             try {
                 client.blockUntilConnected();
+                ownership.claimRoot(client);
                 latch.addListener(this, storeThread);
                 latch.start();
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
+            } catch (RootOwnership.ForeignRootException e) {
+                environmentThread.execute(() -> {
+                    throw e;
+                });
             } catch (Exception e) {
                 leaveElection("cannot join the election: " + e);
             }

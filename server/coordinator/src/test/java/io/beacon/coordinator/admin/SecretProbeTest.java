@@ -26,7 +26,7 @@ class SecretProbeTest {
                 member.getHttpAddress(),
                 file.createNodeSecurity(member).serverTls(),
                 new NodeMonitor(),
-                new ReadAccess(member.getHttpAddress(), file.readSecrets()));
+                new ReadAccess(member.getHttpAddress(), file.readSecrets(), ""));
         try (server) {
             assertThat(client.listRefusingMembers(List.of(member), file.readSecret(), file.getTls()))
                     .isEmpty();
