@@ -117,7 +117,8 @@ public final class ApiKeys {
         loadSecrets();
         return getGeneration(nonce) > stateSource.get().getKeyGeneration(Integer.MAX_VALUE)
                 && macs.stream()
-                        .anyMatch(mac -> isEqualKey(signKey(mac, SIGNATURE_PREFIX, decodeIdentity(matcher), nonce), key));
+                        .anyMatch(
+                                mac -> isEqualKey(signKey(mac, SIGNATURE_PREFIX, decodeIdentity(matcher), nonce), key));
     }
 
     /** Returns whether a refused key may be valid, because the catalog or the key shows a staged secret that this machine lacks. */

@@ -1,7 +1,5 @@
 package io.beacon.coordinator;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.beacon.coordinator.store.RootOwnership;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
@@ -9,6 +7,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminServer;
 import io.beacon.coordinator.store.EmbeddedZooKeeper;
+import io.beacon.coordinator.store.RootOwnership;
 import io.beacon.coordinator.store.ZooKeeperCredentials;
 import io.beacon.coordinator.store.ZooKeeperMonitor;
 import io.beacon.coordinator.store.ZooKeeperStore;
@@ -21,6 +20,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +87,8 @@ public final class CoordinatorServer implements AutoCloseable {
                 .flatMap(source -> source.get().stream())
                 .toList());
         node.setStoredCatalog(
-                storedCatalog, catalogListener.andThen(received -> hasCommittedCatalog.compareAndSet(false, received.isCommitted())));
+                storedCatalog,
+                catalogListener.andThen(received -> hasCommittedCatalog.compareAndSet(false, received.isCommitted())));
         node.setKeyNonceSource(new SecureRandom());
         node.start();
         return server;

@@ -2,8 +2,8 @@ package io.beacon.monitoring;
 
 import io.beacon.runtime.Address;
 import io.beacon.runtime.network.FreePorts;
-import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.runtime.security.ClusterIdentity;
+import io.beacon.runtime.security.ClusterSecrets;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may read metrics and the console's data: anyone on a loopback port, else the monitoring token's holder. */

@@ -1,6 +1,5 @@
 package io.beacon.node;
 
-import java.util.stream.Stream;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.ClusterIdFile;
 import io.beacon.cluster.ClusterIds;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

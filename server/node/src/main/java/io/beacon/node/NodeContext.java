@@ -136,7 +136,11 @@ public final class NodeContext {
         });
         if (member.role() != Role.COORDINATOR) {
             Address address = member.getHttpAddress();
-            var unused = new MonitoringServer(address, security.serverTls(), monitor, new ReadAccess(address, secrets, file.getCatalog().clusterId()));
+            var unused = new MonitoringServer(
+                    address,
+                    security.serverTls(),
+                    monitor,
+                    new ReadAccess(address, secrets, file.getCatalog().clusterId()));
         }
     }
 

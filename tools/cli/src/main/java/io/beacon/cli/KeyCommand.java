@@ -1,6 +1,5 @@
 package io.beacon.cli;
 
-import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.KeyState;
 import io.beacon.coordinator.admin.AdminClient;
@@ -9,6 +8,7 @@ import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.admin.AdminMessages.KeyPage;
 import io.beacon.coordinator.admin.AdminTokens;
 import io.beacon.monitoring.ReadAccess;
+import io.beacon.runtime.security.ClusterSecrets;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.beacon.cli;
 
-import java.nio.file.Files;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
@@ -8,6 +7,7 @@ import io.beacon.cluster.MemberNumbering;
 import io.beacon.node.MachineIdentity;
 import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
+import java.nio.file.Files;
 
 /** Decides whether a restore continues the backup's cluster, or creates a separate copy, which never links with the original. */
 final class RestoredIdentity {

@@ -4,10 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import io.beacon.client.BeaconClient;
 import io.beacon.client.Order;
 import io.beacon.cluster.Catalog;
@@ -21,6 +17,10 @@ import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.network.FreePorts;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -324,8 +324,8 @@ class ClusterIdentityIT {
     }
 
     private static int requestOverview(TestCluster cluster, String token) throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(
-                        URI.create("http://" + cluster.file.getMember("coordinator-0").getHttpAddress() + "/v1/overview"))
+        HttpRequest request = HttpRequest.newBuilder(URI.create(
+                        "http://" + cluster.file.getMember("coordinator-0").getHttpAddress() + "/v1/overview"))
                 .header("Authorization", "Bearer " + token)
                 .build();
         return HttpClient.newBuilder()

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.HexFormat;
 import java.util.stream.Stream;
 
 /** The secrets that a process accepts: one, or two during a rotation (docs/security.md). Thread safe. */
@@ -38,14 +38,17 @@ public final class ClusterSecrets {
      */
     public static String createBearerToken(byte[] secret, String label, String clusterId) {
         return HexFormat.of()
-                .formatHex(Hmac.deriveKey(secret, clusterId.equals(ClusterIdentity.NONE) ? label : label + ":" + clusterId));
+                .formatHex(Hmac.deriveKey(
+                        secret, clusterId.equals(ClusterIdentity.NONE) ? label : label + ":" + clusterId));
     }
 
     /** Returns whether authorization is the HTTP header with a token for label that clusterId accepts. */
     public boolean acceptsBearerToken(String authorization, String label, String clusterId) {
         return secrets.stream()
-                .flatMap(secret -> Stream.of(clusterId, ClusterIdentity.NONE).map(id -> createBearerToken(secret, label, id)))
-                .anyMatch(token -> MessageDigest.isEqual(authorization.getBytes(UTF_8), ("Bearer " + token).getBytes(UTF_8)));
+                .flatMap(secret ->
+                        Stream.of(clusterId, ClusterIdentity.NONE).map(id -> createBearerToken(secret, label, id)))
+                .anyMatch(token ->
+                        MessageDigest.isEqual(authorization.getBytes(UTF_8), ("Bearer " + token).getBytes(UTF_8)));
     }
 
     /** The listener runs in {@link #replaceSecrets}, if the newest secret has changed. */

@@ -48,12 +48,16 @@ public final class AdminClient {
 
     private static final long POLL_INTERVAL_MILLIS = 50;
 
+    /** Every response of a coordinator names its cluster in this header. */
+    public static final String CLUSTER_ID_HEADER = "Beacon-Cluster-Id";
+
     private final AdminTransport transport;
     private final List<Member> coordinators;
 
     public AdminClient(ClusterFile file) {
         this(
                 file.getCatalog(),
+                file::findAssignedClusterId,
                 file.readSecrets().listAccepted(),
                 file.getTls().createClientTls(),
                 file.getPlaintextOwners(),
@@ -67,13 +71,20 @@ public final class AdminClient {
 
     /** Each call except getStatus waits up to leaderTimeout for a leader. */
     public AdminClient(Catalog catalog, byte[] clusterSecret, @Nullable ClientTls tls, Duration leaderTimeout) {
-        this(catalog, List.of(clusterSecret), tls, tls == null ? ListenerOwners.DEFAULT : null, leaderTimeout);
+        this(
+                catalog,
+                catalog::clusterId,
+                List.of(clusterSecret),
+                tls,
+                tls == null ? ListenerOwners.DEFAULT : null,
+                leaderTimeout);
     }
 
     /** Uses only clusterSecret, which is one of the secrets of file. */
     public AdminClient(ClusterFile file, byte[] clusterSecret, Duration leaderTimeout) {
         this(
                 file.getCatalog(),
+                file::findAssignedClusterId,
                 List.of(clusterSecret),
                 file.getTls().createClientTls(),
                 file.getPlaintextOwners(),
@@ -82,6 +93,7 @@ public final class AdminClient {
 
     private AdminClient(
             Catalog catalog,
+            Supplier<String> clusterIdSource,
             List<byte[]> secrets,
             @Nullable ClientTls tls,
             @Nullable ListenerOwners plaintextOwners,
@@ -89,6 +101,7 @@ public final class AdminClient {
         coordinators = catalog.getMembers(Role.COORDINATOR);
         transport = new AdminTransport(
                 coordinators.stream().map(Member::getHttpAddress).toList(),
+                clusterIdSource,
                 secrets.stream().map(AdminTokens::createToken).toList(),
                 tls,
                 plaintextOwners,

@@ -1,5 +1,6 @@
 package io.beacon.coordinator.admin;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Json;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.ErrorResponse;
@@ -7,6 +8,7 @@ import io.beacon.coordinator.admin.AdminMessages.Leadership;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
 import io.beacon.runtime.network.HttpUris;
+import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.runtime.security.ListenerOwners;
 import io.beacon.runtime.security.ServerTls;
 import io.beacon.runtime.security.TlsProtocol;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the leader among the coordinators and exchanges JSON with it. Thread safe. */
@@ -51,12 +54,17 @@ final class AdminTransport {
     private final String scheme;
     private final @Nullable ListenerOwners plaintextOwners;
     private final List<Address> coordinators;
+    private final Supplier<String> clusterIdSource;
     private final List<String> tokens;
     private final Duration leaderTimeout;
 
-    /** tokens has the admin token of each secret. During a rotation, a coordinator may accept only one of them. */
+    /**
+     * @param clusterIdSource returns the only cluster whose coordinators may be used, or NONE while this machine belongs to none
+     * @param tokens the admin token of each secret. During a rotation, a coordinator may accept only one of them.
+     */
     AdminTransport(
             List<Address> coordinators,
+            Supplier<String> clusterIdSource,
             List<String> tokens,
             @Nullable ClientTls tls,
             @Nullable ListenerOwners plaintextOwners,
@@ -65,6 +73,7 @@ final class AdminTransport {
         http = ClientTls.createHttpClient(tls, READ_TIMEOUT);
         scheme = tls == null ? "http://" : "https://";
         this.coordinators = coordinators;
+        this.clusterIdSource = clusterIdSource;
         this.tokens = tokens;
         this.leaderTimeout = leaderTimeout;
     }
@@ -139,7 +148,9 @@ final class AdminTransport {
                 continue;
             }
             try {
-                if (parseResponse(response, Leadership.class).leader()
+                boolean leader = parseResponse(response, Leadership.class).leader();
+                requireOwnCluster(probe.address(), response, leader);
+                if (leader
                         || (acceptFollower && System.nanoTime() - startNanos > LEADER_PREFERENCE_TIMEOUT.toNanos())) {
                     return probe.address();
                 }
@@ -159,6 +170,28 @@ final class AdminTransport {
         }
         throw new AdminException(
                 Kind.UNAVAILABLE, "no coordinator responded as the leader: " + String.join(", ", reasons.values()));
+    }
+
+    /** A restored copy has the original's secret, and may have its addresses. */
+    private void requireOwnCluster(Address address, HttpResponse<String> probeResponse, boolean leader) {
+        String expectedId = clusterIdSource.get();
+        if (expectedId.equals(ClusterIdentity.NONE)) {
+            return;
+        }
+        // Release 0.4.0 names its cluster only in the catalog, which a follower may lack. A follower changes nothing.
+        String clusterId = probeResponse
+                .headers()
+                .firstValue(AdminClient.CLUSTER_ID_HEADER)
+                .orElseGet(() -> leader
+                        ? sendRequest(address, "GET", "/v1/catalog/copy", null, Catalog.class)
+                                .clusterId()
+                        : expectedId);
+        if (!clusterId.equals(expectedId)) {
+            throw new AdminException(
+                    Kind.UNAUTHORIZED,
+                    "the coordinator belongs to another cluster than this machine: address=" + address + ", clusterId="
+                            + clusterId + ", expectedClusterId=" + expectedId + "; see docs/cluster-identity.md");
+        }
     }
 
     private void sendProbe(Address address, BlockingQueue<Probe> probes) {

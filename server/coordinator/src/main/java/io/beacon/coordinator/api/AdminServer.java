@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
+import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.ErrorResponse;
@@ -241,6 +242,7 @@ public final class AdminServer implements AutoCloseable {
         private void sendResponse(
                 ChannelHandlerContext context, FullHttpResponse response, @Nullable String origin, boolean close) {
             addBrowserHeaders(response.headers(), origin);
+            response.headers().set(AdminClient.CLUSTER_ID_HEADER, clusterId);
             if (close) {
                 response.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
             }

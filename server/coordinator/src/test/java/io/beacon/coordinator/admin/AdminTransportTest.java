@@ -2,6 +2,7 @@ package io.beacon.coordinator.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import io.beacon.cluster.ClusterFile;
@@ -14,11 +15,16 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminTransportTest {
+    private static final String OWN_ID = "aaaaaaaaaaaaaaaa";
+    private static final String OTHER_ID = "bbbbbbbbbbbbbbbb";
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void shouldUseWhicheverSecretTheCoordinatorAccepts(int secretIndex, @TempDir Path directory) throws IOException {
@@ -46,6 +52,46 @@ class AdminTransportTest {
         server.start();
         try {
             assertThat(new AdminClient(file).getMigrations()).isEmpty();
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    /** Without the header, the coordinator runs release 0.4.0. */
+    @ParameterizedTest
+    @CsvSource({"true, " + OWN_ID, "false, " + OWN_ID, "true, " + OTHER_ID, "false, " + OTHER_ID})
+    void shouldSendACommandOnlyToItsOwnCluster(boolean hasHeader, String clusterId, @TempDir Path directory)
+            throws IOException {
+        ClusterFile file = ClusterFile.createTemporary("coordinators: 1\ncluster_id: " + OWN_ID, directory);
+        Address address = file.getMember("coordinator-0").getHttpAddress();
+        HttpServer server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
+        List<String> requestedPaths = new CopyOnWriteArrayList<>();
+        Map.of(
+                        "/v1/leader",
+                        new Leadership("coordinator-0", true),
+                        "/v1/catalog/copy",
+                        file.getCatalog().withClusterId(clusterId),
+                        "/v1/policy",
+                        Map.of())
+                .forEach((path, response) -> server.createContext(path, exchange -> {
+                    try (exchange) {
+                        requestedPaths.add(path);
+                        if (hasHeader) {
+                            exchange.getResponseHeaders().set(AdminClient.CLUSTER_ID_HEADER, clusterId);
+                        }
+                        exchange.sendResponseHeaders(200, 0);
+                        exchange.getResponseBody()
+                                .write(Json.formatJson(response).getBytes(UTF_8));
+                    }
+                }));
+        server.start();
+        try {
+            Throwable failure = catchThrowable(() -> new AdminClient(file).setPolicyEnabled(false));
+
+            assertThat(requestedPaths.contains("/v1/policy")).isEqualTo(clusterId.equals(OWN_ID));
+            if (clusterId.equals(OTHER_ID)) {
+                assertThat(failure).hasMessageContaining("clusterId=" + OTHER_ID + ", expectedClusterId=" + OWN_ID);
+            }
         } finally {
             server.stop(0);
         }
