@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /**
  * Sends one pair's transfers from the outbox of schema.sql, and stores their results. It has no state of its own, and exits at any
@@ -37,7 +38,12 @@ public final class FundsRelay {
             while (true) {
                 Map<Long, CompletableFuture<TransferResult>> resultsByNumber = sendPendingTransfers(database, client, pair);
                 for (var result : resultsByNumber.entrySet()) {
-                    storeResult(database, pair, result.getKey(), result.getValue().join());
+                    try {
+                        storeResult(database, pair, result.getKey(), result.getValue().join());
+                    } catch (CompletionException | SQLException e) {
+                        throw new IllegalStateException(
+                                "the transfer has no result: symbol=" + pair.symbol() + ", number=" + result.getKey(), e);
+                    }
                 }
                 if (resultsByNumber.isEmpty()) {
                     Thread.sleep(POLL_INTERVAL_MILLIS);
@@ -54,11 +60,18 @@ public final class FundsRelay {
             query.setString(1, pair.symbol());
             query.setInt(2, BATCH_SIZE);
             for (ResultSet row = query.executeQuery(); row.next(); ) {
-                Transfer transfer = new Transfer(
-                        row.getLong("number"),
-                        row.getInt("account_id"),
-                        pair.convertToLots(row.getBigDecimal("base")),
-                        pair.convertToQuoteUnits(row.getBigDecimal("quote")));
+                Transfer transfer;
+                try {
+                    transfer = new Transfer(
+                            row.getLong("number"),
+                            row.getInt("account_id"),
+                            pair.convertToLots(row.getBigDecimal("base")),
+                            pair.convertToQuoteUnits(row.getBigDecimal("quote")));
+                } catch (IllegalArgumentException e) {
+                    // The earlier transfers are sent, so their results are stored before this failure ends the relay.
+                    resultsByNumber.put(row.getLong("number"), CompletableFuture.failedFuture(e));
+                    break;
+                }
                 resultsByNumber.put(
                         transfer.number(),
                         row.getBoolean("is_grant") ? client.grantFunds(pair, transfer) : client.recallFunds(pair, transfer));

@@ -1,8 +1,12 @@
 -- A venue's ledger, with an outbox of transfers that FundsRelay.java sends to Beacon. See docs/funds.md.
+
+-- PostgreSQL sorts NaN above every number, so only the upper bound excludes it.
+CREATE DOMAIN asset_amount AS numeric CHECK (VALUE >= 0 AND VALUE < 'Infinity');
+
 CREATE TABLE balances (
   account_id integer,
   asset text,
-  amount numeric NOT NULL CHECK (amount >= 0),
+  amount asset_amount NOT NULL,
   PRIMARY KEY (account_id, asset)
 );
 
@@ -13,16 +17,18 @@ CREATE TABLE funded_pairs (
   last_transfer_number bigint NOT NULL DEFAULT 0
 );
 
--- moved_base and moved_quote are null until the relay has stored the result.
+-- moved_base and moved_quote are null until the relay has stored the result. The credited amounts are what a recall has added to the balances.
 CREATE TABLE transfer_outbox (
   symbol text REFERENCES funded_pairs,
   number bigint,
   is_grant boolean NOT NULL,
   account_id integer NOT NULL,
-  base numeric NOT NULL CHECK (base >= 0),
-  quote numeric NOT NULL CHECK (quote >= 0),
-  moved_base numeric,
-  moved_quote numeric,
+  base asset_amount NOT NULL,
+  quote asset_amount NOT NULL,
+  moved_base asset_amount,
+  moved_quote asset_amount,
+  credited_base asset_amount NOT NULL DEFAULT 0,
+  credited_quote asset_amount NOT NULL DEFAULT 0,
   PRIMARY KEY (symbol, number),
   CHECK (base + quote > 0)
 );
@@ -53,6 +59,7 @@ BEGIN
 END $$;
 
 -- A recall is credited in the transaction that stores its result. A second call has no effect.
+-- A recall that was sent again after a restore is credited only with the difference from its earlier result.
 CREATE PROCEDURE complete_transfer(pair_symbol text, transfer_number bigint, base_amount numeric, quote_amount numeric)
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -61,6 +68,15 @@ BEGIN
   UPDATE transfer_outbox SET moved_base = base_amount, moved_quote = quote_amount
   WHERE symbol = pair_symbol AND number = transfer_number AND moved_base IS NULL RETURNING * INTO transfer;
   IF FOUND AND NOT transfer.is_grant THEN
-    CALL add_to_balances(pair_symbol, transfer.account_id, base_amount, quote_amount);
+    CALL add_to_balances(pair_symbol, transfer.account_id,
+                         base_amount - transfer.credited_base, quote_amount - transfer.credited_quote);
+    UPDATE transfer_outbox SET credited_base = base_amount, credited_quote = quote_amount
+    WHERE symbol = pair_symbol AND number = transfer_number;
   END IF;
 END $$;
+
+-- After a restore, makes the relay send the transfers after the pair's last applied one again.
+CREATE PROCEDURE resend_transfers(pair_symbol text, last_applied_number bigint)
+LANGUAGE sql AS $$
+  UPDATE transfer_outbox SET moved_base = NULL, moved_quote = NULL WHERE symbol = pair_symbol AND number > last_applied_number;
+$$;

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.HostPort;
 
 /** Limits each client's requests, and checks keys. Thread safe. */
 final class AccessControl {
@@ -21,16 +22,23 @@ final class AccessControl {
     void admitRequest(Request request) {
         List<String> forwardedAddresses =
                 settings.behindProxy() ? request.getHeaders().getValuesList(HttpHeader.X_FORWARDED_FOR) : List.of();
-        // Only the last address comes from the proxy. The client can invent the others.
-        String addresses =
-                forwardedAddresses.isEmpty() ? Request.getRemoteAddr(request) : String.join(",", forwardedAddresses);
-        String address = addresses.substring(addresses.lastIndexOf(',') + 1).strip();
+        String address = forwardedAddresses.isEmpty()
+                ? Request.getRemoteAddr(request)
+                : parseForwardedAddress(forwardedAddresses);
         if (requestCountsByAddress.merge(address, 1, Integer::sum) > settings.maxRequestsPerSecond()) {
             throw new ApiException(
                     429,
                     "rate_limit",
                     "the address has sent more than " + settings.maxRequestsPerSecond() + " requests in this second");
         }
+    }
+
+    /** Only the last address comes from the proxy, which may append the client's port. The client can invent the others. */
+    static String parseForwardedAddress(List<String> headerValues) {
+        String addresses = String.join(",", headerValues);
+        return HostPort.unsafe(
+                        addresses.substring(addresses.lastIndexOf(',') + 1).strip())
+                .getHost();
     }
 
     /** Call it once a second. */

@@ -15,6 +15,6 @@ final class DatabaseOption {
     String url = "";
 
     Database createDatabase() {
-        return new Database(url, System.getenv("PGPASSWORD"));
+        return new Database(url, System.getenv());
     }
 }

@@ -5,12 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.stream.Stream;
@@ -22,27 +21,33 @@ public final class Database {
     /** Connection exception, transaction rollback, insufficient resources and operator intervention. */
     private static final String[] TRANSIENT_STATE_CLASSES = {"08", "40", "53", "57"};
 
-    private static final String URL_ERROR =
-            "the database URL must have the form postgresql://USER:PASSWORD@HOST:PORT/DATABASE, with special characters"
-                    + " percent-encoded, or start with jdbc:postgresql:";
+    /** The variables of libpq that decide how a connection is authenticated and protected, with the driver's properties. */
+    private static final Map<String, String> PROPERTIES_BY_VARIABLE = Map.of(
+            "PGPASSWORD", "password",
+            "PGSSLMODE", "sslmode",
+            "PGSSLROOTCERT", "sslrootcert",
+            "PGSSLCERT", "sslcert",
+            "PGSSLKEY", "sslkey",
+            "PGCHANNELBINDING", "channelBinding");
 
     private final String jdbcUrl;
     private final Properties properties = new Properties();
 
-    /** url is a libpq URI or a JDBC URL. A password in it overrides defaultPassword. */
-    public Database(String url, @Nullable String defaultPassword) {
+    /** url is a libpq URI or a JDBC URL. Its values override those of the environment variables. */
+    public Database(String url, Map<String, String> environment) {
         properties.setProperty("ApplicationName", "beacon");
         properties.setProperty("tcpKeepAlive", "true");
         properties.setProperty("socketTimeout", "120");
         // A paused process would otherwise keep its cursors locked against its replacement.
         properties.setProperty("options", "-c idle_in_transaction_session_timeout=10s");
-        if (defaultPassword != null) {
-            properties.setProperty("password", defaultPassword);
-        }
-        jdbcUrl = url.strip().startsWith("jdbc:") ? url.strip() : convertUri(url.strip());
-        if (!jdbcUrl.startsWith("jdbc:postgresql:")) {
-            throw new IllegalArgumentException(URL_ERROR);
-        }
+        PROPERTIES_BY_VARIABLE.forEach((variable, property) -> {
+            if (!environment.getOrDefault(variable, "").isEmpty()) {
+                properties.setProperty(property, environment.get(variable));
+            }
+        });
+        DatabaseUrl parsedUrl = DatabaseUrl.parseUrl(url);
+        jdbcUrl = parsedUrl.jdbcUrl();
+        properties.putAll(parsedUrl.credentials());
     }
 
     public String getJdbcUrl() {
@@ -87,23 +92,6 @@ public final class Database {
 
     static boolean isTransient(SQLException failure) {
         return Stream.of(TRANSIENT_STATE_CLASSES).anyMatch(String.valueOf(failure.getSQLState())::startsWith);
-    }
-
-    private String convertUri(String url) {
-        URI uri;
-        try {
-            uri = new URI(url).parseServerAuthority();
-        } catch (URISyntaxException containsPassword) {
-            throw new IllegalArgumentException(URL_ERROR);
-        }
-        if (uri.getUserInfo() != null) {
-            String[] credentials = uri.getUserInfo().split(":", 2);
-            properties.setProperty("user", credentials[0]);
-            if (credentials.length == 2) {
-                properties.setProperty("password", credentials[1]);
-            }
-        }
-        return url.replaceFirst("^postgres(ql)?://([^/@]*@)?", "jdbc:postgresql://");
     }
 
     private static @Nullable String readMigration(int version) {

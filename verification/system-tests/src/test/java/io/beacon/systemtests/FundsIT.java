@@ -38,6 +38,8 @@ class FundsIT {
 
     private static final Path EXAMPLE_DIRECTORY = Path.of("../../examples/postgres-funds");
 
+    private static final String RELAY_LOG = "relay.log";
+
     @TempDir
     Path directory;
 
@@ -192,13 +194,46 @@ class FundsIT {
             }
             assertThat(server.queryRows("SELECT amount::integer FROM balances WHERE asset = 'SOL'"))
                     .containsExactly("3000");
+            verifyInvalidAmounts(server, url, apiKey);
+            verifyResentTransfers(server, url, apiKey);
         }
         assertThat(runCommand("funds show SOL-USD --account 7", 0)).contains(" 2000.00000000 ");
     }
 
-    private void runRelayUntil(PostgresServer server, String url, String apiKey, int resultCount) throws Exception {
+    /** Leaves the balance and the allowance unchanged. */
+    private void verifyInvalidAmounts(PostgresServer server, String url, String apiKey) throws Exception {
+        for (String arguments : new String[] {"true, 7, 'NaN', 0", "true, 7, 1, 'NaN'", "false, 7, 'Infinity', 0"}) {
+            assertThatThrownBy(() -> server.queryRows("SELECT request_transfer('SOL-USD', " + arguments + ")"))
+                    .hasMessageContaining("violates check constraint");
+        }
+        server.queryRows(
+                "SELECT request_transfer('SOL-USD', true, 7, 5, 0), request_transfer('SOL-USD', false, 7, 5, 0),"
+                        + " request_transfer('SOL-USD', false, 7, 1e-12, 0)");
+
+        assertThat(startRelay(url, apiKey).waitFor()).isEqualTo(1);
+
+        assertThat(directory.resolve(RELAY_LOG)).content().contains("number=2003");
+        assertThat(server.queryRows("DELETE FROM transfer_outbox WHERE moved_base IS NULL RETURNING number"))
+                .containsExactly("2003");
+    }
+
+    /** The pair answers the repeats with their first results, as a restored one may. */
+    private void verifyResentTransfers(PostgresServer server, String url, String apiKey) throws Exception {
+        try (var connection = DriverManager.getConnection(url);
+                var statement = connection.createStatement()) {
+            statement.execute("CALL resend_transfers('SOL-USD', 1990)");
+        }
+        assertThat(server.queryRows("SELECT count(*) FROM transfer_outbox WHERE moved_base IS NULL"))
+                .containsExactly("12");
+
+        runRelayUntil(server, url, apiKey, 2_002);
+
+        assertThat(server.queryRows("SELECT amount::integer FROM balances WHERE asset = 'SOL'"))
+                .containsExactly("3000");
+    }
+
+    private Process startRelay(String url, String apiKey) throws IOException {
         Address gateway = cluster.getClientAddresses(Role.GATEWAY).get(0);
-        Path log = directory.resolve("relay.log");
         ProcessBuilder builder = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
@@ -208,8 +243,14 @@ class FundsIT {
                 Integer.toString(gateway.port()),
                 "SOL-USD");
         builder.environment().putAll(Map.of("BEACON_API_KEY", apiKey, "JDBC_URL", url));
-        Process relay =
-                builder.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+        return builder.redirectErrorStream(true)
+                .redirectOutput(directory.resolve(RELAY_LOG).toFile())
+                .start();
+    }
+
+    private void runRelayUntil(PostgresServer server, String url, String apiKey, int resultCount) throws Exception {
+        Path log = directory.resolve(RELAY_LOG);
+        Process relay = startRelay(url, apiKey);
         try {
             while (server.queryRows("SELECT 1 FROM transfer_outbox WHERE moved_base > 0 AND number = " + resultCount)
                     .isEmpty()) {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 
 /** A temporary server from Debian's postgresql package. */
@@ -54,7 +55,7 @@ final class PostgresServer implements AutoCloseable {
 
     /** Returns each row's values, separated by commas. */
     List<String> queryRows(String sql) throws SQLException {
-        try (var connection = new Database(url, null).openConnection();
+        try (var connection = new Database(url, Map.of()).openConnection();
                 var statement = connection.createStatement();
                 var result = statement.executeQuery(sql)) {
             List<String> rows = new ArrayList<>();

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -173,7 +174,7 @@ class PostgresSinkIT {
         SELECT candles::text FROM beacon.candles UNION ALL
         SELECT (account_id, pair_id, trim_scale(base), trim_scale(quote))::text FROM beacon.account_pairs WHERE account_id < 3 ORDER BY 1""";
         List<String> expected = database.queryRows(query);
-        try (var connection = new Database(database.url, null).openConnection();
+        try (var connection = new Database(database.url, Map.of()).openConnection();
                 var statement = connection.createStatement()) {
             statement.execute("""
         DROP TABLE beacon.candles, beacon.account_pairs;

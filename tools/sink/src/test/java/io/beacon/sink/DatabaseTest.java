@@ -1,0 +1,71 @@
+package io.beacon.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Map;
+import java.util.Properties;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.Driver;
+
+/** No test opens a connection. */
+class DatabaseTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = ' ', textBlock = """
+            postgresql://ledger:secret%2B+1@db:5433/venue db 5433 venue secret++1
+            postgres://ledger:secret@db_1/venue?sslmode=require db_1 5432 venue secret
+            postgresql://ledger:secret@db1:5433,db2:5434/venue db1,db2 5433,5434 venue secret
+            postgresql://ledger:secret@[::1]:5433/venue [::1] 5433 venue secret
+            postgresql://db:5433?user=ledger&password=secret db 5433 ledger secret
+            jdbc:postgresql://ledger:secret@db/venue db 5432 venue secret
+            jdbc:postgresql://db/venue?user=ledger&password=secret%261&ssl& db 5432 venue secret&1
+            jdbc:postgresql:venue?user=ledger&password=secret localhost 5432 venue secret
+            """)
+    void shouldKeepThePasswordOutOfTheDriversUrl(String url, String hosts, String ports, String name, String password) {
+        Database database = new Database(url, Map.of("PGPASSWORD", "overridden"));
+
+        assertThat(database.getJdbcUrl()).doesNotContain("secret");
+        assertThat(resolveProperties(database))
+                .containsAllEntriesOf(Map.of(
+                        "PGHOST", hosts, "PGPORT", ports, "PGDBNAME", name, "user", "ledger", "password", password));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "jdbc:postgresql://db/venue?user=ledger&password=secret%xy",
+                "postgresql://ledger:secret%@db/venue",
+                "postgresql://ledger:secret/1@db/venue",
+                "postgresql://ledger:1/secret@db/venue",
+                "postgresql://ledger:1?secret@db/venue",
+                "postgresql://ledger:secret@1@db/venue",
+                "postgresql://ledger:secret@db:99999/venue",
+                "jdbc:mysql://db/venue?password=secret",
+                "host=db password=secret"
+            })
+    void shouldRefuseAnInvalidUrlWithoutItsPassword(String url) {
+        assertThatThrownBy(() -> new Database(url, Map.of()))
+                .hasMessageContaining("the database URL must")
+                .hasMessageNotContaining("secret")
+                .hasNoCause();
+    }
+
+    @Test
+    void shouldApplyTheTlsVariablesUnlessTheUrlOverridesThem() {
+        Map<String, String> environment =
+                Map.of("PGSSLMODE", "verify-full", "PGSSLROOTCERT", "ca.pem", "PGPASSWORD", "secret", "PGSSLCERT", "");
+
+        assertThat(resolveProperties(new Database("postgresql://ledger@db/venue", environment)))
+                .containsAllEntriesOf(Map.of("sslmode", "verify-full", "sslrootcert", "ca.pem", "password", "secret"))
+                .doesNotContainKey("sslcert");
+        assertThat(resolveProperties(new Database("postgresql://ledger@db/venue?sslmode=disable", environment)))
+                .containsEntry("sslmode", "disable");
+    }
+
+    private static Properties resolveProperties(Database database) {
+        return Driver.parseURL(database.getJdbcUrl(), database.copyProperties());
+    }
+}
