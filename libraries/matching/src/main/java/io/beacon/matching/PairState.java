@@ -226,7 +226,7 @@ public final class PairState implements AutoCloseable {
 
     /** Returns the earliest deadline that needs a SESSION_TIMEOUT, or null. */
     public @Nullable SessionDeadline findNextSessionDeadline() {
-        return deadlines.findEarliestRunning();
+        return deadlines.findNextTimeout();
     }
 
     /** Passes each gatewayId that has a session with cancel-on-disconnect, once. consumer must not apply entries. */
@@ -327,6 +327,7 @@ public final class PairState implements AutoCloseable {
             funds.readFields(fields);
             pairSets.readFields(fields);
             deadlines.readFields(fields);
+            deadlines.recordGraceStart(outcomeWriter.getTimestampNanos());
             uncross.readFields(fields);
         }
     }

@@ -36,6 +36,16 @@ public record SessionDeadline(int key, int generation, int periodMillis, long de
                 key, generation, periodMillis, startNanos + TimeUnit.MILLISECONDS.toNanos(periodMillis), running);
     }
 
+    /** Lengthens the period, if necessary, and keeps deadlineNanos. */
+    SessionDeadline withMaxStartNanos(long maxStartNanos) {
+        if (getStartNanos() <= maxStartNanos) {
+            return this;
+        }
+        long minPeriodMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - maxStartNanos) + 1;
+        return new SessionDeadline(
+                key, generation, (int) Math.min(minPeriodMillis, Integer.MAX_VALUE), deadlineNanos, running);
+    }
+
     SessionDeadline withRunning(boolean newRunning) {
         return new SessionDeadline(key, generation, periodMillis, deadlineNanos, newRunning);
     }

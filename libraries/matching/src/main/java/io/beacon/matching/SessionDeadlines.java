@@ -27,6 +27,9 @@ final class SessionDeadlines extends RecordPool {
 
     private long stateHash;
 
+    /** No grace period has started later, on the clock that has set its deadline. It is not part of the pair's state. */
+    private long maxGraceStartNanos;
+
     SessionDeadlines(PageStore store, long hashSeed) {
         super(store, PageAllocator.LINE_LENGTH, PADDING);
         recordsByKey = new HashIndex(store, this, KEY, HashIndex.NO_LONG_KEY, hashSeed);
@@ -51,6 +54,21 @@ final class SessionDeadlines extends RecordPool {
     @Nullable
     SessionDeadline findEarliestRunning() {
         return runningDeadlines.isEmpty() ? null : runningDeadlines.first();
+    }
+
+    /**
+     * Returns the earliest running deadline, with a start that has passed. A failed login can store a shorter period with a running
+     * deadline, and an owner would take the resulting start in the future for a predecessor's faster clock.
+     */
+    @Nullable
+    SessionDeadline findNextTimeout() {
+        SessionDeadline deadline = findEarliestRunning();
+        return deadline == null || deadline.isForAccount() ? deadline : deadline.withMaxStartNanos(maxGraceStartNanos);
+    }
+
+    /** Call it with the timestamp of each entry that starts or resumes a grace period, and of a loaded snapshot's last entry. */
+    void recordGraceStart(long timestampNanos) {
+        maxGraceStartNanos = Math.max(maxGraceStartNanos, timestampNanos);
     }
 
     /** Replaces the previous deadline with the same key. */

@@ -166,6 +166,7 @@ final class SessionProcessor {
         if (deadline == null) {
             scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);
         } else {
+            deadlines.recordGraceStart(outcomes.getTimestampNanos());
             deadlines.storeDeadline(
                     (newPeriod ? deadline.withStartNanos(outcomes.getTimestampNanos()) : deadline).withRunning(true));
         }
