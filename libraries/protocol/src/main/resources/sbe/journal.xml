@@ -1,6 +1,6 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages between journal replicas, writers and readers. Template identifiers 200 to 299. -->
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.beacon.protocol.codec" id="3" version="0"
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="io.beacon.protocol.codec" id="3" version="1"
                    byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
@@ -172,7 +172,8 @@
         </group>
     </sbe:message>
 
-    <!-- Learner to peer: merge incarnationVector, sync, and answer with a page of logs from firstPairId on. -->
+    <!-- Learner to peer: merge incarnationVector, sync, and answer with a page of logs from firstPairId on. A backup sends it with
+         the vector and generations 0. -->
   <sbe:message name="JournalRecover" id="220">
     <field name="incarnationVector" id="1" type="int64"/>
     <field name="firstPairId" id="2" type="int32"/>
@@ -231,6 +232,7 @@
        complete means that no such log is left. -->
   <sbe:message name="JournalComparison" id="224">
     <field name="complete" id="1" type="BooleanType"/>
+    <field name="voting" id="21" type="BooleanType" sinceVersion="1"/>
     <group name="writers" id="2" dimensionType="groupSizeEncoding">
       <field name="partitionId" id="3" type="int32"/>
     </group>
@@ -243,6 +245,9 @@
       <field name="committedEpoch" id="10" type="int64"/>
       <!-- The last entry, if it is of promisedEpoch and the sender votes; otherwise 0. -->
       <field name="acceptedSequence" id="20" type="int64"/>
+      <!-- The end of the log, committed or not. -->
+      <field name="lastSequence" id="22" type="int64" sinceVersion="1"/>
+      <field name="lastEpoch" id="23" type="int64" sinceVersion="1"/>
     </group>
   </sbe:message>
 

@@ -6,4 +6,8 @@ public record LogPosition(long sequence, long epoch) {
     public boolean isAfter(LogPosition other) {
         return epoch > other.epoch || (epoch == other.epoch && sequence > other.sequence);
     }
+
+    public static LogPosition selectEarlier(LogPosition first, LogPosition second) {
+        return first.isAfter(second) ? second : first;
+    }
 }

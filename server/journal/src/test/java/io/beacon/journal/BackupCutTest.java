@@ -18,6 +18,7 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,7 @@ class BackupCutTest {
     private static final int PAIR_ID = 1;
 
     private final SimulatedGroup group = SimulatedGroup.startGroup(1);
+    private final SimulatedBackup backup = new SimulatedBackup(group, 0);
     private long lastFileId = -1;
 
     /** Each entry of the pair follows the commit of one in causeLogId, whose writer does not reach the source for 700 ms. */
@@ -65,6 +67,42 @@ class BackupCutTest {
         new ArchiveReader(new JournalFiles(group.getDisk(0).openDisk(), 0)).restoreState(lastFileId, state);
         assertThat(state.getLog(PAIR_ID).getLastSequence())
                 .isBetween(2L, state.getLog(causeLogId).getLastSequence());
+    }
+
+    /** A login reaches the peers before the source, and before each answer to the source. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldBackUpDistantSourceUnderFrequentLogins(boolean peerDown) throws IOException {
+        Writer loginWriter = new SimulatedClient(group, 0).takeOver(Records.SESSION_REGISTRY_PAIR_ID);
+        Writer pairWriter = new SimulatedClient(group, 1).takeOver(PAIR_ID);
+        for (String hostName : List.of("journal-1", "journal-2", loginWriter.getClient().hostName)) {
+            group.world.getNetwork().setLinkDelayNanos("journal-0", hostName, 10 * MILLISECOND);
+        }
+        if (peerDown) {
+            group.killReplica(2);
+        }
+        appendPeriodically(loginWriter, pairWriter);
+        group.world.runFor(200 * MILLISECOND);
+
+        backup.updateBackup();
+
+        backup.verifyRestore();
+        ReplicaState state = new ReplicaState(4);
+        new ArchiveReader(backup.openFiles()).restoreState(backup.getLastFileId(), state);
+        assertThat(state.getLog(PAIR_ID).getLastSequence())
+                .isBetween(2L, state.getLog(Records.SESSION_REGISTRY_PAIR_ID).getLastSequence());
+        long committedSequence = pairWriter.committedSequence;
+        group.waitUntil("the pair commits again", () -> pairWriter.committedSequence > committedSequence + 100);
+    }
+
+    /** Each entry of the pair follows the commit of the login with the same sequence. */
+    private void appendPeriodically(Writer loginWriter, Writer pairWriter) {
+        loginWriter.appendEntries(1);
+        int dueCount = (int) (loginWriter.committedSequence + 1 - pairWriter.log.getNextSequence());
+        if (dueCount > 0) {
+            pairWriter.appendEntries(dueCount);
+        }
+        group.world.schedule(MILLISECOND, () -> appendPeriodically(loginWriter, pairWriter));
     }
 
     private final class BackupClient implements ConnectionHandler {

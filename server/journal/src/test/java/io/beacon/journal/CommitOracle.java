@@ -46,6 +46,18 @@ final class CommitOracle {
         return getEntries(pairId).isEmpty() ? 0 : getEntries(pairId).lastKey();
     }
 
+    /** Returns the last sequence of each pair that has an entry. */
+    Map<Integer, Long> getLastSequences() {
+        Map<Integer, Long> sequencesByPairId = new TreeMap<>();
+        entriesByPairId.keySet().forEach(pairId -> sequencesByPairId.put(pairId, getLastSequence(pairId)));
+        sequencesByPairId.values().removeIf(sequence -> sequence == 0);
+        return sequencesByPairId;
+    }
+
+    void copyEntries(CommitOracle source, int pairId, long lastSequence) {
+        getEntries(pairId).putAll(source.getEntries(pairId).headMap(lastSequence, true));
+    }
+
     long countEntries(int pairId, EntryType type) {
         return getEntries(pairId).values().stream()
                 .filter(entry -> new UnsafeBuffer(entry).getByte(0) == type.value())

@@ -24,7 +24,7 @@ final class FaultScenario {
     private static final int STEP_COUNT = 600;
     private static final int NO_REPLICA = -1;
 
-    private final SimulatedGroup group;
+    final SimulatedGroup group;
     private final SimulatedWorld world;
     private final SimulatedNetwork network;
     private final RandomGenerator random;
@@ -41,10 +41,12 @@ final class FaultScenario {
     private boolean badReplicaIsPermanent;
 
     private boolean faultsStopped;
+    private int faultPercent;
+    private int takeoverPercent;
 
     /** withMarks adds restart marks, long outages of one replica, and restored memory images whose replica is then restarted. */
-    FaultScenario(long seed, boolean withMarks) {
-        group = new SimulatedGroup(seed, JournalSettings.createSmall(), withMarks);
+    FaultScenario(long seed, boolean withMarks, int groupIndex) {
+        group = new SimulatedGroup(seed, JournalSettings.createSmall(), withMarks, groupIndex);
         world = group.world;
         network = world.getNetwork();
         random = world.getRandom();
@@ -80,31 +82,66 @@ final class FaultScenario {
     }
 
     CommitOracle runScenario() {
-        for (int pairId = 0; pairId < PAIR_COUNT; pairId++) {
-            readers.add(readerClient.startReader(pairId, 1));
-        }
-        int faultPercent = random.nextInt(1, 8);
-        int takeoverPercent = random.nextInt(1, 8);
+        startWorkload();
         for (int step = 0; step < STEP_COUNT; step++) {
-            runWorkloadStep(takeoverPercent);
-            if (!faults.isEmpty() && random.nextInt(100) < faultPercent) {
-                pickElement(faults).run();
-            }
-            if (random.nextInt(20) == 0) {
-                group.startStoppedReplicas();
-            }
-            if (random.nextInt(100) == 0) {
-                int replicaIndex = pickReplica();
-                oldImages[replicaIndex] = group.getDisk(replicaIndex).copyImage();
-            }
-            world.runFor(random.nextLong(random.nextInt(10) == 0 ? 30 * MILLISECOND : 2 * MILLISECOND));
+            world.runFor(startStep());
         }
         stopFaults();
         verifyLiveness();
         return group.oracle;
     }
 
-    private void runWorkloadStep(int takeoverPercent) {
+    void startWorkload() {
+        for (int pairId = 0; pairId < PAIR_COUNT; pairId++) {
+            readers.add(readerClient.startReader(pairId, 1));
+        }
+        faultPercent = random.nextInt(1, 8);
+        takeoverPercent = random.nextInt(1, 8);
+    }
+
+    /** Returns the nanoseconds until the next step. */
+    long startStep() {
+        runWorkloadStep();
+        if (!faults.isEmpty() && random.nextInt(100) < faultPercent) {
+            pickElement(faults).run();
+        }
+        if (random.nextInt(20) == 0) {
+            group.startStoppedReplicas();
+        }
+        if (random.nextInt(100) == 0) {
+            copyDiskImage(pickReplica());
+        }
+        return random.nextLong(random.nextInt(10) == 0 ? 30 * MILLISECOND : 2 * MILLISECOND);
+    }
+
+    /** {@link #loseDiskContent} may return to this image. */
+    void copyDiskImage(int replicaIndex) {
+        oldImages[replicaIndex] = group.getDisk(replicaIndex).copyImage();
+    }
+
+    /** Kills every writer once one has committed an entry, before it can announce that to the replicas. */
+    void killClientsAfterCommit() {
+        List<Writer> active = writers.stream().filter(Writer::canAppend).toList();
+        active.forEach(writer -> writer.appendEntries(1));
+        world.runUntil(() -> active.stream().anyMatch(writer -> writer.getUncommittedCount() == 0), 100 * MILLISECOND);
+        for (int index = 0; index < CLIENT_COUNT; index++) {
+            restartClient(index);
+        }
+    }
+
+    /** Discards what the clients and the replicas have sent to a host. */
+    void resetConnections(String hostName) {
+        clients.forEach(client -> network.resetConnections(client.hostName, hostName, 0));
+        for (int index = 0; index < 3; index++) {
+            network.resetConnections(SimulatedGroup.getHostName(index), hostName, 0);
+        }
+    }
+
+    void commitEntries() {
+        clients.get(0).takeOver(random.nextInt(PAIR_COUNT)).commitEntries(20);
+    }
+
+    private void runWorkloadStep() {
         writers.removeIf(writer ->
                 writer.fenced || writer.closed || !writer.getClient().process.isAlive());
         for (Writer writer : writers) {
@@ -170,7 +207,7 @@ final class FaultScenario {
         world.schedule(drawFaultNanos(), process::resume);
     }
 
-    private void loseDiskContent() {
+    void loseDiskContent() {
         int replicaIndex = stopBadReplica();
         if (oldImages[replicaIndex] != null && random.nextInt(3) > 0) {
             group.getDisk(replicaIndex).restoreImage(oldImages[replicaIndex]);
@@ -248,17 +285,20 @@ final class FaultScenario {
 
     private void disturbClient() {
         int index = random.nextInt(CLIENT_COUNT);
-        SimulatedClient client = clients.get(index);
         if (random.nextBoolean()) {
-            client.process.kill();
-            clients.set(index, new SimulatedClient(group, index));
+            restartClient(index);
         } else {
-            client.pauseFor(drawFaultNanos());
+            clients.get(index).pauseFor(drawFaultNanos());
         }
     }
 
+    private void restartClient(int index) {
+        clients.get(index).process.kill();
+        clients.set(index, new SimulatedClient(group, index));
+    }
+
     /** A fault that is armed for a later disk operation may still stop a replica, which is then started again. */
-    private void stopFaults() {
+    void stopFaults() {
         faultsStopped = true;
         restartPeriodically();
         group.waitUntil("all clients resume", () -> clients.stream().allMatch(SimulatedClient::isRunning));
@@ -271,7 +311,7 @@ final class FaultScenario {
         world.schedule(50 * MILLISECOND, this::restartPeriodically);
     }
 
-    private void verifyLiveness() {
+    void verifyLiveness() {
         writers.removeIf(writer -> writer.closed || !writer.getClient().process.isAlive());
         group.waitUntil("every writer commits or is fenced", () -> writers.stream()
                 .allMatch(writer -> writer.fenced || (writer.started && writer.getUncommittedCount() == 0)));

@@ -7,23 +7,52 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs {@link FaultScenario}. -Djournal.firstSeed and -Djournal.seedCount select other seeds. */
+/** Runs {@link FaultScenario} and {@link BackupScenario}. -Djournal.firstSeed and -Djournal.seedCount select other seeds. */
 class JournalSimulationTest {
-    private final LongAdder entryCount = new LongAdder();
-    private final LongAdder epochCount = new LongAdder();
-    private final LongAdder sealCount = new LongAdder();
+    private static final long FIRST_SEED = Long.getLong("journal.firstSeed", 1);
+    private static final long SEED_COUNT = Long.getLong("journal.seedCount", 200);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void shouldKeepCommittedEntriesAndRecoverUnderRandomFaults(boolean withMarks) {
-        long firstSeed = Long.getLong("journal.firstSeed", 1);
-        long seedCount = Long.getLong("journal.seedCount", 200);
-        List<AssertionError> failures = LongStream.range(firstSeed, firstSeed + seedCount)
+        LongAdder entryCount = new LongAdder();
+        LongAdder epochCount = new LongAdder();
+        LongAdder sealCount = new LongAdder();
+        runSeeds(seed -> {
+            CommitOracle oracle = new FaultScenario(seed, withMarks, 0).runScenario();
+            entryCount.add(oracle.getLastSequence(0));
+            epochCount.add(oracle.countEntries(0, EntryType.EPOCH_START));
+            sealCount.add(oracle.countEntries(0, EntryType.SEAL));
+        });
+        System.out.printf(
+                "seedCount=%d, entryCount=%s, epochCount=%s, sealCount=%s%n",
+                SEED_COUNT, entryCount, epochCount, sealCount);
+        assertThat(epochCount.sum()).isGreaterThanOrEqualTo(SEED_COUNT);
+    }
+
+    @Test
+    void shouldRestoreAcknowledgedEntriesFromEverySuccessfulBackupUnderRandomFaults() {
+        LongAdder successCount = new LongAdder();
+        LongAdder failureCount = new LongAdder();
+        runSeeds(seed -> {
+            BackupScenario scenario = new BackupScenario(seed);
+            scenario.runScenario();
+            successCount.add(scenario.successCount);
+            failureCount.add(scenario.failureCount);
+        });
+        System.out.printf("seedCount=%d, successCount=%s, failureCount=%s%n", SEED_COUNT, successCount, failureCount);
+        assertThat(successCount.sum()).isGreaterThanOrEqualTo(SEED_COUNT);
+    }
+
+    private static void runSeeds(ThrowingConsumer<Long> scenario) {
+        List<AssertionError> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
                 .parallel()
-                .mapToObj(seed -> runSeed(seed, withMarks))
+                .mapToObj(seed -> runSeed(seed, scenario))
                 .filter(Objects::nonNull)
                 .toList();
         if (!failures.isEmpty()) {
@@ -32,20 +61,13 @@ class JournalSimulationTest {
             throw new AssertionError(
                     failures.size() + " seeds failed: " + String.join("\n", messages), failures.get(0));
         }
-        System.out.printf(
-                "seedCount=%d, entryCount=%s, epochCount=%s, sealCount=%s%n",
-                seedCount, entryCount, epochCount, sealCount);
-        assertThat(epochCount.sum()).isGreaterThanOrEqualTo(seedCount);
     }
 
-    private AssertionError runSeed(long seed, boolean withMarks) {
+    private static AssertionError runSeed(long seed, ThrowingConsumer<Long> scenario) {
         try {
-            CommitOracle oracle = new FaultScenario(seed, withMarks).runScenario();
-            entryCount.add(oracle.getLastSequence(0));
-            epochCount.add(oracle.countEntries(0, EntryType.EPOCH_START));
-            sealCount.add(oracle.countEntries(0, EntryType.SEAL));
+            scenario.acceptThrows(seed);
             return null;
-        } catch (AssertionError | RuntimeException e) {
+        } catch (Throwable e) {
             return new AssertionError("seed=" + seed + ": " + e.getMessage(), e);
         }
     }

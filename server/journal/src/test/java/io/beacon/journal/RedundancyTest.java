@@ -93,6 +93,22 @@ class RedundancyTest {
     }
 
     @Test
+    void shouldHoldEntryWhoseCommitNoReplicaKnowsBeforeReportingRedundancy() {
+        network.isolate("journal-2");
+        group.world.runFor(5 * SECOND);
+        writer.commitEntries(1);
+        writer.getClient().process.kill();
+        network.healAll();
+
+        group.waitUntilRedundant();
+
+        group.killReplica(0);
+        group.killReplica(1);
+        assertThat(new ScriptedWriter(group, 9).sendFence(2))
+                .startsWith("granted sequence=" + writer.committedSequence);
+    }
+
+    @Test
     void shouldReportReplicaThatIsSlowerThanItsPeersAndCommitWithoutIt() {
         group.getDisk(2).setSyncLatencyNanos(60 * MILLISECOND, 60 * MILLISECOND);
         for (int round = 0; round < 3000; round++) {

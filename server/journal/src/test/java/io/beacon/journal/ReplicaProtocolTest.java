@@ -3,6 +3,9 @@ package io.beacon.journal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.storage.JournalFiles;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.JournalReadDecoder;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** Checks a replica's rules with single messages. */
@@ -14,6 +17,9 @@ class ReplicaProtocolTest {
     /** BookKeeper issue 2614: a recovery read that did not fence. */
     @Test
     void shouldRejectOldAppendsOnEveryReplicaThatReportedItsLogEnd() {
+        // Otherwise it would copy what both peers hold.
+        group.world.getNetwork().cut("journal-2", "journal-0");
+        group.world.getNetwork().cut("journal-2", "journal-1");
         assertThat(first.sendAppend(0, 0, 0, 3, 0)).isEqualTo("ack 3");
         assertThat(first.sendAppend(1, 0, 0, 3, 0)).isEqualTo("ack 3");
         assertThat(second.sendFence(1)).isEqualTo("granted sequence=3 term=1");
@@ -71,6 +77,30 @@ class ReplicaProtocolTest {
         assertThat(second.sendAppend(0, 0, 0, 2, 0)).isEqualTo("ack 2");
 
         group.world.getNetwork().healAll();
+
+        assertThat(second.sendFence(0)).isEqualTo("granted sequence=2 term=2");
+    }
+
+    /** The second writer has the promise before the copy starts, so its append changes no promise. */
+    @Test
+    void shouldNotReplaceAcknowledgedEntriesWithAPeersEarlierLog() {
+        first.sendAppend(1, 0, 0, 5, 0);
+        assertThat(second.sendFence(0)).isEqualTo("granted sequence=0 term=0");
+        AtomicBoolean cutDue = new AtomicBoolean(true);
+        group.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (sender.getHost().getName().equals("journal-0")
+                    && Messages.getTemplateId(buffer, offset) == JournalReadDecoder.TEMPLATE_ID
+                    && cutDue.getAndSet(false)) {
+                group.world.getNetwork().cutOneWay("journal-1", "journal-0");
+            }
+        });
+        group.killReplica(2);
+        group.waitUntil("the copy starts", () -> !cutDue.get());
+        second.sendDelayNanos = 0;
+        assertThat(second.sendAppend(0, 0, 0, 2, 0)).isEqualTo("ack 2");
+
+        group.world.getNetwork().healAll();
+        group.world.runFor(5 * SimulatedGroup.SECOND);
 
         assertThat(second.sendFence(0)).isEqualTo("granted sequence=2 term=2");
     }

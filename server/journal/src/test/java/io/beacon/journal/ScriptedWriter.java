@@ -33,6 +33,9 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
     static final int PAIR_ID = 1;
     static final String NO_REPLY = "no reply";
 
+    /** The default is long enough for the transport to close a connection to a host that lost power. */
+    long sendDelayNanos = 4 * SimulatedGroup.SECOND;
+
     private final SimulatedGroup group;
     private final long epoch;
     private final long ownerId;
@@ -46,7 +49,7 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
         epoch = Epochs.createEpoch(term, 0);
         ownerId = group.createEntryId();
         process = group.world.startProcess("script", environment -> {});
-        links = new ReplicaLinks(process.getEnvironment(), group.catalog::members, this);
+        links = new ReplicaLinks(process.getEnvironment(), () -> group.catalog.getJournalGroup(group.groupIndex), this);
     }
 
     String sendFence(int replicaIndex) {
@@ -144,8 +147,7 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
     }
 
     private String exchangeMessage(int replicaIndex, byte[] payload) {
-        // Long enough for the transport to close a connection to a host that lost power.
-        group.world.runFor(4 * SimulatedGroup.SECOND);
+        group.world.runFor(sendDelayNanos);
         group.waitUntil("the link is open", () -> links.isConnected(replicaIndex));
         replies.clear();
         EntryCodec codec = new EntryCodec();

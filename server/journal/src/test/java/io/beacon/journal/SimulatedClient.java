@@ -46,7 +46,7 @@ final class SimulatedClient {
         hostName = "partition-" + partitionId;
         incarnation = group.createEntryId();
         process = group.world.startProcess(hostName, environment -> {});
-        client = new JournalClient(process.getEnvironment(), catalog, 0, settings);
+        client = new JournalClient(process.getEnvironment(), catalog, group.groupIndex, settings);
     }
 
     boolean isRunning() {

@@ -31,6 +31,7 @@ final class SimulatedGroup {
 
     final SimulatedWorld world;
     final Catalog catalog;
+    final int groupIndex;
     final CommitOracle oracle = new CommitOracle();
     private final JournalSettings settings;
     private final boolean keepsMarks;
@@ -64,11 +65,17 @@ final class SimulatedGroup {
     }
 
     SimulatedGroup(long seed, JournalSettings settings, boolean keepsMarks) {
+        this(seed, settings, keepsMarks, 0);
+    }
+
+    /** The catalog's earlier groups do not run. */
+    SimulatedGroup(long seed, JournalSettings settings, boolean keepsMarks, int groupIndex) {
+        this.groupIndex = groupIndex;
         this.keepsMarks = keepsMarks;
         this.settings = settings;
         world = new SimulatedWorld(seed);
-        List<Member> members = IntStream.range(0, 3)
-                .mapToObj(index -> new Member(Role.JOURNAL, index, getHostName(index), 7000, false))
+        List<Member> members = IntStream.range(0, 3 * (groupIndex + 1))
+                .mapToObj(index -> new Member(Role.JOURNAL, index, getHostName(index % 3), 7000 + index / 3, false))
                 .toList();
         catalog = new Catalog(0, members, List.of(), 1, List.of(), List.of());
         for (int index = 0; index < 3; index++) {
@@ -103,8 +110,12 @@ final class SimulatedGroup {
         return processes[replicaIndex];
     }
 
+    Member getMember(int replicaIndex) {
+        return catalog.getJournalGroup(groupIndex).get(replicaIndex);
+    }
+
     void startReplica(int replicaIndex) {
-        startReplica(catalog.members().get(replicaIndex));
+        startReplica(getMember(replicaIndex));
     }
 
     void startReplica(Member member) {
@@ -112,7 +123,7 @@ final class SimulatedGroup {
     }
 
     void startReplica(Member member, Catalog replicaCatalog) {
-        int replicaIndex = member.index();
+        int replicaIndex = member.index() % 3;
         processes[replicaIndex] = world.startProcess(member.host(), environment -> {
             nodes[replicaIndex] = new JournalNode(environment, replicaCatalog, member, settings);
             BootRecord markRecord = world.getHost(member.host()).getBootRecord();

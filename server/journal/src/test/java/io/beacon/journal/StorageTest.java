@@ -186,12 +186,15 @@ class StorageTest {
         damageOnlyReplicaThatKnowsCommit();
         group.startReplica(0);
         group.waitUntilReady();
+        // Otherwise replica 1 would copy its only peer's log before the takeover.
+        group.world.getNetwork().cut("journal-0", "journal-1");
         group.killReplica(2);
         ScriptedWriter successor = new ScriptedWriter(group, 3);
 
         assertThat(successor.sendFence(0)).isEqualTo("granted sequence=102 term=2");
         assertThat(successor.sendFence(1)).isEqualTo("granted sequence=101 term=2");
         assertThat(successor.sendAppend(1, 102, 2, 0, 0)).isEqualTo("refused");
+        group.world.getNetwork().healAll();
         assertThat(successor.sendAppend(1, 102, 2, 1, 0)).isEqualTo("ack 103");
     }
 

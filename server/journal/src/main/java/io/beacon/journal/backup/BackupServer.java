@@ -19,6 +19,7 @@ import io.beacon.runtime.Worker;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -34,6 +35,11 @@ public final class BackupServer {
         private long lastFileId;
         private @Nullable BackupCut cut;
 
+        /** Whether a peer was ahead of the previous cut, as it is at every moment if logins are frequent or this replica is distant. */
+        private boolean suspensionNeeded;
+
+        private long suspensionNanos = RunClock.NEVER;
+
         Request(Connection connection, long startNanos) {
             this.connection = connection;
             this.startNanos = startNanos;
@@ -46,7 +52,12 @@ public final class BackupServer {
     /** Below the client's timeout, so that its error names the file. */
     private static final long REPAIR_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(BackupSource.TIMEOUT_SECONDS / 2);
 
-    /** The peers learn of a commit within this time. */
+    /** The group cannot commit during a suspension if a peer is down. */
+    private static final long MAX_SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long SUSPENSION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A running writer announces a commit within this time. The entries are then in the file's blocks instead of its state records. */
     private static final long COMMIT_NOTICE_NANOS = 4 * WriterChannel.TIMER_NANOS;
 
     private final RunClock clock;
@@ -62,6 +73,9 @@ public final class BackupServer {
     private final List<FileRead> readsAwaitingRepair = new ArrayList<>();
     /** Negative, unlike those of a catch-up. */
     private long lastRequestId;
+
+    /** The request for whose cut only the cause logs get entries. */
+    private @Nullable Request suspendingRequest;
 
     /** problemSource returns why the replica may lack a committed entry, or null. */
     public BackupServer(
@@ -89,6 +103,7 @@ public final class BackupServer {
 
     public void onTimer() {
         requests.removeIf(request -> !request.connection.isOpen() || advanceRequest(request));
+        advanceSuspension();
         removeWaitingReads(read -> clock.getNanos() - read.startNanos() >= REPAIR_TIMEOUT_NANOS)
                 .forEach(read -> sendChunk(read.connection(), new UnsafeBuffer(new byte[0]), BooleanType.TRUE));
     }
@@ -103,6 +118,7 @@ public final class BackupServer {
                 request.cut.onReadResult(result);
             }
         }
+        advanceSuspension();
     }
 
     public void onArchiveReplaced(long fileId) {
@@ -150,31 +166,81 @@ public final class BackupServer {
             sendReady(request.connection, 0, problem);
             return true;
         }
-        if (request.lastFileId == 0 && comparison.isCurrentAt(request.startNanos + COMMIT_NOTICE_NANOS)) {
-            request.lastFileId = storage.getOpenSegmentId();
-            storage.requestSegmentClose(() -> startCut(request));
-        }
-        boolean archived = request.lastFileId > 0 && storage.getArchiveRange().newestId() >= request.lastFileId;
-        BackupCut cut = request.cut;
-        if (archived && cut != null && !cut.isConfirmed()) {
-            if (cut.isPeerAhead()) {
-                request.lastFileId = 0;
-            } else {
-                cut.queryPeers(peers, message);
+        if (request.lastFileId == 0) {
+            if (request.suspensionNeeded) {
+                startSuspension(request);
+            } else if (comparison.isCurrentAt(request.startNanos + COMMIT_NOTICE_NANOS)) {
+                request.lastFileId = storage.getOpenSegmentId();
+                storage.requestSegmentClose(() -> {
+                    if (files.memberIndex() < Catalog.JOURNAL_GROUP_SIZE) {
+                        startCut(request).recordOwnEnds();
+                    }
+                });
             }
             return false;
         }
-        if (archived) {
-            sendReady(request.connection, request.lastFileId, "");
+        if (storage.getArchiveRange().newestId() < request.lastFileId) {
+            return false;
         }
-        return archived;
+        BackupCut cut = request.cut;
+        if (cut == null || cut.isConfirmed()) {
+            sendReady(request.connection, request.lastFileId, "");
+            return true;
+        }
+        if (cut.isAnswered()) {
+            request.lastFileId = 0;
+            request.suspensionNeeded = true;
+        } else {
+            cut.queryPeers(peers, message);
+        }
+        return false;
     }
 
-    private void startCut(Request request) {
-        if (files.memberIndex() < Catalog.JOURNAL_GROUP_SIZE) {
-            request.cut = new BackupCut(storage.getState(), () -> --lastRequestId);
-            request.cut.queryPeers(peers, message);
+    private BackupCut startCut(Request request) {
+        BackupCut cut = new BackupCut(storage.getState(), () -> --lastRequestId);
+        request.cut = cut;
+        cut.queryPeers(peers, message);
+        return cut;
+    }
+
+    /** The other logs stand still until the cause logs have reached a peer's ends, which takes one round trip. */
+    private void startSuspension(Request request) {
+        if (suspendingRequest == null
+                && storage.canCloseSegment()
+                && clock.getNanos() - request.suspensionNanos >= SUSPENSION_INTERVAL_NANOS) {
+            request.suspensionNanos = clock.getNanos();
+            suspendingRequest = request;
+            storage.setSuspendedLogs(logId -> !BackupCut.isCauseLog(logId));
+            var unused = startCut(request);
         }
+    }
+
+    private void advanceSuspension() {
+        Request request = suspendingRequest;
+        if (request == null) {
+            return;
+        }
+        BackupCut cut = Objects.requireNonNull(request.cut);
+        if (clock.getNanos() - request.suspensionNanos >= MAX_SUSPENSION_NANOS || !requests.contains(request)) {
+            request.lastFileId = 0;
+            endSuspension();
+        } else if (request.lastFileId == 0) {
+            cut.recordOwnEnds();
+            if (cut.isConfirmed()) {
+                request.lastFileId = storage.getOpenSegmentId();
+                storage.requestSegmentClose(() -> {
+                    if (request.equals(suspendingRequest) && cut.equals(request.cut)) {
+                        cut.recordOwnEnds();
+                        endSuspension();
+                    }
+                });
+            }
+        }
+    }
+
+    private void endSuspension() {
+        suspendingRequest = null;
+        storage.setSuspendedLogs(null);
     }
 
     private void sendReady(Connection connection, long lastFileId, String refusal) {

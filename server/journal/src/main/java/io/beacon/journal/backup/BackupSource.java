@@ -1,6 +1,9 @@
 package io.beacon.journal.backup;
 
 import io.beacon.cluster.Member;
+import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.client.PeerRelay;
+import io.beacon.journal.recovery.DiskGenerations;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -9,10 +12,12 @@ import io.beacon.protocol.codec.JournalBackupReadyDecoder;
 import io.beacon.protocol.codec.JournalBackupStartEncoder;
 import io.beacon.protocol.codec.JournalFileChunkDecoder;
 import io.beacon.protocol.codec.JournalFileReadEncoder;
+import io.beacon.protocol.codec.JournalReadResultDecoder;
+import io.beacon.protocol.codec.JournalRecoverEncoder;
+import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
-import io.beacon.runtime.NettyEnvironment;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,8 +27,8 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** A blocking client of one replica's {@link BackupServer}. Its connection ends with the environment. */
-final class BackupSource implements ConnectionHandler {
+/** A blocking client of one replica and its {@link BackupServer}. It is unusable after a {@link SourceException}. */
+final class BackupSource implements ConnectionHandler, AutoCloseable {
     /** A failure of the replica or of its connection, which another replica may not have. */
     static final class SourceException extends IOException {
         private static final long serialVersionUID = 1;
@@ -31,24 +36,56 @@ final class BackupSource implements ConnectionHandler {
         SourceException(String message) {
             super(message);
         }
+
+        String getReason() {
+            return String.valueOf(getMessage());
+        }
     }
 
     static final int TIMEOUT_SECONDS = 30;
 
-    private final NettyEnvironment environment;
+    /** The other two replicas suffice for a query, so a silent one should not delay the backup for long. */
+    private static final int QUERY_TIMEOUT_SECONDS = 5;
+
+    /** Not PeerRelay.PROBE_REQUEST_ID, which would make the replica relay through this connection. */
+    private static final long STATUS_REQUEST_ID = -1;
+
+    private final BlockingClient client;
+    private final Member replica;
     private final MessageBuffer message = new MessageBuffer();
     private final CompletableFuture<Connection> opened = new CompletableFuture<>();
     private volatile CompletableFuture<UnsafeBuffer> response = new CompletableFuture<>();
 
-    BackupSource(NettyEnvironment environment, Member replica) {
-        this.environment = environment;
-        environment.execute(() -> environment.connect(replica.getInternalAddress(), ConnectionKind.INTERNAL, this));
+    BackupSource(BlockingClient client, Member replica) {
+        this.client = client;
+        this.replica = replica;
+        client.executeTask(
+                environment -> environment.connect(replica.getInternalAddress(), ConnectionKind.INTERNAL, this));
     }
 
-    /** Returns the last of the archive files that hold every entry committed before this call. */
+    /** See {@link BackupCut#encodeEndRequest}. */
+    JournalReadResultDecoder readStatus() throws SourceException {
+        BackupCut.encodeEndRequest(message, STATUS_REQUEST_ID, JournalClient.CATALOG_LOG_ID);
+        return Messages.wrapMessage(new JournalReadResultDecoder(), sendRequest(QUERY_TIMEOUT_SECONDS), 0);
+    }
+
+    /** The replica answers after a sync, and closes the connection if it has another configurationId. */
+    JournalRecoveryStateDecoder readLogPage(long configurationId, int firstLogId) throws SourceException {
+        JournalRecoverEncoder request = message.beginMessage(new JournalRecoverEncoder())
+                .incarnationVector(0)
+                .firstPairId(firstLogId)
+                .configurationId(configurationId)
+                .requestId(PeerRelay.encodeRequestId(1, replica, replica))
+                .relayed(BooleanType.FALSE);
+        DiskGenerations.INITIAL.encodeTo(request::putDiskGenerations);
+        return Messages.wrapMessage(new JournalRecoveryStateDecoder(), sendRequest(QUERY_TIMEOUT_SECONDS), 0);
+    }
+
+    /** Makes the replica archive what it holds, and returns the new file. */
     long startBackup() throws IOException {
         message.beginMessage(new JournalBackupStartEncoder());
-        JournalBackupReadyDecoder ready = Messages.wrapMessage(new JournalBackupReadyDecoder(), sendRequest(), 0);
+        JournalBackupReadyDecoder ready =
+                Messages.wrapMessage(new JournalBackupReadyDecoder(), sendRequest(TIMEOUT_SECONDS), 0);
         if (ready.lastFileId() == 0) {
             throw new SourceException(ready.refusal());
         }
@@ -59,7 +96,7 @@ final class BackupSource implements ConnectionHandler {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
         while (true) {
             message.beginMessage(new JournalFileReadEncoder()).fileId(fileId).filePosition(content.size());
-            UnsafeBuffer frame = sendRequest();
+            UnsafeBuffer frame = sendRequest(TIMEOUT_SECONDS);
             if (Messages.wrapMessage(new JournalFileChunkDecoder(), frame, 0).failed() != BooleanType.FALSE) {
                 throw new SourceException("it can neither read nor repair " + JournalFiles.getArchivePath(fileId));
             }
@@ -69,6 +106,13 @@ final class BackupSource implements ConnectionHandler {
             }
             content.write(frame.byteArray(), offset, frame.capacity() - offset);
         }
+    }
+
+    @Override
+    public void close() {
+        client.executeTask(environment -> {
+            var unused = opened.thenAccept(Connection::close);
+        });
     }
 
     @Override
@@ -93,25 +137,30 @@ final class BackupSource implements ConnectionHandler {
         opened.completeExceptionally(new SourceException("cannot connect"));
     }
 
-    private UnsafeBuffer sendRequest() throws IOException {
-        Connection connection = awaitResult(opened);
+    private UnsafeBuffer sendRequest(int timeoutSeconds) throws SourceException {
+        Connection connection = awaitResult(opened, timeoutSeconds);
         response = new CompletableFuture<>();
-        environment.execute(() -> {
+        client.executeTask(environment -> {
             connection.send(message.getBuffer(), message.getLength());
             if (!connection.isOpen()) {
                 onClose(connection);
             }
         });
-        return awaitResult(response);
+        return awaitResult(response, timeoutSeconds);
     }
 
-    private static <T> T awaitResult(CompletableFuture<T> result) throws IOException {
+    private <T> T awaitResult(CompletableFuture<T> result, int timeoutSeconds) throws SourceException {
+        client.awaitCompletion(result, TimeUnit.SECONDS.toNanos(timeoutSeconds));
+        if (!result.isDone()) {
+            throw new SourceException("no response within timeoutSeconds=" + timeoutSeconds);
+        }
         try {
-            return result.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+            return result.join();
         } catch (CompletionException e) {
-            throw e.getCause() instanceof IOException cause
-                    ? cause
-                    : new SourceException("no response within timeoutSeconds=" + TIMEOUT_SECONDS);
+            if (e.getCause() instanceof SourceException cause) {
+                throw cause;
+            }
+            throw e;
         }
     }
 }

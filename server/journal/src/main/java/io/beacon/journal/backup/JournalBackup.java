@@ -7,11 +7,7 @@ import io.beacon.cluster.ClusterMarkers;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
 import io.beacon.journal.archive.ArchiveDirectories;
-import io.beacon.journal.archive.ArchiveRange;
-import io.beacon.journal.archive.ArchiveReader;
 import io.beacon.journal.storage.JournalFiles;
-import io.beacon.journal.storage.Marker;
-import io.beacon.protocol.Records;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.disk.FileDisk;
@@ -28,8 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
-import org.agrona.collections.MutableLong;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +42,6 @@ public final class JournalBackup {
 
     private static final Logger LOG = LoggerFactory.getLogger(JournalBackup.class);
     private static final int FORMAT_VERSION = 1;
-    private static final int READ_ENTRY_COUNT = 4096;
     private static final String MANIFEST_NAME = "backup.json";
     private static final String PENDING_MANIFEST_NAME = "backup.json.pending";
 
@@ -74,7 +67,7 @@ public final class JournalBackup {
     public List<Manifest> updateBackup(NettyEnvironment environment, Catalog catalog, CatalogReader catalogReader)
             throws IOException {
         try (FileDisk unused = FileDisk.open(directory)) {
-            return copyAllGroups(environment, catalog, catalogReader);
+            return copyAllGroups(BlockingClient.createFor(environment), catalog, catalogReader);
         } catch (FileDisk.DirectoryLockedException e) {
             throw new IOException(
                     "another journal backup is writing to the directory; repeat the command after it has ended: directory="
@@ -87,7 +80,7 @@ public final class JournalBackup {
      * The catalog and the session registry of group 0 must cover the entries of the other groups, so its files are
      * copied last, and its manifest is replaced first.
      */
-    private List<Manifest> copyAllGroups(NettyEnvironment environment, Catalog catalog, CatalogReader catalogReader)
+    private List<Manifest> copyAllGroups(BlockingClient client, Catalog catalog, CatalogReader catalogReader)
             throws IOException {
         var unused = verifyClusterId(catalog.clusterId());
         // JournalRestore compares the groups' values, and the wall clock can step backward between two groups.
@@ -96,8 +89,7 @@ public final class JournalBackup {
         Map<Integer, IOException> failuresByOmittedGroup = new TreeMap<>();
         for (int group = catalog.getJournalGroupCount() - 1; group >= 0; group--) {
             try {
-                manifests.add(
-                        0, copyGroup(environment, catalog.getJournalGroup(group), catalog.clusterId(), startTime));
+                manifests.add(0, copyGroup(client, catalog, group, startTime));
             } catch (BackupSource.SourceException e) {
                 IOException failure = new IOException("cannot back up the journal: " + e.getMessage(), e);
                 if (group == 0 || catalog.hasLogs(group)) {
@@ -151,17 +143,8 @@ public final class JournalBackup {
                 .filter(member -> member.getName().equals(manifest.member()))
                 .findAny()
                 .orElseThrow();
-        ArchiveReader reader = new ArchiveReader(
-                new JournalFiles(new ReadOnlyDisk(directory.resolve(origin.getName())), origin.index()));
-        ArchiveRange range = new ArchiveRange(manifest.lastFileId(), List.of());
-        long lastSequence = reader.readRow(manifest.lastFileId(), logId).lastSequence();
-        UnsafeBuffer entries = new UnsafeBuffer(new byte[READ_ENTRY_COUNT * Records.ENTRY_LENGTH]);
-        for (long sequence = 1; sequence <= lastSequence; ) {
-            int entryCount = reader.readEntries(
-                    logId, sequence, Math.min(lastSequence, sequence + READ_ENTRY_COUNT - 1), range, entries);
-            listener.onEntries(sequence, entries, 0, entryCount);
-            sequence += entryCount;
-        }
+        JournalFiles files = new JournalFiles(new ReadOnlyDisk(directory.resolve(origin.getName())), origin.index());
+        GroupBackup.readLog(files, manifest.lastFileId(), logId, listener);
     }
 
     /** Applies {@link ClusterMarkers#verifyMarker} to the backups of all groups. */
@@ -210,22 +193,24 @@ public final class JournalBackup {
     }
 
     /** Copies from the replica of the previous backup, or without one from the first replica that is complete. */
-    private Manifest copyGroup(NettyEnvironment environment, List<Member> group, String clusterId, String startTime)
+    private Manifest copyGroup(BlockingClient client, Catalog catalog, int groupIndex, String startTime)
             throws IOException {
+        GroupBackup backup = new GroupBackup(client, catalog, groupIndex);
+        List<Member> group = catalog.getJournalGroup(groupIndex);
         List<Member> previousSources =
                 group.stream().filter(member -> hasFile(member, MANIFEST_NAME)).toList();
         List<Member> sources = new ArrayList<>(previousSources.isEmpty() ? group : previousSources);
         // An interrupted first backup continues from the same replica if it can.
-        sources.sort(Comparator.comparing(member -> !hasFile(member, JournalFiles.ARCHIVE_DIRECTORY)));
+        sources.sort(Comparator.comparing((Member member) -> !backup.isVoter(member))
+                .thenComparing(member -> !hasFile(member, JournalFiles.ARCHIVE_DIRECTORY)));
         StringJoiner refusals = new StringJoiner("; ");
         for (Member member : sources) {
-            BackupSource source = new BackupSource(environment, member);
-            try {
-                Manifest manifest = new Manifest(FORMAT_VERSION, member.getName(), source.startBackup(), startTime);
-                try (FileDisk disk = FileDisk.open(directory.resolve(member.getName()))) {
-                    copyNewFiles(source, new JournalFiles(disk, member.index()), manifest);
-                    ClusterMarkers.writeMarker(disk, ".", clusterId);
-                }
+            try (FileDisk disk = FileDisk.open(directory.resolve(member.getName()))) {
+                JournalFiles files = new JournalFiles(disk, member.index());
+                Manifest manifest =
+                        new Manifest(FORMAT_VERSION, member.getName(), backup.copyFrom(member, files), startTime);
+                files.writeFile(PENDING_MANIFEST_NAME, UTF_8.encode(Json.formatJson(manifest)));
+                ClusterMarkers.writeMarker(disk, ".", catalog.clusterId());
                 return manifest;
             } catch (BackupSource.SourceException e) {
                 refusals.add(member.getName() + ": " + e.getMessage());
@@ -239,67 +224,5 @@ public final class JournalBackup {
 
     private boolean hasFile(Member member, String name) {
         return Files.exists(directory.resolve(member.getName()).resolve(name));
-    }
-
-    private static void copyNewFiles(BackupSource source, JournalFiles files, Manifest manifest) throws IOException {
-        long newestId = Marker.COPIED_ID.readValue(files);
-        requireSameHistory(source, files, newestId, manifest);
-        repairCopiedFiles(source, files, newestId);
-        for (long fileId = newestId + 1; fileId <= manifest.lastFileId(); fileId++) {
-            files.writeVerifiedArchive(fileId, source.readFile(fileId));
-            Marker.COPIED_ID.writeValue(files, fileId);
-        }
-        files.syncDirectory(JournalFiles.ARCHIVE_DIRECTORY);
-        if (!new ArchiveReader(files).hasState(manifest.lastFileId())) {
-            throw new JournalFiles.DamageException(
-                    manifest.lastFileId(), "it was repaired, and so has no state records; repeat the command");
-        }
-        files.writeFile(PENDING_MANIFEST_NAME, UTF_8.encode(Json.formatJson(manifest)));
-    }
-
-    /** Only the newest file shows that the backup and the source have the same history, so it cannot be replaced. */
-    private static void requireSameHistory(BackupSource source, JournalFiles files, long newestId, Manifest manifest)
-            throws IOException {
-        try {
-            if (newestId > manifest.lastFileId() || (newestId > 0 && !isSameFile(source, files, newestId))) {
-                throw new IOException("the backup does not match the files of " + manifest.member()
-                        + ", which may have been replaced or restored; use a new directory: fileId=" + newestId);
-            }
-        } catch (JournalFiles.DamageException e) {
-            throw new IOException(
-                    "the backup of " + manifest.member() + " is damaged; use a new directory: " + e.getMessage(), e);
-        }
-    }
-
-    /** Reads every file up to newestId as a restore would, and copies each damaged or missing one again. */
-    private static void repairCopiedFiles(BackupSource source, JournalFiles files, long newestId) throws IOException {
-        ArchiveReader reader = new ArchiveReader(files);
-        for (long fileId = 1; fileId <= newestId; fileId++) {
-            try {
-                reader.verifyFile(fileId);
-            } catch (JournalFiles.DamageException e) {
-                LOG.warn("replacing a damaged file of the backup; check its disk: {}", e.getMessage());
-                files.writeVerifiedArchive(fileId, source.readFile(fileId));
-                reader.evictIndex(fileId);
-            }
-        }
-    }
-
-    /**
-     * A file that the source has repaired since has the same blocks, which come first, but no state records. If it has
-     * no blocks either, the preceding file decides.
-     */
-    private static boolean isSameFile(BackupSource source, JournalFiles files, long newestId) throws IOException {
-        ArchiveReader reader = new ArchiveReader(files);
-        for (long fileId = newestId; fileId > 0; fileId--) {
-            reader.verifyFile(fileId);
-            MutableLong blockBytes = new MutableLong();
-            reader.visitRows(fileId, row -> row.blocks().forEach(block -> blockBytes.addAndGet(block.length())));
-            int mismatchOffset = source.readFile(fileId).mismatch(files.readWholeArchive(fileId));
-            if (mismatchOffset < 0 || blockBytes.get() > 0) {
-                return mismatchOffset < 0 || mismatchOffset >= blockBytes.get();
-            }
-        }
-        return false;
     }
 }

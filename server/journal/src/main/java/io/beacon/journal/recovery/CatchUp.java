@@ -31,6 +31,9 @@ public final class CatchUp {
         /** The log is known to equal the target's log up to here. */
         private long matchSequence;
 
+        /** Whether the target is a peer's end, which the writer of the log's promise may not have adopted. */
+        private boolean optional;
+
         private int route;
         private int failureCount;
         private long requestNanos;
@@ -41,6 +44,11 @@ public final class CatchUp {
             this.log = log;
             this.target = target;
             this.onComplete = onComplete;
+        }
+
+        /** Entries that this replica has acknowledged can be replaced only by a log with a later end. */
+        boolean isObsolete() {
+            return optional && !target.isAfter(log.getEnd());
         }
     }
 
@@ -76,13 +84,24 @@ public final class CatchUp {
     /** Starts to copy a log, or changes the target of the running copy. onComplete runs once the log holds target. */
     public void copyLog(PairLog log, LogPosition target, Runnable onComplete) {
         Copy copy = copiesByPairId.get(log.getPairId());
-        if (copy == null) {
-            copy = new Copy(log, target, onComplete);
-            copiesByPairId.put(log.getPairId(), copy);
-            readyCopies.add(copy);
+        if (copy == null || copy.optional) {
+            copy = startCopy(log, target, onComplete);
         }
         copy.target = target;
         copy.onComplete = onComplete;
+    }
+
+    /** Replaces the running copy with one of a peer's log, committed or not. It ends once the log does not end before peerEnd. */
+    void copyLaterLog(PairLog log, LogPosition peerEnd) {
+        startCopy(log, peerEnd, () -> {}).optional = true;
+    }
+
+    private Copy startCopy(PairLog log, LogPosition target, Runnable onComplete) {
+        cancelCopy(log.getPairId());
+        Copy copy = new Copy(log, target, onComplete);
+        copiesByPairId.put(log.getPairId(), copy);
+        readyCopies.add(copy);
+        return copy;
     }
 
     /**
@@ -172,6 +191,12 @@ public final class CatchUp {
             return;
         }
         long previousSequence = result.firstSequence() - 1;
+        if (copy.isObsolete()
+                || storage.isSuspended(copy.log)
+                || (copy.optional && previousSequence < copy.log.getCommittedSequence())) {
+            delayedCopies.add(copy); // In the last case, the peer's log may conflict with the newly committed entries.
+            return;
+        }
         // The peer may have forgotten the epoch of a committed entry.
         if ((result.previousEpoch() == Epochs.NONE && previousSequence <= copy.log.getCommittedSequence())
                 || copy.log.holdsEntry(previousSequence, result.previousEpoch())) {
@@ -205,7 +230,7 @@ public final class CatchUp {
         if (copy.failureCount == 0) {
             copy.route = routes.getPreferredRoute();
         }
-        if (log.holdsEntry(target.sequence(), target.epoch())) {
+        if (copy.isObsolete() || log.holdsEntry(target.sequence(), target.epoch())) {
             copiesByPairId.remove(log.getPairId());
             copy.onComplete.run();
         } else if (target.sequence() <= log.getCommittedSequence() || !routes.isConnected(copy.route, copy.log)) {

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares this replica with its peers, to learn whether the group would survive the loss of one of them: whether the
- * peers and their writers reach this replica, and whether it holds what they know to be committed. It copies missing
- * entries itself, because a log whose writer has left gets no more probes.
+ * peers and their writers reach this replica, and whether it holds what they know to be committed and has reached a voter's
+ * {@link PeerLogEnds}. It copies missing entries itself, because a log whose writer has left gets no more probes.
  */
 public final class PeerComparison {
     /** A committed entry that this replica lacked at reportNanos, and the promise of the peer that reported it. */
@@ -58,18 +58,22 @@ public final class PeerComparison {
         private final Member member;
         private final PeerLiveness outgoing;
         private final PeerLiveness incoming;
+        private final PeerLogEnds ends;
         private long requestSentNanos = RunClock.NEVER;
         private long requestWriteNumber;
         private int slowResponseMillis;
         private boolean reachedByThirdReplica;
         private boolean respondedOnLink;
+        /** Whether its last request came from a voter. A response of release 0.4.0 does not say so. */
+        private boolean requestedAsVoter;
         /** When the peer counts as down, unless it responds first. */
         private long outageStartNanos = SILENT_OUTAGE_NANOS;
 
         /** When each writer was first reported as connected to this peer, but not to this replica. */
         private Map<Integer, Long> missingNanosByPartitionId = Map.of();
 
-        Peer(Member member, RunClock clock) {
+        Peer(Member member, RunClock clock, PeerLogEnds ends) {
+            this.ends = ends;
             this.member = member;
             outgoing = new PeerLiveness(clock);
             incoming = new PeerLiveness(clock);
@@ -80,6 +84,8 @@ public final class PeerComparison {
                 outageStartNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
             }
             respondedOnLink = false;
+            requestedAsVoter = false;
+            ends.clearEnds();
         }
 
         /** A process's last request may be read after its other connection has closed. */
@@ -128,9 +134,6 @@ public final class PeerComparison {
     private final Map<Connection, Writer> writersByConnection = new LinkedHashMap<>();
     private final Map<Connection, ChangedLogs> changedLogsByConnection = new LinkedHashMap<>();
 
-    /** When the last request was sent whose response left no changed log unreported. */
-    private long comparedNanos = RunClock.NEVER;
-
     /** When at least one peer last did not find this replica slow. */
     private long fastNanos;
 
@@ -154,7 +157,9 @@ public final class PeerComparison {
         this.links = links;
         this.catchUp = catchUp;
         this.isRecovered = isRecovered;
-        peers = peerMembers.stream().map(member -> new Peer(member, clock)).toList();
+        peers = peerMembers.stream()
+                .map(member -> new Peer(member, clock, new PeerLogEnds(storage, catchUp)))
+                .toList();
         loadedEntries = new LoadedEntries(storage.getState());
     }
 
@@ -177,18 +182,23 @@ public final class PeerComparison {
                 .filter(lag -> lag.overdue)
                 .mapToLong(lag -> Math.max(1, lag.newest.position().sequence() - lag.log.getCommittedSequence()))
                 .sum();
+        boolean outdated = isComparisonOutdated();
+        if (missingEntryCount == 0 && outdated) {
+            missingEntryCount = Math.max(
+                    peers.get(0).ends.countMissingEntries(), peers.get(1).ends.countMissingEntries());
+        }
         if (missingEntryCount > 0) {
             return "it is behind its peers: missingEntryCount=" + missingEntryCount;
         }
         if (hasElapsed(fastNanos, SLOW_CONFIRMATION_NANOS)) {
             return "it is slow: responseMillis=" + peers.get(0).slowResponseMillis;
         }
-        return isComparisonOutdated() ? "it has not compared its logs with a peer's" : null;
+        return outdated ? "it has not compared its logs with a voting peer's" : null;
     }
 
-    /** Returns whether this replica holds what a peer knew to be committed at startNanos, provided that it is not degraded. */
+    /** Returns whether this replica holds every entry that was committed before startNanos, provided that it is not degraded. */
     public boolean isCurrentAt(long startNanos) {
-        return comparedNanos >= startNanos
+        return getCoveredNanos() >= startNanos
                 && lagsByPairId.values().stream()
                         .allMatch(lag -> lag.oldest.reportNanos() > startNanos + MAX_LAG_NANOS);
     }
@@ -255,6 +265,13 @@ public final class PeerComparison {
             fastNanos = nowNanos;
         }
         lagsByPairId.values().removeIf(lag -> !isRecovered.getAsBoolean() || advanceLag(lag));
+        peers.forEach(peer -> peer.ends.removeReachedEnds());
+        if (!isRecovered.getAsBoolean()) {
+            peers.forEach(peer -> peer.ends.clearEnds());
+        } else if (hasElapsed(getCoveredNanos(), MAX_LAG_NANOS)) {
+            // While the other voter lacks a peer's entries too, they are not committed.
+            peers.forEach(peer -> peer.ends.copyTails(nowNanos - MAX_LAG_NANOS));
+        }
         for (int index = 0; index < peers.size(); index++) {
             if (isComparisonOutdated() || hasElapsed(peers.get(index).requestSentNanos, REQUEST_INTERVAL_NANOS)) {
                 sendRequest(index);
@@ -269,6 +286,7 @@ public final class PeerComparison {
                 peer.recordRequestTime(clock.getNanos());
                 withdrawMark(peers.indexOf(peer));
                 mark.recordPeerWriteNumber(request.memberIndex(), request.writeNumber());
+                peer.requestedAsVoter = request.writeNumber() > 0;
                 peer.slowResponseMillis = request.slowResponseMillis();
                 peer.reachedByThirdReplica = request.reachedByThirdReplica() == BooleanType.TRUE;
             }
@@ -279,7 +297,8 @@ public final class PeerComparison {
         int maxLogCount = mark.excludesMember(request.memberIndex()) ? 0 : request.maxLogCount();
         List<PairLog> logs = changedLogs.removeLogs(maxLogCount);
         JournalComparisonEncoder response = message.beginMessage(new JournalComparisonEncoder())
-                .complete(logs.size() < maxLogCount ? BooleanType.TRUE : BooleanType.FALSE);
+                .complete(logs.size() < maxLogCount ? BooleanType.TRUE : BooleanType.FALSE)
+                .voting(isRecovered.getAsBoolean() ? BooleanType.TRUE : BooleanType.FALSE);
         JournalComparisonEncoder.WritersEncoder writers = response.writersCount(writersByConnection.size());
         writersByConnection.values().forEach(writer -> writers.next().partitionId(writer.partitionId()));
         JournalComparisonEncoder.LogsEncoder rows = response.logsCount(logs.size());
@@ -291,6 +310,8 @@ public final class PeerComparison {
                     .ownerId(log.getPromise().ownerId())
                     .committedSequence(log.getCommittedSequence())
                     .committedEpoch(log.getEpochHistory().getEpoch(log.getCommittedSequence()))
+                    .lastSequence(log.getLastSequence())
+                    .lastEpoch(log.getLastEpoch())
                     .acceptedSequence(
                             isRecovered.getAsBoolean()
                                             && log.getLastEpoch()
@@ -311,6 +332,9 @@ public final class PeerComparison {
         mark.onPeerResponse(peerIndex, peer.requestWriteNumber);
         withdrawMark(peerIndex);
         boolean complete = response.complete() == BooleanType.TRUE;
+        boolean hasEnds = response.actingVersion() >= JournalComparisonDecoder.votingSinceVersion();
+        boolean voting = hasEnds ? response.voting() == BooleanType.TRUE : peer.requestedAsVoter;
+        boolean outdated = isComparisonOutdated();
         Map<Integer, Long> missingNanos = new TreeMap<>();
         for (JournalComparisonDecoder.WritersDecoder writer : response.writers()) {
             int partitionId = writer.partitionId();
@@ -323,22 +347,29 @@ public final class PeerComparison {
             LogPosition position = new LogPosition(row.committedSequence(), row.committedEpoch());
             Promise promise = new Promise(row.promisedEpoch(), row.ownerId(), row.partitionId());
             PairLog log = storage.getState().getLog(row.pairId());
-            compareLog(log, new Target(position, promise, nowNanos));
+            compareLog(log, new Target(position, promise, nowNanos), outdated);
+            LogPosition acceptedEnd = new LogPosition(row.acceptedSequence(), promise.epoch());
+            LogPosition knownEnd = acceptedEnd.sequence() > 0 ? acceptedEnd : position;
+            LogPosition end = hasEnds ? new LogPosition(row.lastSequence(), row.lastEpoch()) : knownEnd;
+            peer.ends.recordEnd(log, end, promise, peer.requestSentNanos);
             if (isRecovered.getAsBoolean()) {
-                loadedEntries.commitSharedEntries(log, new LogPosition(row.acceptedSequence(), promise.epoch()));
+                loadedEntries.commitSharedEntries(log, acceptedEnd);
             }
         }
-        if (complete) {
-            comparedNanos = Math.max(comparedNanos, peer.requestSentNanos);
-        } else if (rows.count() > 0) {
+        if (complete && voting) {
+            peer.ends.recordCompleteResponse(peer.requestSentNanos);
+        } else if (!complete && rows.count() > 0) {
             sendRequest(peerIndex);
         }
     }
 
-    private void compareLog(PairLog log, Target target) {
+    private void compareLog(PairLog log, Target target, boolean overdue) {
         if (!isReached(log, target)) {
-            lagsByPairId.computeIfAbsent(log.getPairId(), pairId -> new Lag(log, target, isComparisonOutdated()))
-                    .newest = target;
+            Lag lag = lagsByPairId.computeIfAbsent(log.getPairId(), pairId -> new Lag(log, target, overdue));
+            // The other peer may have reported more, and does not repeat it.
+            if (target.position().sequence() >= lag.newest.position().sequence()) {
+                lag.newest = target;
+            }
         } else if (log.getPromise().epoch() >= target.promise().epoch()) {
             log.advanceCommit(target.position().sequence());
         }
@@ -397,18 +428,23 @@ public final class PeerComparison {
         long slowNanos = peer.outgoing.isSlowerThan(thirdReplica.outgoing, MIN_SLOW_RESPONSE_NANOS)
                 ? peer.outgoing.getResponseTimeNanos()
                 : 0;
+        int freeLagCount = MAX_LAG_COUNT - Math.max(lagsByPairId.size(), peer.ends.getTailCount());
         JournalCompareEncoder request = message.beginMessage(new JournalCompareEncoder())
                 .memberIndex(self.index())
                 .writeNumber(mark.getWriteNumber())
                 .slowResponseMillis((int) TimeUnit.NANOSECONDS.toMillis(slowNanos))
-                .maxLogCount(isRecovered.getAsBoolean() ? Math.max(0, MAX_LAG_COUNT - lagsByPairId.size()) : 0)
+                .maxLogCount(isRecovered.getAsBoolean() ? Math.max(0, freeLagCount) : 0)
                 .reachedByThirdReplica(reached ? BooleanType.TRUE : BooleanType.FALSE);
         history.getDurableGenerations().encodeTo(request::putDiskGenerations);
         links.sendMessage(peerIndex, message);
     }
 
     private boolean isComparisonOutdated() {
-        return hasElapsed(comparedNanos, CONTACT_TIMEOUT_NANOS);
+        return hasElapsed(getCoveredNanos(), CONTACT_TIMEOUT_NANOS);
+    }
+
+    private long getCoveredNanos() {
+        return Math.max(peers.get(0).ends.getCoveredNanos(), peers.get(1).ends.getCoveredNanos());
     }
 
     private boolean hasElapsed(long startNanos, long durationNanos) {

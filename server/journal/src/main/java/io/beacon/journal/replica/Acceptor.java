@@ -97,7 +97,9 @@ public final class Acceptor {
             return;
         }
         // A probe's acknowledgement follows the full batch, and restarts the stream when there is room again.
-        if (!canVote() || !(entryCount == 0 ? storage.hasUnarchivedCapacity() : storage.hasCapacity())) {
+        if (!canVote()
+                || storage.isSuspended(log)
+                || !(entryCount == 0 ? storage.hasUnarchivedCapacity() : storage.hasCapacity())) {
             sendRefusal(outbox.getConnection(), ownerId, streamId);
             return;
         }

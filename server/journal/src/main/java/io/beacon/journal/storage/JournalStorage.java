@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,6 +71,7 @@ public final class JournalStorage {
     private long position = SegmentFormat.HEADER_LENGTH;
     private @Nullable ArchiveContent closingContent;
     private @Nullable Segment nextSegment;
+    private @Nullable IntPredicate suspendedLogIds;
     private boolean writing;
     private boolean closeRequested;
     private boolean skipping;
@@ -259,6 +261,15 @@ public final class JournalStorage {
         return openBatch.getRecordBytes() < settings.maxBatchBytes() && hasUnarchivedCapacity();
     }
 
+    /** Sets the logs that must get no entries for the moment, or null. */
+    public void setSuspendedLogs(@Nullable IntPredicate logIds) {
+        suspendedLogIds = logIds;
+    }
+
+    public boolean isSuspended(PairLog log) {
+        return suspendedLogIds != null && suspendedLogIds.test(log.getPairId());
+    }
+
     public boolean hasUnarchivedCapacity() {
         // The chunks of many short logs take up to three times their entries. Only an archive file releases any.
         long overheadBytes = closedSegments.isEmpty() ? 0 : state.getChunkOverheadBytes();
@@ -322,6 +333,11 @@ public final class JournalStorage {
     /** Returns the segment that the next batch joins. The replica must have written a batch. */
     public long getOpenSegmentId() {
         return Objects.requireNonNull(segment).getSegmentId() + (closingContent == null ? 0 : 1);
+    }
+
+    /** Returns whether a close would not wait for the preparation of the next segment. */
+    public boolean canCloseSegment() {
+        return nextSegment != null && closingContent == null;
     }
 
     /** Closes the current segment soon, even if it is not full. */
