@@ -96,9 +96,11 @@ final class SimulatedBackup implements BlockingClient {
     private void restoreFiles(JournalFiles target) {
         try {
             for (long fileId = 1; fileId <= lastFileId; fileId++) {
-                ByteBuffer content = openFiles().readWholeArchive(fileId);
+                ByteBuffer file = openFiles().readWholeArchive(fileId);
+                byte[] content = new byte[file.remaining()];
+                file.get(content);
                 target.writeVerifiedArchive(
-                        fileId, ArchiveIndex.convertFile(content.array(), fileId, ClusterIdentity.NONE, target));
+                        fileId, ArchiveIndex.convertFile(content, fileId, ClusterIdentity.NONE, target));
             }
             target.writeFile(
                     JournalFiles.getSegmentPath(lastFileId + 1),
