@@ -74,6 +74,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Durable FIX sessions](fix-sessions.md)
 - [FIX session memory](fix-session-memory.md)
 - [A FIX logon on a slow network](fix-slow-logon.md)
+- [How a FIX session notices that its log was rolled back](fix-histories.md)
 - [WebSocket: Netty's decoders on the environment's connections](websocket.md)
 - [Commands for all pairs, recent fills and the drop copy](trader-features.md)
 - [A pool of order credits for each partition](credit-pool.md)

@@ -318,7 +318,10 @@ public final class PairSubscription {
         }
         state = State.ACTIVE;
         retryNanos = MIN_RETRY_NANOS;
-        firstAmbiguousSequence = batch.firstAmbiguousSequence();
+        // An owner that has released its book still publishes the last outcomes.
+        if (batch.firstAmbiguousSequence() != Cursors.UNKNOWN_SEQUENCE) {
+            firstAmbiguousSequence = batch.firstAmbiguousSequence();
+        }
         orderCreditLimit = batch.creditLimit();
         cancelCreditLimit = batch.cancelCreditLimit();
         expectedDelayMicros = batch.expectedDelayMicros();

@@ -15,7 +15,6 @@ import java.util.function.Consumer;
  * may not, and a FIX client cannot drop a cursor. Such a pair's chain is replayed from its start into a {@link PairRebuild}.
  */
 final class CursorCheck {
-    private final int sessionId;
     private final TradingState state;
     private final Consumer<PairRebuild> onRebuilt;
     private final Map<Integer, PairCursor> unverifiedCursors = new HashMap<>();
@@ -23,8 +22,7 @@ final class CursorCheck {
     private final Map<Integer, PairRebuild> rebuildsByPairId = new TreeMap<>();
     private boolean loginInvalid;
 
-    CursorCheck(int sessionId, TradingState state, Consumer<PairRebuild> onRebuilt) {
-        this.sessionId = sessionId;
+    CursorCheck(TradingState state, Consumer<PairRebuild> onRebuilt) {
         this.state = state;
         this.onRebuilt = onRebuilt;
     }
@@ -43,7 +41,7 @@ final class CursorCheck {
     long selectReplayCursor(PairCursor cursor, PairCursor chainEnd, long firstAmbiguousSequence) {
         int pairId = cursor.pairId();
         if (cursor.findError(chainEnd, firstAmbiguousSequence) != null || divergedPairIds.contains(pairId)) {
-            rebuildsByPairId.put(pairId, new PairRebuild(sessionId, state, pairId, cursor.sequence()));
+            rebuildsByPairId.put(pairId, new PairRebuild(state, pairId, cursor.sequence()));
             return 0;
         } else if (cursor.sequence() > 0 && cursor.sequence() < chainEnd.sequence()) {
             unverifiedCursors.put(pairId, cursor);

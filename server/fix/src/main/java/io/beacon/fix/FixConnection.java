@@ -203,9 +203,16 @@ final class FixConnection implements ConnectionHandler {
         }
     }
 
-    /** Reports an error that the client must correct. The Logout's MsgSeqNum is 0, because it is part of no session. */
-    private void refuseLogon(String text) {
-        if (!clientCompId.isEmpty()) {
+    /**
+     * Closes the connection, with a Logout for an error that the client must correct. Its MsgSeqNum is 0, because it is part of no
+     * session. sessionId is 0 if the client is not authenticated.
+     */
+    void refuseLogon(int sessionId, LogonHandler.LogonException cause) {
+        String text = String.valueOf(cause.getMessage());
+        if (sessionId != 0) { // Anyone can open a connection, so only authenticated clients can add to the log.
+            LOG.info("refusing a Logon: sessionId={}: {}", sessionId, text);
+        }
+        if (cause.reported) {
             Message logout = QuickFixSessions.createMessage(MsgType.LOGOUT);
             Message.Header header = logout.getHeader();
             header.setString(BeginString.FIELD, FixVersions.BEGINSTRING_FIX44);
@@ -307,14 +314,7 @@ final class FixConnection implements ConnectionHandler {
                 session = new FixSession(acceptor, this, sessionId, logon);
             }
         } catch (LogonHandler.LogonException e) {
-            if (sessionId != 0) { // Anyone can open a connection, so only authenticated clients can add to the log.
-                LOG.info("refusing a Logon: sessionId={}: {}", sessionId, e.getMessage());
-            }
-            if (e.reported) {
-                refuseLogon(String.valueOf(e.getMessage()));
-            } else {
-                closeConnection();
-            }
+            refuseLogon(sessionId, e);
         }
     }
 

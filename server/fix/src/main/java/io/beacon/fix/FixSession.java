@@ -23,6 +23,7 @@ import quickfix.field.MassCancelRequestType;
 import quickfix.field.MsgType;
 import quickfix.field.NewSeqNo;
 import quickfix.field.NextExpectedMsgSeqNum;
+import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.SenderCompID;
 
 /**
@@ -79,6 +80,9 @@ final class FixSession {
 
     private long drainIdleMillis;
 
+    /** The end of a log that names no history, while the Logon waits for the stored state and a current catalog. */
+    private @Nullable LogTail uncheckedTail;
+
     FixSession(FixAcceptor acceptor, FixConnection connection, int sessionId, InboundMessage logon) {
         this.connection = connection;
         this.sessionId = sessionId;
@@ -123,6 +127,15 @@ final class FixSession {
 
     boolean isEnabled(Feature feature) {
         return application.isEnabled(feature);
+    }
+
+    LogHistory getHistory() {
+        return store.getHistory();
+    }
+
+    /** Call it in the transaction that has the end of the restatement. */
+    void recordRestatement() {
+        store.setHistory(store.getHistory().withRestatementSent());
     }
 
     TradingState getTradingState() {
@@ -260,6 +273,9 @@ final class FixSession {
         if (keyChecked && !keyConfirmed) {
             return false;
         }
+        if (uncheckedTail != null && keyConfirmed && stored.isLoaded()) {
+            inferHistory(uncheckedTail);
+        }
         if (!logonAnswered) {
             return false;
         }
@@ -368,8 +384,41 @@ final class FixSession {
         }
     }
 
-    /** The sequence numbers are current. Input after the Logon waits for {@link #startApplication}. */
-    void answerLogon() {
+    /** The sequence numbers are current. */
+    void onLogTail(LogTail tail) {
+        if (!HistoryCheck.isConclusive(tail, log.getHistoryGeneration())) {
+            uncheckedTail = tail;
+            return;
+        }
+        try {
+            answerLogon(HistoryCheck.selectHistory(tail, log.getHistoryGeneration(), logon));
+        } catch (LogonHandler.LogonException e) {
+            connection.refuseLogon(sessionId, e);
+        }
+    }
+
+    private void inferHistory(LogTail tail) {
+        uncheckedTail = null;
+        try {
+            answerLogon(HistoryCheck.inferHistory(
+                    tail,
+                    log.getHistoryGeneration(),
+                    logon,
+                    stored.state.getGeneration(),
+                    logonHandler.countRestores(sessionId)));
+            onStateLoad();
+        } catch (LogonHandler.LogonException e) {
+            connection.refuseLogon(sessionId, e);
+        }
+    }
+
+    /** Input after the Logon waits for {@link #onStateLoad}. */
+    private void answerLogon(LogHistory history) {
+        store.setHistory(history);
+        if (history.restatementDue() && logon.getValue(ResetSeqNumFlag.FIELD).equals("Y")) {
+            store.reset(); // No transaction may have a new history and the old numbers, even if QuickFIX/J refuses
+            // the Logon.
+        }
         logonAnswered = true;
         LOG.info(
                 "logon: sessionId={}, msgSeqNum={}, expectedMsgSeqNum={}, nextSenderMsgSeqNum={}",
@@ -408,7 +457,10 @@ final class FixSession {
     }
 
     /** The stored state is current. */
-    void startApplication() {
+    void onStateLoad() {
+        if (!logonAnswered) {
+            return;
+        }
         stateLoaded = true;
         output.enableResends();
         if (!closing) {

@@ -137,9 +137,8 @@ final class ListResponses {
             rejection.setString(Text.FIELD, STATUS_INCOMPLETE.formatText());
             return new Response(1, index -> rejection);
         }
-        List<Order> orders = state.orders.listOpenOrders(order -> selectsPair(request, order.pairId)
-                && (request.side == Side.NONE || order.side == request.side)
-                && !state.massCancels.coversOrder(order));
+        List<Order> orders = state.listLiveOrders(order ->
+                selectsPair(request, order.pairId) && (request.side == Side.NONE || order.side == request.side));
         return new Response(Math.max(1, orders.size()), index -> {
             Message report = orders.isEmpty()
                     ? ReportEncoder.createRejection(request, ExecType.ORDER_STATUS, "0")

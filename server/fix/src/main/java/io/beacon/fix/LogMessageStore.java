@@ -25,6 +25,7 @@ final class LogMessageStore implements MessageStore {
 
     private final MessageIndex index = new MessageIndex();
 
+    private LogHistory history = LogHistory.createIntact(0);
     private int nextSenderNumber = 1;
     private int nextTargetNumber = 1;
     private int currentMessageNumber;
@@ -48,6 +49,15 @@ final class LogMessageStore implements MessageStore {
         nextTargetNumber = tail.getNextTargetNumber();
         loading = true;
         resetWhileLoading = false;
+    }
+
+    LogHistory getHistory() {
+        return history;
+    }
+
+    /** The next commit stores newHistory. */
+    void setHistory(LogHistory newHistory) {
+        history = newHistory;
     }
 
     void finishLoad() {
@@ -186,6 +196,7 @@ final class LogMessageStore implements MessageStore {
     public void refresh() {}
 
     private void writeNumbers(RecordBuffer record) {
+        history.encodeHistory(record);
         record.writeInt(nextSenderNumber).writeInt(nextTargetNumber);
     }
 }

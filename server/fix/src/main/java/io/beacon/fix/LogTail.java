@@ -4,13 +4,17 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** What the end of a session log says without a replay. It receives entries in descending order. */
 final class LogTail {
-    /** The fields of SEQUENCE_NUMBERS, which are the last bytes of every transaction. */
-    private final byte[] numbers = new byte[2 * Integer.BYTES];
+    private static final int NUMBERS_OFFSET = LogHistory.ENCODED_LENGTH;
+    private static final int FLAGS_OFFSET = NUMBERS_OFFSET - Integer.BYTES;
 
-    private int missingLength = numbers.length;
+    /** The fields of SEQUENCE_NUMBERS, which are the last bytes of every transaction. They may lack the {@link LogHistory}. */
+    private final UnsafeBuffer fields = new UnsafeBuffer(new byte[NUMBERS_OFFSET + 2 * Integer.BYTES]);
+
+    private int missingLength = fields.capacity();
     private long checkpointSequence;
 
     void addPrecedingEntry(DirectBuffer entries, int offset) {
@@ -20,18 +24,26 @@ final class LogTail {
         if (checkpointSequence == 0) {
             checkpointSequence = LogEntries.getCheckpointSequence(entries, offset);
         }
-        if (missingLength < numbers.length || LogEntries.endsTransaction(entries, offset)) {
+        if (missingLength < fields.capacity() || LogEntries.endsTransaction(entries, offset)) {
             int payloadLength = LogEntries.getPayloadLength(entries, offset);
             int length = Math.min(missingLength, payloadLength);
             missingLength -= length;
             entries.getBytes(
-                    offset + LogEntries.PAYLOAD_OFFSET + payloadLength - length, numbers, missingLength, length);
+                    offset + LogEntries.PAYLOAD_OFFSET + payloadLength - length, fields, missingLength, length);
         }
     }
 
     /** Returns whether a complete transaction was found. */
     boolean isComplete() {
-        return missingLength == 0;
+        return missingLength == 0 || (missingLength <= FLAGS_OFFSET && !LogHistory.isPresent(getFlags()));
+    }
+
+    /** Returns null if the log has no complete transaction, or if release 0.4.0 or earlier wrote the last one. */
+    @Nullable
+    LogHistory findHistory() {
+        return isComplete() && LogHistory.isPresent(getFlags())
+                ? LogHistory.decodeHistory(fields.getLong(0, LITTLE_ENDIAN), getFlags())
+                : null;
     }
 
     /** Returns the sequence from which a replay restores the whole state. */
@@ -48,6 +60,10 @@ final class LogTail {
     }
 
     private int getNumber(int offset) {
-        return isComplete() ? new UnsafeBuffer(numbers).getInt(offset, LITTLE_ENDIAN) : 1;
+        return isComplete() ? fields.getInt(NUMBERS_OFFSET + offset, LITTLE_ENDIAN) : 1;
+    }
+
+    private int getFlags() {
+        return fields.getInt(FLAGS_OFFSET, LITTLE_ENDIAN);
     }
 }

@@ -45,6 +45,11 @@ interface LogonHandler {
         return true;
     }
 
+    /** Returns the restores and accepted losses of group 0 since the creation of the session's key. Requires a confirmed key. */
+    default int countRestores(int sessionId) throws LogonException {
+        return 0;
+    }
+
     JournalClient getJournal();
 
     FixApplication createApplication(FixSession session, InboundMessage logon);

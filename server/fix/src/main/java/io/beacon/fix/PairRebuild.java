@@ -1,8 +1,6 @@
 package io.beacon.fix;
 
-import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
-import io.beacon.protocol.codec.OutcomeType;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,15 +19,13 @@ final class PairRebuild {
     long lastTimestampNanos;
     long lastEntrySequence;
 
-    private final int sessionId;
     private final TradingState state;
     private final long lostCursor;
 
     /** The open orders, and the closed ones that state has as open. */
     private final Map<Long, Order> ordersById = new TreeMap<>();
 
-    PairRebuild(int sessionId, TradingState state, int pairId, long lostCursor) {
-        this.sessionId = sessionId;
+    PairRebuild(TradingState state, int pairId, long lostCursor) {
         this.state = state;
         this.pairId = pairId;
         this.lostCursor = lostCursor;
@@ -89,9 +85,7 @@ final class PairRebuild {
     private void updateOrder(OutcomeDecoder outcome) {
         long clientOrderId = outcome.clientOrderId();
         boolean known = state.orders.findOpenOrder(pairId, outcome.orderId()) != null;
-        if (outcome.outcomeType() == OutcomeType.ACCEPTED
-                && outcome.entryType() == EntryType.NEW_ORDER
-                && (known || clientOrderId == Order.createClientOrderId(sessionId, clientOrderId))) {
+        if (state.isOwnPlacement(outcome) || (known && TradingState.isPlacement(outcome))) {
             ordersById.put(
                     outcome.orderId(), new Order(clientOrderId & 0xFFFF_FFFFL, pairId, Long.toString(clientOrderId)));
         }

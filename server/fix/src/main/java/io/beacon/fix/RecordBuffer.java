@@ -14,6 +14,9 @@ final class RecordBuffer {
     final ExpandableArrayBuffer bytes;
     int position;
 
+    /** The end of the record that is being read. A later release may have appended fields to it. */
+    int recordEnd;
+
     /** The highest format version of the records so far. */
     int formatVersion = RecordType.SEQUENCE_NUMBERS.getFormatVersion();
 
@@ -74,6 +77,10 @@ final class RecordBuffer {
 
     RecordBuffer writeString(String value) {
         return writeArray(value.getBytes(ISO_8859_1));
+    }
+
+    boolean hasUnreadFields() {
+        return position < recordEnd;
     }
 
     /** Returns an unsigned byte. */

@@ -4,11 +4,12 @@ import java.util.List;
 
 /** The records of a session log. The codes are stored, so they never change. */
 enum RecordType {
-    /** The next sender and target sequence numbers; the last record of a transaction. */
+    /** The {@link LogHistory}, and the next sender and target sequence numbers; the last record of a transaction. */
     SEQUENCE_NUMBERS(1),
     SEQUENCE_RESET(2),
     SENT_MESSAGE(3),
     MESSAGE_INDEX_CHECKPOINT(4),
+    /** The new cursors, the next request sequence and, except up to release 0.4.0, the timestamps of the cursors. */
     CORE_LOGIN(5),
     REQUEST(6),
     OUTCOME(7),

@@ -52,12 +52,14 @@ import quickfix.field.OrdType;
 import quickfix.field.OrderID;
 import quickfix.field.OrderQty;
 import quickfix.field.OrigClOrdID;
+import quickfix.field.PossResend;
 import quickfix.field.Price;
 import quickfix.field.Quantity;
 import quickfix.field.Side;
 import quickfix.field.Symbol;
 import quickfix.field.Text;
 import quickfix.field.TimeInForce;
+import quickfix.field.TotNumReports;
 import quickfix.field.TransactTime;
 
 /** Builds the answers to requests and the reports about orders. Each is valid under the standard FIX 4.4 dictionary. */
@@ -66,18 +68,17 @@ final class ReportEncoder implements TradingState.Listener {
 
     private final FixSession session;
     private final PairIndex pairs;
-    private final TradingState state;
+    private final ReportIds ids;
     private final ListResponses lists;
     private final boolean outcomesIncluded;
     private int sourceTag;
     private String sourceValue = "";
 
-    ReportEncoder(
-            FixSession session, PairIndex pairs, TradingState state, ListResponses lists, boolean outcomesIncluded) {
+    ReportEncoder(FixSession session, PairIndex pairs, ListResponses lists, ReportIds ids, boolean outcomesIncluded) {
         this.lists = lists;
         this.session = session;
         this.pairs = pairs;
-        this.state = state;
+        this.ids = ids;
         this.outcomesIncluded = outcomesIncluded;
     }
 
@@ -119,7 +120,10 @@ final class ReportEncoder implements TradingState.Listener {
         if (execType == ExecType.ORDER_STATUS && !outcomesIncluded) {
             return; // FIX has no event for an order that enters the book after crossing it.
         }
-        Message report = createOrderReport(pairs, order, execType, order.pairId + "-" + outcome.sequence());
+        Message report = createOrderReport(pairs, order, execType, ids.formatOutcomeId(order.pairId, outcome));
+        if (session.getHistory().restatementDue()) {
+            report.getHeader().setBoolean(PossResend.FIELD, true); // The lost entries may have had this report.
+        }
         if (request != null) {
             setIfPresent(report, OrigClOrdID.FIELD, request.origClOrdId);
             setIfPresent(report, Account.FIELD, order.account.isEmpty() ? request.account : "");
@@ -153,8 +157,26 @@ final class ReportEncoder implements TradingState.Listener {
 
     /** Reports the state of an order after its pair has lost entries. */
     void sendCorrection(Order order) {
-        String execId =
-                "L" + session.getSessionId() + "-" + session.getLog().getTransactionSequence() + "-" + order.number;
+        sendLossReport(order, ids.formatCorrectionId(order));
+    }
+
+    /** Reports an open order after the session's log may have lost entries. */
+    void sendRestatement(Order order) {
+        sendLossReport(order, ids.formatRestatementId(order));
+    }
+
+    /** The report has the form of an empty mass status, which every engine accepts. */
+    void sendRestatementEnd(int orderCount) {
+        Message report = createRejection(new Request(Request.MASS_STATUS), ExecType.ORDER_STATUS, "0");
+        report.setInt(TotNumReports.FIELD, orderCount);
+        report.setString(
+                Text.FIELD,
+                "JOURNAL_LOSS: restated open_order_count=" + orderCount
+                        + "; no other order of this session is open, and earlier fills may be lost");
+        sendMessage(report);
+    }
+
+    private void sendLossReport(Order order, String execId) {
         boolean cancelled = order.status == OrdStatus.CANCELED;
         Message report = createOrderReport(pairs, order, cancelled ? ExecType.CANCELED : ExecType.RESTATED, execId);
         report.setInt(ExecRestatementReason.FIELD, ExecRestatementReason.OTHER);
@@ -207,7 +229,7 @@ final class ReportEncoder implements TradingState.Listener {
             report = createRejection(request, ExecType.ORDER_STATUS, "0");
             setIfPresent(report, OrdStatusReqID.FIELD, request.qualifier);
         } else {
-            report = createRejection(request, ExecType.REJECTED, createAnswerId());
+            report = createRejection(request, ExecType.REJECTED, ids.formatAnswerId());
             repeatQuantityAndPrice(report, request);
         }
         report.setInt(
@@ -276,7 +298,7 @@ final class ReportEncoder implements TradingState.Listener {
 
     private Message createMassCancelReport(Request request, String response) {
         Message report = QuickFixSessions.createMessage(MsgType.ORDER_MASS_CANCEL_REPORT);
-        report.setString(OrderID.FIELD, createAnswerId());
+        report.setString(OrderID.FIELD, ids.formatAnswerId());
         report.setString(ClOrdID.FIELD, request.clOrdId);
         report.setString(MassCancelRequestType.FIELD, request.qualifier);
         report.setString(MassCancelResponse.FIELD, response);
@@ -290,7 +312,7 @@ final class ReportEncoder implements TradingState.Listener {
         String freeBase = pair.lot().formatCount(ack.quantity());
         String freeQuote = pair.createQuoteUnit().formatCount(ack.price());
         Message report = QuickFixSessions.createMessage(MsgType.COLLATERAL_REPORT);
-        report.setString(CollRptID.FIELD, createAnswerId());
+        report.setString(CollRptID.FIELD, ids.formatAnswerId());
         setIfPresent(report, CollInquiryID.FIELD, request.qualifier);
         report.setInt(CollStatus.FIELD, CollStatus.ASSIGNED);
         report.setString(Symbol.FIELD, pair.getSymbol());
@@ -377,10 +399,6 @@ final class ReportEncoder implements TradingState.Listener {
                     default -> ExecType.NEW;
                 };
         };
-    }
-
-    private String createAnswerId() {
-        return "R" + session.getSessionId() + "-" + state.getAnswerCount();
     }
 
     static void setIfPresent(Message message, int tag, String value) {

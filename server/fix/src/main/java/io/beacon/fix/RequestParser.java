@@ -192,6 +192,11 @@ final class RequestParser {
                     Failure.UNSUPPORTED_VALUE, "ClOrdID (11) is longer than " + MAX_ID_LENGTH + " characters");
         }
         // A PossDupFlag needs no such check: its sequence number shows that the session never processed it.
+        if (possibleResend && session.getHistory().rolledBack()) {
+            throw new InvalidRequestException(
+                    "UNVERIFIABLE_RESEND",
+                    "this copy was not executed; a restore or an accepted loss may have removed the first one from the session's log");
+        }
         if (possibleResend && state.orders.retiredIds.hasForgottenIds()) {
             throw new InvalidRequestException(
                     "UNVERIFIABLE_RESEND",

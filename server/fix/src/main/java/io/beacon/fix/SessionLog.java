@@ -121,6 +121,11 @@ final class SessionLog implements LogWriter.Listener {
         return writerEpoch;
     }
 
+    /** Requires a complete takeover. */
+    long getHistoryGeneration() {
+        return getWriter().getHistoryGeneration();
+    }
+
     long getCommittedSequence() {
         return getWriter().getCommittedSequence();
     }
@@ -250,6 +255,11 @@ final class SessionLog implements LogWriter.Listener {
     @Override
     public void onConflict(int promisedPartitionId) {
         owner.runGuarded(() -> owner.onConflict(promisedPartitionId));
+    }
+
+    @Override
+    public boolean endsOnNewerDisks() {
+        return true;
     }
 
     @Override

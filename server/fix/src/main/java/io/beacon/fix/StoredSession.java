@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A session's log, and the state that results from replaying it. It outlives a connection: a client that disconnects
  * after a fixed time could otherwise never load a log that takes longer. Committed entries never change, so the
- * state stays valid when another gateway continues the log, and the next Logon here replays only the new entries.
+ * state stays valid, within one history of the journal, when another gateway continues the log, and the next Logon here replays only the new entries.
  */
 final class StoredSession implements SessionLog.Owner {
     private enum Phase {
@@ -45,6 +45,9 @@ final class StoredSession implements SessionLog.Owner {
     private long nextSequence = 1;
     private long lastSequence;
 
+    /** The history of group 0 from which the state was read. */
+    private long historyGeneration;
+
     /** Whether lastSequence is the end of the log as the attached session's takeover found it. */
     private boolean takeoverComplete;
 
@@ -60,7 +63,8 @@ final class StoredSession implements SessionLog.Owner {
         this.sessionId = sessionId;
         log = new SessionLog(journal, sessionId, settings.checkpointEntryCount(), this);
         store = new LogMessageStore(log);
-        state = new TradingState(settings.retainedIdCount(), OrderTable.computeMaxStoredOrderCount(settings));
+        state = new TradingState(
+                sessionId, settings.retainedIdCount(), OrderTable.computeMaxStoredOrderCount(settings));
     }
 
     /** Returns false if the state includes entries that a takeover might not adopt. */
@@ -69,8 +73,8 @@ final class StoredSession implements SessionLog.Owner {
     }
 
     /**
-     * Takes the log over, calls {@link FixSession#answerLogon} once the sequence numbers are known, and {@link
-     * FixSession#startApplication} once the state is current. Requires {@link #isReusable}.
+     * Takes the log over, calls {@link FixSession#onLogTail} once the sequence numbers are known, and {@link
+     * FixSession#onStateLoad} once the state is current. Requires {@link #isReusable}.
      */
     void attachSession(FixSession newSession, InboundMessage logon, long incarnation) {
         if (phase == Phase.WRITING) {
@@ -116,6 +120,11 @@ final class StoredSession implements SessionLog.Owner {
                 session.getConnection().abortConnection(logoutText);
             }
         }
+    }
+
+    /** Returns whether the state is current, so that the attached session may write. */
+    boolean isLoaded() {
+        return phase == Phase.WRITING;
     }
 
     boolean isAttached() {
@@ -250,6 +259,11 @@ final class StoredSession implements SessionLog.Owner {
 
     @Override
     public void onTakeover() {
+        if (nextSequence > 1 && historyGeneration != log.getHistoryGeneration()) {
+            discardState("UNAVAILABLE retryable=true: the session's cached state is from a discarded history");
+            return;
+        }
+        historyGeneration = log.getHistoryGeneration();
         phase = Phase.IDLE;
         cache.endLoad(this);
         takeoverComplete = true;
@@ -261,7 +275,8 @@ final class StoredSession implements SessionLog.Owner {
         log.readTail(lastSequence, tail -> {
             if (session != null && takeoverComplete) {
                 store.startConnection(tail);
-                session.getConnection().runGuarded(session::answerLogon);
+                FixSession attached = session;
+                attached.getConnection().runGuarded(() -> attached.onLogTail(tail));
             }
             if (tail.getCheckpointSequence() > nextSequence) {
                 nextSequence = tail.getCheckpointSequence();
@@ -295,7 +310,8 @@ final class StoredSession implements SessionLog.Owner {
     @Override
     public void onFenced() {
         takeoverComplete = false;
-        String logoutText = "SUPERSEDED retryable=false: the session has a later logon";
+        String logoutText =
+                "SUPERSEDED retryable=false: the session has a later logon, or its journal has a new history";
         if (session != null && phase == Phase.WRITING) {
             discardState(logoutText); // The fence may have interrupted the append of a transaction.
         } else if (session != null) {
@@ -323,7 +339,7 @@ final class StoredSession implements SessionLog.Owner {
             }
             phase = Phase.WRITING;
             store.finishLoad();
-            runGuarded(session::startApplication);
+            runGuarded(session::onStateLoad);
         }
     }
 

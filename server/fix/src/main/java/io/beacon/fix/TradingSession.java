@@ -18,6 +18,7 @@ import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedList;
 import java.util.List;
@@ -59,6 +60,9 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final Deque<NumberedCommand> durableCommands = new LinkedList<>();
 
     private final CursorCheck cursorCheck;
+    private final UnloggedPairs unloggedPairs;
+    private final ReportIds reportIds;
+    private final PairIndex pairs;
     private final DetailLoader detailLoader;
 
     /** Events of the core that wait for the memory of their messages. They are charged to the core's buffer budget. */
@@ -92,7 +96,10 @@ final class TradingSession implements FixApplication, SessionTransport {
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
         cancelGraceMillis = LogonChecks.getCancelGraceMillis(logon);
         state = session.getTradingState();
-        cursorCheck = new CursorCheck(session.getSessionId(), state, this::applyRebuild);
+        cursorCheck = new CursorCheck(state, this::applyRebuild);
+        unloggedPairs = new UnloggedPairs(state);
+        reportIds = new ReportIds(session, pairId -> requireNonNull(core).getFirstAmbiguousSequence(pairId));
+        this.pairs = pairs;
         pairListCheck = new PairListCheck(pairs, () -> session.getConnection().schedulePoll());
         parser = new RequestParser(
                 session,
@@ -108,8 +115,8 @@ final class TradingSession implements FixApplication, SessionTransport {
         reports = new ReportEncoder(
                 session,
                 pairs,
-                state,
                 lists,
+                reportIds,
                 logon.getValue(CustomTags.INCLUDE_OUTCOMES).equals("Y"));
     }
 
@@ -129,7 +136,9 @@ final class TradingSession implements FixApplication, SessionTransport {
         pairListCheck.cancelCheck();
         resuming = false;
         core = node.openSession(this);
-        core.startLogin(state.createLoginRequest(apiKey, cancelOnDisconnect, cancelGraceMillis));
+        List<PairCursor> addedCursors =
+                unloggedPairs.selectPairs(session.getHistory().restatementDue() ? pairs.listPairs() : List.of());
+        core.startLogin(state.createLoginRequest(apiKey, cancelOnDisconnect, cancelGraceMillis, addedCursors));
     }
 
     @Override
@@ -212,7 +221,7 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public long getHeapBytes() {
-        return cursorCheck.getHeapBytes();
+        return cursorCheck.getHeapBytes() + unloggedPairs.getHeapBytes();
     }
 
     @Override
@@ -239,6 +248,7 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public OptionalLong selectReplayCursor(PairCursor requested, PairCursor chainEnd, long firstAmbiguousSequence) {
+        unloggedPairs.recordChainEnd(chainEnd);
         return OptionalLong.of(cursorCheck.selectReplayCursor(requested, chainEnd, firstAmbiguousSequence));
     }
 
@@ -257,12 +267,15 @@ final class TradingSession implements FixApplication, SessionTransport {
     public void sendLoginAccepted(Session accepted, List<PairCursor> cursors) {
         resuming = false;
         session.runUnlessClosing(cursorCheck::finishRebuilds);
+        if (session.getHistory().restatementDue()) {
+            addEvent(() -> restateOrders(state.listLiveOrders(order -> true), 0));
+        }
         addEvent(() -> {
-            RecordBuffer record =
-                    session.getLog().beginRecord(RecordType.CORE_LOGIN).writeInt(cursors.size());
-            cursors.forEach(cursor -> record.writeInt(cursor.pairId()).writeLong(cursor.sequence()));
-            record.writeLong(accepted.getNextRequestSequence());
-            state.applyLogin(accepted.getNextRequestSequence(), cursors);
+            List<PairCursor> newCursors = new ArrayList<>(cursors);
+            newCursors.addAll(unloggedPairs.takeChainEnds());
+            TradingState.logLogin(accepted.getNextRequestSequence(), newCursors, session.getLog());
+            state.applyLogin(accepted.getNextRequestSequence(), newCursors);
+            session.recordRestatement();
             maxUnresolvedCount = accepted.getMaxUnresolvedCount();
         });
     }
@@ -276,8 +289,11 @@ final class TradingSession implements FixApplication, SessionTransport {
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[OUTCOME_LENGTH]);
         buffer.putBytes(0, source, offset, OUTCOME_LENGTH);
         addEvent(() -> {
+            if (unloggedPairs.skipsOutcome(pairId, outcome.wrap(buffer, 0))) {
+                return;
+            }
             session.getLog().beginRecord(RecordType.OUTCOME).writeInt(pairId).writeBytes(buffer, 0, OUTCOME_LENGTH);
-            OutcomeType type = outcome.wrap(buffer, 0).outcomeType();
+            OutcomeType type = outcome.outcomeType();
             if (type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED) {
                 recordResult();
             }
@@ -371,6 +387,16 @@ final class TradingSession implements FixApplication, SessionTransport {
                 state.correctOrder(order);
                 reports.sendCorrection(order);
             });
+        }
+    }
+
+    /** Sends one order for each event, so that the memory limit applies. The next logon repeats an interrupted restatement. */
+    private void restateOrders(List<Order> orders, int index) {
+        if (index < orders.size()) {
+            reports.sendRestatement(orders.get(index));
+            waitingEvents.addFirst(() -> restateOrders(orders, index + 1));
+        } else {
+            reports.sendRestatementEnd(orders.size());
         }
     }
 

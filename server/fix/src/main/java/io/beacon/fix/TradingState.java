@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.OrdStatus;
@@ -64,6 +65,7 @@ final class TradingState {
     /** The time of the outcome at each cursor, if the session has applied it. */
     private final Long2LongHashMap timestampsByPairId = new Long2LongHashMap(0);
 
+    private final int sessionId;
     private int generation;
     private long nextRequestSequence;
     private int unresolvedCount;
@@ -71,13 +73,23 @@ final class TradingState {
     private long orderCount;
     private long answerCount;
 
-    TradingState(int retainedIdCount, int maxStoredOrderCount) {
+    TradingState(int sessionId, int retainedIdCount, int maxStoredOrderCount) {
+        this.sessionId = sessionId;
         orders = new OrderTable(retainedIdCount, maxStoredOrderCount);
     }
 
     /** Returns 0 if it is unknown. */
     long getCursorTimestampNanos(int pairId) {
         return timestampsByPairId.get(pairId);
+    }
+
+    boolean hasCursor(int pairId) {
+        return cursorsByPairId.containsKey(pairId);
+    }
+
+    /** Returns the generation of the last login, or 0. */
+    int getGeneration() {
+        return generation;
     }
 
     long getNextRequestSequence() {
@@ -108,6 +120,11 @@ final class TradingState {
 
     int getActiveOrderCount() {
         return orders.getOpenOrderCount() + unacknowledgedOrderCount;
+    }
+
+    /** Returns the open orders that filter accepts and that no mass cancel has ended, oldest first. */
+    List<Order> listLiveOrders(Predicate<Order> filter) {
+        return orders.listOpenOrders(filter.and(order -> !massCancels.coversOrder(order)));
     }
 
     long getRequestBytes() {
@@ -146,14 +163,20 @@ final class TradingState {
                 for (int count = record.readInt(); count > 0; count--) {
                     cursors.add(new PairCursor(record.readInt(), record.readLong(), Cursors.NO_TIMESTAMP));
                 }
-                applyLogin(record.readLong(), cursors);
+                long firstRequestSequence = record.readLong();
+                if (record.hasUnreadFields()) {
+                    cursors.replaceAll(cursor -> new PairCursor(cursor.pairId(), cursor.sequence(), record.readLong()));
+                }
+                applyLogin(firstRequestSequence, cursors);
             }
             default -> throw new IllegalStateException("not a trading record: type=" + type);
         }
     }
 
-    LoginRequest createLoginRequest(String apiKey, boolean cancelOnDisconnect, int cancelGraceMillis) {
-        List<PairCursor> cursors = new ArrayList<>();
+    /** addedCursors are for pairs on which the state has none. */
+    LoginRequest createLoginRequest(
+            String apiKey, boolean cancelOnDisconnect, int cancelGraceMillis, List<PairCursor> addedCursors) {
+        List<PairCursor> cursors = new ArrayList<>(addedCursors);
         cursorsByPairId.forEach(
                 (pairId, sequence) -> cursors.add(new PairCursor(pairId, sequence, getCursorTimestampNanos(pairId))));
         return new LoginRequest(
@@ -170,13 +193,25 @@ final class TradingState {
                 cancelGraceMillis);
     }
 
+    /** Writes the record of a login, before {@link #applyLogin}. */
+    static void logLogin(long firstRequestSequence, List<PairCursor> cursors, SessionLog log) {
+        RecordBuffer record = log.beginRecord(RecordType.CORE_LOGIN).writeInt(cursors.size());
+        cursors.forEach(cursor -> record.writeInt(cursor.pairId()).writeLong(cursor.sequence()));
+        record.writeLong(firstRequestSequence);
+        cursors.forEach(cursor -> record.writeLong(cursor.timestampNanos()));
+    }
+
     void applyLogin(long firstRequestSequence, List<PairCursor> cursors) {
         if (unresolvedCount > 0) {
             throw new IllegalStateException("login accepted with unresolvedCount=" + unresolvedCount);
         }
         generation = RequestSequences.getGeneration(firstRequestSequence);
         nextRequestSequence = firstRequestSequence;
-        cursors.forEach(cursor -> cursorsByPairId.putIfAbsent(cursor.pairId(), cursor.sequence()));
+        for (PairCursor cursor : cursors) {
+            if (cursor.sequence() > cursorsByPairId.getOrDefault(cursor.pairId(), -1L)) {
+                setCursor(cursor.pairId(), cursor.sequence(), cursor.timestampNanos());
+            }
+        }
     }
 
     /** Writes the record of a request, before {@link #applyRequest}. */
@@ -363,6 +398,22 @@ final class TradingState {
         };
     }
 
+    /** Returns whether outcome changes an order that this session stores or has placed. */
+    boolean changesOwnOrder(int pairId, OutcomeDecoder outcome) {
+        return changesOrder(outcome)
+                && (isOwnPlacement(outcome) || orders.findOpenOrder(pairId, outcome.orderId()) != null);
+    }
+
+    /** Returns whether outcome accepts an order with a client order identifier of this session's range. */
+    boolean isOwnPlacement(OutcomeDecoder outcome) {
+        return isPlacement(outcome)
+                && outcome.clientOrderId() == Order.createClientOrderId(sessionId, outcome.clientOrderId());
+    }
+
+    static boolean isPlacement(OutcomeDecoder outcome) {
+        return outcome.outcomeType() == OutcomeType.ACCEPTED && outcome.entryType() == EntryType.NEW_ORDER;
+    }
+
     private @Nullable Order findNamedOrder(Request request) {
         boolean namesOrder = !request.isAccountCommand()
                 && !request.isListRequest()
@@ -371,9 +422,8 @@ final class TradingState {
     }
 
     private Order createOrder(Request request) {
-        // The gateway that logged the request may have counted other orders, and no identifier may be repeated.
-        orderCount = Math.max(orderCount, (request.clientOrderId & 0xFFFF_FFFFL) - 1);
-        Order order = new Order(++orderCount, request.isCommand() ? request.pairId : 0, request.clOrdId);
+        Order order = new Order(
+                assignOrderNumber(request.clientOrderId), request.isCommand() ? request.pairId : 0, request.clOrdId);
         order.account = request.account;
         order.clientOrderId = request.clientOrderId;
         order.side = request.side;
@@ -383,10 +433,26 @@ final class TradingState {
         return order;
     }
 
+    /** The gateway that chose clientOrderId may have counted other orders, and no identifier may be repeated. */
+    private long assignOrderNumber(long clientOrderId) {
+        orderCount = Math.max(orderCount + 1, clientOrderId & 0xFFFF_FFFFL);
+        return orderCount;
+    }
+
+    /** The log has lost the order's request and with it the ClOrdID, so the client order identifier replaces that. */
+    private Order recoverOrder(int pairId, long clientOrderId) {
+        Order order = new Order(assignOrderNumber(clientOrderId), pairId, Long.toString(clientOrderId));
+        orders.activateId(order.clOrdId, order);
+        return order;
+    }
+
     private void updateOrder(int pairId, @Nullable Request request, OutcomeDecoder outcome, Listener listener) {
         Order order = request != null && request.order != null
                 ? request.order
                 : orders.findOpenOrder(pairId, outcome.orderId());
+        if (order == null && isOwnPlacement(outcome)) {
+            order = recoverOrder(pairId, outcome.clientOrderId());
+        }
         // The ack of a replace may name an order of another session, which receives all of its later reports.
         boolean stored = order != null
                 || (orders.canStoreForeignOrder()

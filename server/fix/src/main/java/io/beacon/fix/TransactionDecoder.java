@@ -58,6 +58,7 @@ final class TransactionDecoder implements SessionLog.EntryHandler {
             RecordType type = RecordType.fromCode(transaction.readByte());
             int length = transaction.readInt();
             recordStart = transaction.position + length;
+            transaction.recordEnd = recordStart;
             handler.onRecord(type, transaction, transactionSequence);
         }
     }

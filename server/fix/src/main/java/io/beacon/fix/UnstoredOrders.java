@@ -1,8 +1,6 @@
 package io.beacon.fix;
 
-import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
-import io.beacon.protocol.codec.OutcomeType;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,7 +23,7 @@ final class UnstoredOrders {
 
     /** Call for each outcome of an order that was not stored before it. stored is whether the table takes the order now. */
     void recordOutcome(Order order, OutcomeDecoder outcome, boolean stored) {
-        if (outcome.outcomeType() == OutcomeType.ACCEPTED && outcome.entryType() == EntryType.NEW_ORDER) {
+        if (TradingState.isPlacement(outcome)) {
             addHash(
                     order.pairId,
                     digestsByPairId.getOrDefault(order.pairId, new Digest(order.orderId, 0)),

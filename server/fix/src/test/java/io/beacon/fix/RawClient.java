@@ -1,6 +1,7 @@
 package io.beacon.fix;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.fixprotocol.FixFramer;
@@ -19,6 +20,7 @@ import quickfix.IncorrectDataFormat;
 import quickfix.IncorrectTagValue;
 import quickfix.InvalidMessage;
 import quickfix.Message;
+import quickfix.MessageUtils;
 import quickfix.SystemTime;
 import quickfix.UtcTimestampPrecision;
 import quickfix.field.converter.UtcTimestampConverter;
@@ -62,6 +64,11 @@ final class RawClient implements ConnectionHandler {
                     Locale.ROOT, "10=%03d|", text.replace('|', '\001').chars().sum() % 256);
         }
         return text.replace('|', '\001');
+    }
+
+    /** Requires that message has the field. */
+    static String getField(String message, int tag) {
+        return requireNonNull(MessageUtils.getStringField(message.replace('|', '\001'), tag));
     }
 
     /** Returns a complete message with the next MsgSeqNum. fields starts with any further header fields. */

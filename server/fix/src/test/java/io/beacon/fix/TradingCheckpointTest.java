@@ -22,7 +22,7 @@ class TradingCheckpointTest {
     void shouldConvertAVersion1Checkpoint(int retainedIdCount) {
         RecordBuffer record = new RecordBuffer();
         record.bytes.putBytes(0, Base64.getMimeDecoder().decode(VERSION_1_CHECKPOINT));
-        TradingState state = new TradingState(retainedIdCount, 100);
+        TradingState state = new TradingState(1, retainedIdCount, 100);
         state.applyRecord(RecordType.TRADING_CHECKPOINT_V1, record);
 
         OrderTable orders = copyState(state, retainedIdCount).orders;
@@ -39,7 +39,7 @@ class TradingCheckpointTest {
 
     @Test
     void shouldRetainTheLastIdentifiersAcrossCheckpointsWithoutTheirDetails() {
-        TradingState state = new TradingState(10_000, 100);
+        TradingState state = new TradingState(1, 10_000, 100);
         for (int index = 0; index < 100_000; index++) {
             state.orders.activateId("id-" + index, null);
             state.orders.retireId("id-" + index);
@@ -61,7 +61,7 @@ class TradingCheckpointTest {
     /** A current checkpoint starts with the fields of version 2. */
     @Test
     void shouldLimitTheOrdersOfOtherProtocolsInAVersion2Checkpoint() {
-        TradingState state = new TradingState(10, 1000);
+        TradingState state = new TradingState(1, 10, 1000);
         for (int number = 1; number <= 1000; number++) {
             Order order = new Order(number, 1, "" + number);
             order.orderId = number;
@@ -69,7 +69,7 @@ class TradingCheckpointTest {
         }
         state.orders.activateId("1", state.orders.findOpenOrder(1, 1));
         RecordBuffer record = encodeState(state);
-        TradingState copy = new TradingState(10, 5);
+        TradingState copy = new TradingState(1, 10, 5);
 
         copy.applyRecord(RecordType.TRADING_CHECKPOINT_V2, record);
 
@@ -88,7 +88,7 @@ class TradingCheckpointTest {
 
     private static TradingState copyState(TradingState state, int retainedIdCount) {
         RecordBuffer record = encodeState(state);
-        TradingState copy = new TradingState(retainedIdCount, 100);
+        TradingState copy = new TradingState(1, retainedIdCount, 100);
         copy.applyRecord(RecordType.TRADING_CHECKPOINT, record);
         return copy;
     }

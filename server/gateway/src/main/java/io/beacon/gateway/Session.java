@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Feature;
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.EntryType;
@@ -226,6 +227,12 @@ public final class Session {
                 ? Long.MAX_VALUE
                 : resources.clock().getNanos()
                         + MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
+    }
+
+    /** Returns the lowest outcome sequence that a discarded history of the pair may have used, or {@link Cursors#UNKNOWN_SEQUENCE}. */
+    public long getFirstAmbiguousSequence(int pairId) {
+        PairChannel channel = manager.getRouter().findTradingChannel(pairId);
+        return channel == null ? Cursors.UNKNOWN_SEQUENCE : channel.getFirstAmbiguousSequence();
     }
 
     public void submitCommand(CommandFields fields) {

@@ -87,12 +87,17 @@ final class FixMessages {
         return request;
     }
 
+    /** After a restore, an identifier has a third part that names its history. */
+    private static boolean matchesId(String id, int pairId, long sequence) {
+        return (id + "-").startsWith(pairId + "-" + sequence + "-");
+    }
+
     /** Returns whether the standard fields of an execution report say what its outcome says. */
     boolean matchesOutcome(Message report, int pairId, OutcomeDecoder outcome) throws FieldNotFound {
         boolean fill = outcome.outcomeType() == OutcomeType.FILL;
         return report.getString(Symbol.FIELD).equals(symbol)
-                && report.getString(OrderID.FIELD).equals(pairId + "-" + outcome.orderId())
-                && report.getString(ExecID.FIELD).equals(pairId + "-" + outcome.sequence())
+                && matchesId(report.getString(OrderID.FIELD), pairId, outcome.orderId())
+                && matchesId(report.getString(ExecID.FIELD), pairId, outcome.sequence())
                 && (report.getChar(ExecType.FIELD) == ExecType.TRADE) == fill
                 && (report.getChar(quickfix.field.Side.FIELD) == '1') == (outcome.side() == Side.BUY)
                 && report.getString(CumQty.FIELD).equals(lot.formatCount(outcome.filledQuantity()))

@@ -1,0 +1,47 @@
+package io.beacon.fix;
+
+/**
+ * The history of journal group 0 in which the client last agreed with the session's log. Every transaction ends with it, before
+ * the sequence numbers. Releases up to 0.4.0 neither write nor read it.
+ *
+ * @param generation the group's history generation, which is only compared for equality
+ * @param rolledBack whether the log may have lost requests at any time
+ * @param restatementDue whether the client has not been sent its open orders since then
+ */
+record LogHistory(long generation, boolean rolledBack, boolean restatementDue) {
+    static final int ENCODED_LENGTH = Long.BYTES + Integer.BYTES;
+
+    /** Distinguishes the flags from the record length that precedes the sequence numbers of an earlier release. */
+    private static final int PRESENT_FLAG = 1 << 30;
+
+    private static final int ROLLED_BACK_FLAG = 1;
+    private static final int RESTATEMENT_DUE_FLAG = 2;
+
+    static LogHistory createIntact(long generation) {
+        return new LogHistory(generation, false, false);
+    }
+
+    static LogHistory createRolledBack(long generation) {
+        return new LogHistory(generation, true, true);
+    }
+
+    /** flags is the int32 before the sequence numbers. */
+    static boolean isPresent(int flags) {
+        return (flags & PRESENT_FLAG) != 0;
+    }
+
+    static LogHistory decodeHistory(long generation, int flags) {
+        return new LogHistory(generation, (flags & ROLLED_BACK_FLAG) != 0, (flags & RESTATEMENT_DUE_FLAG) != 0);
+    }
+
+    void encodeHistory(RecordBuffer record) {
+        record.writeLong(generation)
+                .writeInt(PRESENT_FLAG
+                        | (rolledBack ? ROLLED_BACK_FLAG : 0)
+                        | (restatementDue ? RESTATEMENT_DUE_FLAG : 0));
+    }
+
+    LogHistory withRestatementSent() {
+        return new LogHistory(generation, rolledBack, false);
+    }
+}

@@ -1,0 +1,68 @@
+package io.beacon.fix;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.journal.storage.JournalFiles;
+import io.beacon.simulatedruntime.SimulatedDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A copy of the first groupCount journal groups of a venue, which can be restored as the runbook describes. */
+final class SimulatedBackup {
+    private final SimulatedVenue venue;
+    private final Map<Member, SimulatedDisk.Image> images = new LinkedHashMap<>();
+
+    SimulatedBackup(SimulatedVenue venue, int groupCount) {
+        this.venue = venue;
+        venue.runForMillis(1000);
+        for (Member member : venue.catalog.getMembers(Role.JOURNAL)) {
+            if (member.index() < groupCount * Catalog.JOURNAL_GROUP_SIZE) {
+                images.put(member, getDisk(member).copyImage());
+            }
+        }
+    }
+
+    void restoreGroups() {
+        restoreGroups(venue.catalog.members());
+    }
+
+    void restoreGroupsWithoutGatewayRestart() {
+        restoreGroups(venue.catalog.members().stream()
+                .filter(member -> member.role() != Role.GATEWAY)
+                .toList());
+    }
+
+    private void restoreGroups(List<Member> restartedMembers) {
+        restartedMembers.forEach(member -> venue.getProcess(member).kill());
+        images.forEach((member, image) -> {
+            getDisk(member).restoreImage(image);
+            try {
+                getDisk(member)
+                        .openDisk()
+                        .openFile(JournalFiles.RESTORED_MARKER_PATH)
+                        .close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        restartedMembers.forEach(venue::startMember);
+        venue.runForMillis(10_000);
+        if (venue.<Boolean>callAdmin(
+                admin -> admin.getStatus().problems().toString().contains("accept-loss"))) {
+            venue.waitUntil(venue.callAdmin(admin -> admin.acceptJournalLoss())::isDone);
+            venue.runForMillis(10_000);
+        }
+        venue.waitUntil(venue.callAdmin(admin -> admin.confirmAccess())::isDone);
+        venue.waitUntil(() -> venue.callAdmin(
+                admin -> admin.getLeadership().leader() && admin.getStatus().ready()));
+        venue.runForMillis(1000);
+    }
+
+    private SimulatedDisk getDisk(Member member) {
+        return venue.world.getHost(member.host()).getDisk();
+    }
+}
