@@ -6,5 +6,5 @@
   Recomputing either needs the session's whole chain, and memory for each open order again.
 - **Fix:** The session gives no wrong answer. It keeps a digest of the unstored orders per pair, and rejects a mass status while one may be open. `AvgPx`, which
   FIX 4.4 requires, is 0 unless it covers every fill. A counter would have been wrong: the ack of a cancel does not say which session owned the order.
-- **Limit:** Before feature level 2, a checkpoint does not store the digest.
+- **Limit:** Before feature level 2, a checkpoint of release 0.4.0 does not store the digest. [Later releases do](fix-mass-status-omits-reported-order.md).
 - **Test:** `UnstoredOrdersTest`.

@@ -27,7 +27,7 @@ final class CheckpointWriter {
         });
         state.encodeState(checkpoint.beginRecord(RecordType.TRADING_CHECKPOINT), steps);
         if (version5Enabled && state.unstoredOrders.mayHaveOpenOrder(0)) {
-            steps.addStep(() -> state.unstoredOrders.encodeState(checkpoint.beginRecord(RecordType.UNSTORED_ORDERS)));
+            steps.addStep(() -> state.unstoredOrders.encodeDigests(checkpoint.beginRecord(RecordType.UNSTORED_ORDERS)));
         }
         steps.addStep(() -> store.encodeCheckpoint(checkpoint));
     }

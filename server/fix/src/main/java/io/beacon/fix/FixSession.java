@@ -440,6 +440,10 @@ final class FixSession {
         updateSuspension();
     }
 
+    boolean isLogonAnswerReleased() {
+        return logonAnswered && !output.isSuspended();
+    }
+
     /** Returns true once the key is confirmed, or the connection is closed. */
     private boolean pollKeyConfirmation() {
         try {

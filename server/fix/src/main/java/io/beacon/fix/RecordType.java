@@ -27,7 +27,7 @@ enum RecordType {
     RETIRED_ID_CHUNK(14),
     /** A request, and the closed order that it names, which a replay may not have in memory. */
     REQUEST_FOR_CLOSED_ORDER(15),
-    /** Follows TRADING_CHECKPOINT if {@link UnstoredOrders} is not empty. */
+    /** Follows TRADING_CHECKPOINT if {@link UnstoredOrders} is not empty. Release 0.4.0 reads the digests only from this record. */
     UNSTORED_ORDERS(16);
 
     private static final List<RecordType> TYPES = List.of(values());

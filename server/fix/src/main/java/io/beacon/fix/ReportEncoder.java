@@ -347,7 +347,8 @@ final class ReportEncoder implements TradingState.Listener {
         if (order.orderType == OrderType.POST_ONLY) {
             report.setString(ExecInst.FIELD, "6");
         }
-        if (order.price != 0) {
+        // Until its ack, the price of a QUOTE_MARKET order is its amount.
+        if (order.price != 0 && order.orderType != OrderType.QUOTE_MARKET) {
             report.setString(Price.FIELD, pair.tick().formatCount(order.price));
         }
         report.setString(OrderQty.FIELD, pair.lot().formatCount(order.quantity));

@@ -264,6 +264,11 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
+    public boolean isLoginAnswered() {
+        return resuming && session.isLogonAnswerReleased();
+    }
+
+    @Override
     public void sendLoginAccepted(Session accepted, List<PairCursor> cursors) {
         resuming = false;
         session.runUnlessClosing(cursorCheck::finishRebuilds);

@@ -18,8 +18,10 @@ import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import quickfix.field.OrdStatus;
@@ -83,8 +85,19 @@ final class TradingState {
         return timestampsByPairId.get(pairId);
     }
 
-    boolean hasCursor(int pairId) {
-        return cursorsByPairId.containsKey(pairId);
+    /** Omits a pair that has only refused the session's commands, because a login waits for each pair that it names. */
+    List<PairCursor> listResumeCursors() {
+        Set<Integer> unresolvedPairIds = requests.stream()
+                .filter(Request::isCommand)
+                .map(request -> request.pairId)
+                .collect(Collectors.toSet());
+        List<PairCursor> cursors = new ArrayList<>();
+        cursorsByPairId.forEach((pairId, sequence) -> {
+            if (sequence > 0 || unresolvedPairIds.contains(pairId)) {
+                cursors.add(new PairCursor(pairId, sequence, getCursorTimestampNanos(pairId)));
+            }
+        });
+        return cursors;
     }
 
     /** Returns the generation of the last login, or 0. */
@@ -143,7 +156,7 @@ final class TradingState {
     void applyRecord(RecordType type, RecordBuffer record) {
         switch (type) {
             case TRADING_CHECKPOINT, TRADING_CHECKPOINT_V2, TRADING_CHECKPOINT_V1 -> decodeState(type, record);
-            case UNSTORED_ORDERS -> unstoredOrders.decodeState(record);
+            case UNSTORED_ORDERS -> unstoredOrders.decodeDigests(record);
             case ORDER_CORRECTION -> correctOrder(Order.decodeOrder(record));
             case CURSOR_CORRECTION ->
                 correctCursor(record.readInt(), record.readLong(), record.readLong(), record.readLong());
@@ -173,12 +186,11 @@ final class TradingState {
         }
     }
 
-    /** addedCursors are for pairs on which the state has none. */
+    /** addedCursors are for pairs that {@link #listResumeCursors} omits. */
     LoginRequest createLoginRequest(
             String apiKey, boolean cancelOnDisconnect, int cancelGraceMillis, List<PairCursor> addedCursors) {
         List<PairCursor> cursors = new ArrayList<>(addedCursors);
-        cursorsByPairId.forEach(
-                (pairId, sequence) -> cursors.add(new PairCursor(pairId, sequence, getCursorTimestampNanos(pairId))));
+        cursors.addAll(listResumeCursors());
         return new LoginRequest(
                 apiKey,
                 cancelOnDisconnect,
@@ -210,6 +222,7 @@ final class TradingState {
         for (PairCursor cursor : cursors) {
             if (cursor.sequence() > cursorsByPairId.getOrDefault(cursor.pairId(), -1L)) {
                 setCursor(cursor.pairId(), cursor.sequence(), cursor.timestampNanos());
+                unstoredOrders.recordSkippedOutcomes(cursor.pairId(), cursor.sequence());
             }
         }
     }
@@ -327,6 +340,7 @@ final class TradingState {
         steps.addStep(() -> {
             orders.retiredIds.encodeStoredRanges(record);
             massCancels.encodeState(record);
+            unstoredOrders.encodeState(record);
         });
     }
 
@@ -357,6 +371,11 @@ final class TradingState {
             orders.retiredIds.decodeFirstIds(references, record);
             orders.retiredIds.decodeStoredRanges(record);
             massCancels.decodeState(record);
+        }
+        if (type == RecordType.TRADING_CHECKPOINT && record.hasUnreadFields()) {
+            unstoredOrders.decodeState(record);
+        } else { // Releases up to 0.4.0 did not record which outcomes they had skipped.
+            cursorsByPairId.forEach(unstoredOrders::recordSkippedOutcomes);
         }
     }
 

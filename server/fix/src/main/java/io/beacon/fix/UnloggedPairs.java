@@ -24,10 +24,9 @@ final class UnloggedPairs {
     /** Starts a login, and returns a cursor at the start of each of pairs that the state lacks. */
     List<PairCursor> selectPairs(Collection<DecimalPair> pairs) {
         chainEndsByPairId.clear();
-        pairs.stream()
-                .map(DecimalPair::getPairId)
-                .filter(pairId -> !state.hasCursor(pairId))
-                .forEach(pairId -> chainEndsByPairId.put(pairId, new PairCursor(pairId, 0, Cursors.NO_TIMESTAMP)));
+        pairs.forEach(pair ->
+                chainEndsByPairId.put(pair.getPairId(), new PairCursor(pair.getPairId(), 0, Cursors.NO_TIMESTAMP)));
+        state.listResumeCursors().forEach(cursor -> chainEndsByPairId.remove(cursor.pairId()));
         return List.copyOf(chainEndsByPairId.values());
     }
 

@@ -2,23 +2,35 @@ package io.beacon.fix;
 
 import io.beacon.protocol.codec.OutcomeDecoder;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 
 /**
  * Knows, in constant memory per pair, whether an order of another protocol that the {@link OrderTable} had no room for may still be
  * open. It keeps a digest of those orders, which is 0 once all have closed. If the key cancels another session's order meanwhile,
- * the digest stays nonzero until the pair's next mass cancel.
+ * the digest stays nonzero until the pair's next mass cancel. An order whose placement the session has skipped can be
+ * reported any number of times, so those are listed individually.
  */
 final class UnstoredOrders {
     private record Digest(long firstOrderId, long hashSum) {}
 
+    /** A further order makes its pair's digest nonzero. */
+    private static final int MAX_LISTED_ORDER_COUNT = 256;
+
     private final Map<Integer, Digest> digestsByPairId = new TreeMap<>();
+
+    /** The last outcome of each pair that the session has skipped. An orderId is at most the sequence of the order's first outcome. */
+    private final Map<Integer, Long> skippedSequencesByPairId = new TreeMap<>();
+
+    private final Set<Order.Key> listedOrders = new LinkedHashSet<>();
 
     /** pairId 0 selects all pairs. */
     boolean mayHaveOpenOrder(int pairId) {
-        return pairId == 0 ? !digestsByPairId.isEmpty() : digestsByPairId.containsKey(pairId);
+        return (pairId == 0 ? !digestsByPairId.isEmpty() : digestsByPairId.containsKey(pairId))
+                || listedOrders.stream().anyMatch(key -> pairId == 0 || key.pairId() == pairId);
     }
 
     /** Call for each outcome of an order that was not stored before it. stored is whether the table takes the order now. */
@@ -30,32 +42,75 @@ final class UnstoredOrders {
                     hashOrder(order));
         }
         Digest digest = digestsByPairId.get(order.pairId);
-        if ((stored || order.isClosed()) && digest != null && order.orderId >= digest.firstOrderId()) {
-            addHash(order.pairId, digest, -hashOrder(order));
+        boolean inDigest = digest != null && order.orderId >= digest.firstOrderId();
+        Order.Key key = new Order.Key(order.pairId, order.orderId);
+        if (stored || order.isClosed()) {
+            listedOrders.remove(key);
+            if (digest != null && inDigest) {
+                addHash(order.pairId, digest, -hashOrder(order));
+            }
+        } else if (!inDigest && order.orderId <= skippedSequencesByPairId.getOrDefault(order.pairId, 0L)) {
+            if (listedOrders.size() < MAX_LISTED_ORDER_COUNT) {
+                listedOrders.add(key);
+            } else if (!listedOrders.contains(key)) {
+                addHash(order.pairId, digest == null ? new Digest(Long.MAX_VALUE, 0) : digest, hashOrder(order));
+            }
         }
+    }
+
+    /** The session may not have seen the pair's outcomes up to sequence. */
+    void recordSkippedOutcomes(int pairId, long sequence) {
+        skippedSequencesByPairId.put(pairId, sequence);
     }
 
     /** Every order of the pair is cancelled, although the reports may follow much later. */
     void removePair(int pairId) {
         digestsByPairId.remove(pairId);
+        skippedSequencesByPairId.remove(pairId);
+        listedOrders.removeIf(key -> key.pairId() == pairId);
     }
 
     long getHeapBytes() {
-        return 2L * SessionCache.MAP_ENTRY_BYTES * digestsByPairId.size();
+        return 2L
+                * SessionCache.MAP_ENTRY_BYTES
+                * (digestsByPairId.size() + skippedSequencesByPairId.size() + listedOrders.size());
     }
 
-    void encodeState(RecordBuffer record) {
+    void encodeDigests(RecordBuffer record) {
         record.writeInt(digestsByPairId.size());
         digestsByPairId.forEach((pairId, digest) ->
                 record.writeInt(pairId).writeLong(digest.firstOrderId()).writeLong(digest.hashSum()));
     }
 
-    void clearState() {
-        digestsByPairId.clear();
+    /** Writes the end of a checkpoint, which releases up to 0.4.0 skip. It is therefore stored at every feature level. */
+    void encodeState(RecordBuffer record) {
+        encodeDigests(record);
+        record.writeInt(skippedSequencesByPairId.size());
+        skippedSequencesByPairId.forEach(
+                (pairId, sequence) -> record.writeInt(pairId).writeLong(sequence));
+        record.writeInt(listedOrders.size());
+        listedOrders.forEach(key -> record.writeInt(key.pairId()).writeLong(key.orderId()));
     }
 
     /** Requires {@link #clearState}. */
     void decodeState(RecordBuffer record) {
+        decodeDigests(record);
+        for (int count = record.readInt(); count > 0; count--) {
+            skippedSequencesByPairId.put(record.readInt(), record.readLong());
+        }
+        for (int count = record.readInt(); count > 0; count--) {
+            listedOrders.add(new Order.Key(record.readInt(), record.readLong()));
+        }
+    }
+
+    void clearState() {
+        digestsByPairId.clear();
+        skippedSequencesByPairId.clear();
+        listedOrders.clear();
+    }
+
+    /** Requires {@link #clearState}. */
+    void decodeDigests(RecordBuffer record) {
         for (int count = record.readInt(); count > 0; count--) {
             digestsByPairId.put(record.readInt(), new Digest(record.readLong(), record.readLong()));
         }

@@ -67,6 +67,10 @@ final class CoreClient implements SessionTransport {
         submitCommand(fields);
     }
 
+    boolean isClosed() {
+        return session.isClosed();
+    }
+
     void closeSession() {
         venue.runForMillis(100);
         runOnGateway(session::close);

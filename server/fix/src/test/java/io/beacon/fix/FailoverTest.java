@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.simulatedruntime.SimulatedProcess;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailoverTest extends VenueTest {
     private static final String ORDER = "11=3f2b8c1e-9d4a-4e7b-a6c5-0b1d2e3f4a5b|40=2|44=100|38=1|" + BUY;
@@ -132,6 +136,31 @@ class FailoverTest extends VenueTest {
     }
 
     @Test
+    void shouldGiveAnAnsweredLogonAGracePeriodBeforeItsResumeEnds() {
+        String graceFields = "|8013=Y|9010=2000";
+        RawClient first = sendLogon(0, apiKey, 1, graceFields);
+        first.expectMessage("35=A");
+        placeOrder(first, "bid", BUY + "|44=99|38=2");
+        first.disconnect();
+        placeOrder(seller, "hit", SELL + "|44=99|38=1");
+        venue.runForMillis(1_750);
+        SimulatedProcess feed = venue.getProcess(venue.catalog.findMember(Role.FEED, 0));
+        feed.pause();
+        RawClient second = sendLogon(1, apiKey, first.nextNumber, graceFields);
+        second.expectMessage("35=A");
+        second.expectNoMessage();
+        second.disconnect();
+        feed.resume();
+        venue.runForMillis(1_000);
+
+        RawClient third = sendLogon(0, apiKey, second.nextNumber, graceFields);
+        third.expectMessage("35=A");
+        third.expectMessage("11=bid|150=F");
+        third.sendMessage("H", "11=bid|55=BTC-USD|54=1");
+        third.expectMessage("150=I|39=1");
+    }
+
+    @Test
     void shouldLogOutOfADrainingGatewayUnlessThatCancelsOrders() {
         RawClient moving = sendLogon(0, apiKey, 1, "|8013=Y|9010=10000");
         moving.expectMessage("35=A");
@@ -149,6 +178,42 @@ class FailoverTest extends VenueTest {
         venue.runForMillis(11_000);
         placeOrder(staying, "hit", SELL + "|44=99|38=1");
         returned.expectMessage("11=bid|150=F");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a session remembers only retainedIdCount ClOrdIDs",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotExecuteARepeatedOrderWhoseClOrdIdIsForgotten() {
+        RawClient client = logOn(1);
+        sendClosedOrders(client, 0, 5 * SETTINGS.retainedIdCount());
+
+        client.sendMessage("D", "11=" + formatUuid(0) + "|40=2|59=3|44=1|38=1|" + BUY);
+
+        String answer = client.expectMessage("11=" + formatUuid(0));
+        BrokenPromiseException.checkPromise(!answer.contains("|150=0|"), "the order was executed again: " + answer);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the FIX port of a gateway is open as long as its process runs",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRefuseConnectionsWhileCutOffSoThatQuickFixUsesItsNextAddress() {
+        Member gateway = venue.getGateway(0);
+        venue.catalog.members().stream()
+                .filter(member -> !member.equals(gateway))
+                .forEach(member -> {
+                    venue.world.getNetwork().cut(gateway.host(), member.host());
+                    venue.world.getNetwork().cut(member.host(), gateway.host());
+                });
+        venue.runForMillis(10_000);
+
+        AtomicBoolean accepted = new AtomicBoolean();
+        venue.clientProcess.execute(() ->
+                venue.clientProcess.getEnvironment().probePort(gateway.getFixAddress(), () -> accepted.set(true)));
+        venue.runForMillis(1000);
+
+        BrokenPromiseException.checkPromise(!accepted.get(), "a cut-off gateway has accepted a FIX connection");
     }
 
     @Test

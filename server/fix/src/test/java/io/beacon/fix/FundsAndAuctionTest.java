@@ -1,5 +1,7 @@
 package io.beacon.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.PairSettings;
 import io.beacon.protocol.codec.TradingStatus;
@@ -17,6 +19,10 @@ class FundsAndAuctionTest extends VenueTest {
         venue.waitUntil(venue.callAdmin(admin -> admin.changePairSettings(1, settings))::isDone);
         seller.sendMessage("D", "11=unfunded|40=2|44=100|38=2|" + SELL);
         seller.expectMessage("150=8|103=3|58=INSUFFICIENT_FUNDS retryable=false");
+        buyer.sendMessage("D", "11=unfunded|40=1|152=50|" + BUY);
+        buyer.expectMessage("150=8|103=3");
+        buyer.sendMessage("H", "11=unfunded|55=BTC-USD|54=1");
+        assertThat(buyer.expectMessage("150=I|39=8|40=1")).doesNotContain("|44=");
         grantFunds();
 
         placeOrder(seller, "ask", "44=100|38=2|" + SELL);

@@ -2,6 +2,7 @@ package io.beacon.fix;
 
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Logon waits in the socket of a paused gateway, or in the network. */
 class LateLogonTest extends VenueTest {
@@ -86,6 +87,20 @@ class LateLogonTest extends VenueTest {
 
         replacement.expectMessage("35=A");
         placeOrder(replacement, "bid", BUY + "|44=1|38=1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a login of another protocol has no SendingTime",
+            withExceptions = BrokenPromiseException.class)
+    void shouldKeepALaterLoginOfAnotherProtocol() {
+        String apiKey = venue.createKey(1, 1);
+        CoreClient working = new CoreClient(venue, apiKey);
+
+        sendLogonWithAge(apiKey, 3);
+        venue.runForMillis(2000);
+
+        BrokenPromiseException.checkPromise(!working.isClosed(), "the delayed Logon has ended the working login");
     }
 
     private RawClient sendLogonWithAge(String apiKey, int ageSeconds) {

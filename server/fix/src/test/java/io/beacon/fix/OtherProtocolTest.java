@@ -91,6 +91,40 @@ class OtherProtocolTest extends VenueTest {
     }
 
     @Test
+    void shouldRejectAMassStatusThatWouldOmitAReportedOrderFromBeforeTheFirstLogon() {
+        String otherKey = venue.createKey(2, 2);
+        CoreClient other = new CoreClient(venue, otherKey);
+        other.placeBid(7);
+        other.closeSession();
+        RawClient client = logOn(2);
+        client.expectNoMessage();
+        client.disconnect();
+        other = new CoreClient(venue, otherKey);
+        other.renameOrder(7, 8);
+        other.renameOrder(8, 9);
+        other.closeSession();
+
+        client = sendLogon(0, otherKey, client.nextNumber, "");
+        client.expectMessage("35=A");
+        client.expectMessage("150=5|39=0");
+        client.expectMessage("150=5|39=0");
+        for (int count = 0; count < 4000; count++) { // Causes a checkpoint.
+            client.sendMessage("AF", "584=all|585=7");
+            client.expectMessage("35=j|58=STATUS_INCOMPLETE...");
+        }
+        restartGateways();
+        client = sendLogon(0, otherKey, client.nextNumber, "");
+        client.expectMessage("35=A");
+        client.sendMessage("AF", "584=all|585=7");
+        client.expectMessage("35=j|58=STATUS_INCOMPLETE...");
+
+        new CoreClient(venue, venue.createKey(3, 2)).cancelOrder(9);
+        client.expectMessage("150=4");
+        client.sendMessage("AF", "584=all|585=7");
+        client.expectMessage("35=8|911=0");
+    }
+
+    @Test
     void shouldNotListAnotherSessionsOrderThatTheKeyReplaced() {
         first.disconnect();
         CoreClient sibling = new CoreClient(venue, venue.createKey(2, 1));

@@ -2,7 +2,13 @@ package io.beacon.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeEncoder;
+import io.beacon.protocol.codec.OutcomeType;
 import java.util.Base64;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +64,22 @@ class TradingCheckpointTest {
         assertThat(state.getHeapBytes()).isLessThan(defaults.maxMemoryBytes() / defaults.maxConnectionCount() / 2);
     }
 
+    /** Feature level 1 does not allow the record UNSTORED_ORDERS. */
+    @Test
+    void shouldKeepTheDigestOfUnstoredOrdersWithoutItsOwnRecord() {
+        TradingState state = new TradingState(1, 10, 0);
+        UnsafeBuffer ack = new UnsafeBuffer(new byte[Records.OUTCOME_LENGTH]);
+        new OutcomeEncoder()
+                .wrap(ack, 0)
+                .outcomeType(OutcomeType.ACCEPTED)
+                .entryType(EntryType.NEW_ORDER)
+                .orderId(1)
+                .remainingQuantity(1);
+        state.applyOutcome(1, new OutcomeDecoder().wrap(ack, 0), new TradingState.Listener() {});
+
+        assertThat(copyState(state, 10).unstoredOrders.mayHaveOpenOrder(1)).isTrue();
+    }
+
     /** A current checkpoint starts with the fields of version 2. */
     @Test
     void shouldLimitTheOrdersOfOtherProtocolsInAVersion2Checkpoint() {
@@ -82,6 +104,7 @@ class TradingCheckpointTest {
         StepQueue steps = new StepQueue();
         state.encodeState(record, steps);
         while (steps.tryRunStep()) {}
+        record.recordEnd = record.position;
         record.position = 0;
         return record;
     }

@@ -1,7 +1,9 @@
 package io.beacon.fix;
 
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The key has placed one more order through another protocol than the FIX session stores. */
 class UnstoredOrdersTest extends VenueTest {
@@ -52,6 +54,22 @@ class UnstoredOrdersTest extends VenueTest {
         seller.sendMessage("D", "11=b|40=2|44=0.01|38=0.00000001|" + SELL);
         client.expectMessage("150=F|11=3|14=0.00000001|6=0.03");
         client.expectMessage("150=F|11=3|14=0.00000002|6=0");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a fill has neither the limit price nor the earlier fills",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReportThePricesOfAnUnstoredOrder() {
+        RawClient seller = logOn(3);
+        seller.sendMessage("D", "11=a|40=2|44=0.01|38=0.00000001|" + SELL);
+        seller.sendMessage("D", "11=b|40=2|44=0.01|38=0.00000001|" + SELL);
+        client.expectMessage("150=F|11=3");
+        String report = client.expectMessage("150=F|11=3");
+
+        BrokenPromiseException.checkPromise(
+                report.contains("|44=0.03|") && report.contains("|6=0.03|"),
+                "the fill lacks Price or AvgPx: " + report);
     }
 
     @Test

@@ -324,7 +324,7 @@ public final class Session {
             return;
         }
         // Logins that keep failing must not extend a grace period.
-        boolean continuesDeadline = state != State.ACTIVE && cancelGraceMillis > 0;
+        boolean continuesDeadline = state != State.ACTIVE && !transport.isLoginAnswered() && cancelGraceMillis > 0;
         state = State.CLOSED;
         resources.sessionTable().removeSession(this);
         monitor.close();

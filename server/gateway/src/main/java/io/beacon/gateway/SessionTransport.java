@@ -59,6 +59,11 @@ public interface SessionTransport {
     /** The login's fences are committed, so its cancel-on-disconnect flag is in effect. The replay follows. */
     default void onPairsFenced() {}
 
+    /** Returns whether the client has been told that its login succeeded, although {@link #sendLoginAccepted} may still follow. */
+    default boolean isLoginAnswered() {
+        return false;
+    }
+
     /** cursors are the chain ends of the pairs that the login request did not name. */
     void sendLoginAccepted(Session session, List<PairCursor> cursors);
 
