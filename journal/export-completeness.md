@@ -15,8 +15,8 @@ evidence of a loss, and the command took its absence for the absence of evidence
 
 ## Limit
 
-With old copies of all disks, and no coordinator or feed running, the replicas are byte for byte those of a cluster that stopped at the
-time of the copy. No command can tell the two apart.
+This entry first claimed that no command can detect old copies of all disks while no coordinator or feed runs. That was wrong, because each replica has a witness
+([fix](bugs/replicas-vote-after-witnessed-loss.md)). It holds only if the witnesses are [rolled back too](bugs/complete-rollback.md).
 
 ## Tests
 

@@ -165,6 +165,8 @@
         <field name="voting" id="2" type="BooleanType"/>
         <field name="diskGenerations" id="20" type="GenerationArray"/>
         <field name="isolated" id="21" type="BooleanType"/>
+        <!-- The replica has recovered, but votes only for the catalog's log, because its group lacks a witnessed entry. -->
+        <field name="stopped" id="30" type="BooleanType" sinceVersion="1"/>
         <group name="logs" id="3" dimensionType="largeGroupSizeEncoding">
             <field name="readerId" id="4" type="int32"/>
             <field name="committedSequence" id="5" type="int64"/>
@@ -199,6 +201,12 @@
         <!-- The highest writeNumber in the learner's earlier JournalCompare messages. -->
         <field name="learnerWriteNumber" id="18" type="int64"/>
     <field name="diskGenerations" id="20" type="GenerationArray"/>
+    <!-- The entry in the peer's witness that it has not found in the group's logs yet. Without one, witnessSequence is 0. -->
+    <field name="witnessPairId" id="30" type="int32" sinceVersion="1"/>
+    <field name="witnessSequence" id="31" type="int64" sinceVersion="1"/>
+    <field name="witnessEpoch" id="32" type="int64" sinceVersion="1"/>
+    <field name="witnessTimestampNanos" id="33" type="int64" sinceVersion="1"/>
+    <field name="witnessDiskGeneration" id="34" type="int64" sinceVersion="1"/>
     <group name="pairs" id="3" dimensionType="largeGroupSizeEncoding">
       <field name="pairId" id="4" type="int32"/>
       <field name="partitionId" id="5" type="int32"/>

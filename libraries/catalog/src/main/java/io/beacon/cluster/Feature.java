@@ -26,6 +26,9 @@ public enum Feature {
     /** The record of a FIX checkpoint for the orders that the session does not store. */
     FIX_SESSION_LOG_5(2),
 
+    /** Version 2 of a journal replica's witness, which names its disk generation. */
+    WITNESS_2(3),
+
     /** Version 2 of a feed's blocks. */
     FEED_BLOCK_2(2),
 

@@ -55,7 +55,7 @@ public final class JournalNode {
 
     /** Sets where the replica keeps its {@link CommitWitness}. Call it before {@link #start}. */
     public void setWitnessDisk(Disk disk) {
-        witness = new CommitWitness(environment, disk, new LossReporter(environment, catalog, member));
+        witness = new CommitWitness(environment, disk);
     }
 
     /** Sets where the replica keeps its restart mark. Call it before {@link #start}. */
@@ -125,8 +125,16 @@ public final class JournalNode {
         };
         loadJobs = new BackgroundJobs(environment, "journal-load", settings, () -> true);
         loadJobs.startJob(loadJob, () -> true, () -> {
+            LossReporter reporter = new LossReporter(environment, coordinators.getCatalog(), member);
             replica = new Replica(
-                    environment, group, settings, files, Objects.requireNonNull(loaded.get()), commits, markRecord);
+                    environment,
+                    group,
+                    settings,
+                    files,
+                    Objects.requireNonNull(loaded.get()),
+                    commits,
+                    reporter,
+                    markRecord);
         });
     }
 

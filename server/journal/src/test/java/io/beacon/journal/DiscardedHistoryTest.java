@@ -234,7 +234,7 @@ class DiscardedHistoryTest {
         group.killReplica(2);
         group.restartReplica(0);
         group.world.runFor(SECOND);
-        assertThat(group.declareLost(2, 0, false).accepted()).isTrue();
+        assertThat(group.declareLost(2, 0, true).accepted()).isTrue();
         group.waitUntil("journal-0 votes", () -> group.isReady(0));
 
         new ScriptedWriter(group, 1).sendVector(0, 100);

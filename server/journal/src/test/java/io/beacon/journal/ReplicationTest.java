@@ -346,7 +346,8 @@ class ReplicationTest {
         group.world.runFor(5 * SECOND);
         assertThat(writer.committedSequence).isEqualTo(51);
 
-        assertThat(group.declareLost(2, 0, false).accepted()).isTrue();
+        assertThat(group.declareLost(2, 0, false).detail()).startsWith("no restart mark proves");
+        assertThat(group.declareLost(2, 0, true).accepted()).isTrue();
 
         writer.waitUntilCommitted();
         assertThat(group.declareLost(0, 2, false).detail()).startsWith("no answer");

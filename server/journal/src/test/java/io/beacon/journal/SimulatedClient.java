@@ -116,6 +116,9 @@ final class SimulatedClient {
         boolean closed;
         long committedSequence;
         int fencingPartitionId;
+        /** That of the next orders. */
+        long timestampNanos;
+
         private final long committedBeforeTakeover;
         private final TreeMap<Long, byte[]> uncommittedEntries = new TreeMap<>();
         private long committedEpoch;
@@ -144,6 +147,7 @@ final class SimulatedClient {
                 new EntryEncoder()
                         .wrap(entries, index * ENTRY_LENGTH)
                         .entryType(EntryType.NEW_ORDER)
+                        .timestampNanos(timestampNanos)
                         .clientOrderId(group.createEntryId());
             }
             appendBuffer(entries);

@@ -37,6 +37,7 @@ final class SimulatedGroup {
     private final boolean keepsMarks;
     private final JournalNode[] nodes = new JournalNode[3];
     private final SimulatedProcess[] processes = new SimulatedProcess[3];
+    private boolean keepsWitnesses;
     private long entryCount;
 
     /** A copy of a machine's disk and memory. */
@@ -90,6 +91,15 @@ final class SimulatedGroup {
         return group;
     }
 
+    /** Returns a group whose replicas all vote, and keep restart marks and witnesses as real ones do. It has no coordinator. */
+    static SimulatedGroup startGroupWithWitnesses(long seed) {
+        SimulatedGroup group = new SimulatedGroup(seed, JournalSettings.createSmall(), true);
+        group.keepsWitnesses = true;
+        IntStream.range(0, 3).forEach(group::restartReplica);
+        group.waitUntilRedundant();
+        return group;
+    }
+
     static String getHostName(int replicaIndex) {
         return "journal-" + replicaIndex;
     }
@@ -104,6 +114,10 @@ final class SimulatedGroup {
 
     SimulatedDisk getDisk(int replicaIndex) {
         return getHost(replicaIndex).getDisk();
+    }
+
+    SimulatedDisk getWitnessDisk(int replicaIndex) {
+        return world.getHost("witness-" + replicaIndex).getDisk();
     }
 
     SimulatedProcess getProcess(int replicaIndex) {
@@ -131,6 +145,9 @@ final class SimulatedGroup {
                 markRecord.writeContent(new byte[0]);
             }
             nodes[replicaIndex].setMarkRecord(markRecord);
+            if (keepsWitnesses) {
+                nodes[replicaIndex].setWitnessDisk(getWitnessDisk(replicaIndex).openDisk());
+            }
             nodes[replicaIndex].start();
         });
     }

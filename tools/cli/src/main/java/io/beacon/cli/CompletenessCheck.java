@@ -114,17 +114,31 @@ final class CompletenessCheck {
                 .pairId();
         environment.execute(() -> {
             JournalClient journal = new JournalClient(environment, catalog, group);
-            journal.verifyEntry(
-                    pairId,
-                    EntryMark.ANY_FIRST,
-                    found -> problem.complete(
-                            found && !journal.mayHaveDiscardedEntries()
-                                    ? ""
-                                    : "journal group " + group
-                                            + (found ? " has been restored or has lost entries" : " is empty")
-                                            + ", and no leader confirms its logs; repeat the command when `beacon status` shows its pairs as available"));
+            // A learner serves entries before it has looked up the witnesses' entries, so two voters must answer first.
+            journal.readHistoryGeneration(generation -> {
+                if (journal.isGroupStopped()) {
+                    problem.complete(describeStoppedGroup(group));
+                } else if (generation > 0) {
+                    problem.complete(describeUnconfirmedGroup(group, "has been restored or has lost entries"));
+                } else {
+                    journal.verifyEntry(
+                            pairId,
+                            EntryMark.ANY_FIRST,
+                            found -> problem.complete(found ? "" : describeUnconfirmedGroup(group, "is empty")));
+                }
+            });
         });
         return applyTimeout(problem, "journal group " + group);
+    }
+
+    static String describeStoppedGroup(int group) {
+        return "journal group " + group
+                + " has lost committed entries that a witness has; see the runbook \"Lost entries\"";
+    }
+
+    private static String describeUnconfirmedGroup(int group, String state) {
+        return "journal group " + group + " " + state
+                + ", and no leader confirms its logs; repeat the command when `beacon status` shows its pairs as available";
     }
 
     private CompletableFuture<String> checkFeed(NettyEnvironment environment, Member feed, int group) {

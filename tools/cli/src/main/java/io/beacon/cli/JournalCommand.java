@@ -103,8 +103,8 @@ final class JournalCommand {
 
     @Command(
             name = "declare-lost",
-            description = "Let the other replicas of a group finish their current recovery without MEMBER. Committed"
-                    + " entries can be lost if one of them runs from an old copy of its disk.")
+            description = "Let the other replicas of a group finish their current recovery without MEMBER. Each of"
+                    + " them must prove that its disk is current, unless you accept the loss of data.")
     @SuppressWarnings("NullAway.Init") // Injected by picocli.
     static final class DeclareLost implements Callable<Integer> {
         @Parameters(paramLabel = "MEMBER", description = "The replica that cannot return, such as journal-2.")
@@ -112,7 +112,8 @@ final class JournalCommand {
 
         @Option(
                 names = "--accept-data-loss",
-                description = "Proceed although another replica's disk was empty, damaged or restored.")
+                description =
+                        "Proceed without that proof, as after a reboot. Committed entries that only MEMBER has are lost.")
         boolean acceptDataLoss;
 
         @Mixin

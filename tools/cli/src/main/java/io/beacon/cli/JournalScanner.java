@@ -107,6 +107,10 @@ final class JournalScanner implements AutoCloseable {
         environment.close();
     }
 
+    private JournalClient getJournal(int group) {
+        return journalsByGroup.computeIfAbsent(group, key -> new JournalClient(environment, catalog, group));
+    }
+
     private final class Scan {
         private final PairDefinition pair;
         private final Query query;
@@ -156,8 +160,7 @@ final class JournalScanner implements AutoCloseable {
                 return;
             }
             openReplayer = new JournalReplayer(
-                    journalsByGroup.computeIfAbsent(
-                            pair.journalGroup(), group -> new JournalClient(environment, catalog, group)),
+                    getJournal(pair.journalGroup()),
                     state,
                     buffers,
                     worker,
@@ -210,7 +213,9 @@ final class JournalScanner implements AutoCloseable {
             }
             stalledSeconds = replayer.getAppliedSequence() > checkedEntrySequence ? 0 : stalledSeconds + 1;
             checkedEntrySequence = replayer.getAppliedSequence();
-            if (stalledSeconds >= timeoutSeconds) {
+            if (getJournal(pair.journalGroup()).isGroupStopped()) {
+                failScan(CompletenessCheck.describeStoppedGroup(pair.journalGroup()));
+            } else if (stalledSeconds >= timeoutSeconds) {
                 failScan("no journal quorum answered within timeoutSeconds=" + timeoutSeconds
                         + ", or only a new owner can commit the last entries");
             }

@@ -56,6 +56,7 @@ final class SimulatedCluster {
     private final List<MigrationObserver> migrationObservers = new ArrayList<>();
     private final @Nullable DurabilityOracle durability;
     private @Nullable MixedReleases releases;
+    private boolean keepsWitnesses;
     private final Map<Integer, Member> movedReplicasByIndex = new LinkedHashMap<>();
 
     SimulatedCluster(SimulatedWorld world, ClusterPlan plan, long sessionTimeoutNanos, DurabilityOracle durability) {
@@ -243,6 +244,15 @@ final class SimulatedCluster {
         return null;
     }
 
+    /** Applies to the replicas that start later. Without it, only other nodes can show that journal disks are old. */
+    void enableWitnesses() {
+        keepsWitnesses = true;
+    }
+
+    private SimulatedDisk getWitnessDisk(Member replica) {
+        return world.getHost(replica.host() + "-witness").getDisk();
+    }
+
     /** Also finds a member that was added at run time. */
     private @Nullable Member findMember(Role role, int index) {
         return catalog.withMembers(List.copyOf(processes.keySet()))
@@ -256,6 +266,9 @@ final class SimulatedCluster {
                 JournalNode node = new JournalNode(environment, catalog, member, plan.journal());
                 journals.put(member, node);
                 node.setMarkRecord(world.getHost(member.host()).getBootRecord());
+                if (keepsWitnesses) {
+                    node.setWitnessDisk(getWitnessDisk(member).openDisk());
+                }
                 node.start();
             }
             case PARTITION -> {

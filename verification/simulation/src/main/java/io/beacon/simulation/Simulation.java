@@ -56,6 +56,7 @@ public final class Simulation {
 
     public Simulation(long seed) {
         this(seed, ClusterPlan::createRandom);
+        cluster.enableWitnesses();
     }
 
     /** With previousRelease, the cluster runs both releases until the faults end. */

@@ -77,6 +77,8 @@ class LostEntriesIT {
                 Files.move(dataDirectory, directory.resolve(journal.getName() + ".lost"));
                 Files.move(directory.resolve(journal.getName() + ".copy"), dataDirectory);
             }
+            // The feed has to show the loss. OldJournalDisksIT keeps the witnesses.
+            Files.move(cluster.file.getDataDirectory().resolve("witnesses"), directory.resolve("witnesses.lost"));
 
             TestCommands.CommandResult start = TestCommands.runCommand(cluster.file, "cluster", "start");
             assertThat(start.exitCode()).isEqualTo(1);

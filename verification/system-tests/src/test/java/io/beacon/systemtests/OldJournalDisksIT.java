@@ -50,6 +50,11 @@ class OldJournalDisksIT {
                 restoreCopy(cluster, member.getName());
             }
 
+            cluster.processes.startMembers(cluster.getMembers(Role.JOURNAL));
+            CommandResult export = TestCommands.runCommand(cluster.file, "export", "book", "BTC-USD");
+            assertThat(export.exitCode()).as(export.output()).isOne();
+            assertThat(export.output()).contains("has lost committed entries that a witness has");
+
             for (int startIndex = 0; startIndex < 2; startIndex++) {
                 cluster.processes.stop();
                 assertThat(TestCommands.runCommand(cluster.file, "cluster", "start")
@@ -71,7 +76,7 @@ class OldJournalDisksIT {
     void shouldRefuseToDeclareTheOnlyHolderOfAnEntryLost(boolean witnessesAreOld) throws Exception {
         try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
             tradeAfterCopyingDisks(cluster);
-            // The evidence is either the running coordinator's or the witness's.
+            // Besides the restart mark, the evidence is either the running coordinator's or the witness's.
             if (witnessesAreOld) {
                 cluster.getMembers(Role.JOURNAL).forEach(cluster.processes::killMember);
                 restoreCopy(cluster, "witnesses");
@@ -118,7 +123,8 @@ class OldJournalDisksIT {
                             + replica.getInternalAddress());
             cluster.processes.killMember(cluster.file.getMember("journal-2"));
             placeOrder(cluster, apiKey, 1);
-            cluster.processes.awaitReady(() -> Files.exists(mark) ? null : "no restart mark: path=" + mark, TIMEOUT);
+            cluster.processes.awaitReady(
+                    () -> namesSponsor(mark) ? null : "no restart mark with a sponsor: path=" + mark, TIMEOUT);
             cluster.processes.killMember(replica);
             byte[] oldMark = Files.readAllBytes(mark);
             copyDirectory(replicaDirectory, directory.resolve("copy"));
@@ -143,6 +149,16 @@ class OldJournalDisksIT {
             assertThat(TestCommands.runCommand(cluster.file, "export", "book", "BTC-USD")
                             .output())
                     .contains("1001");
+        }
+    }
+
+    /** The sponsor's index is the second of the last 36 bytes' fields; see docs/formats/journal.md. */
+    private static boolean namesSponsor(Path mark) {
+        try {
+            byte[] content = Files.readAllBytes(mark);
+            return content.length >= 36 && content[content.length - 32] >= 0;
+        } catch (IOException e) {
+            return false;
         }
     }
 

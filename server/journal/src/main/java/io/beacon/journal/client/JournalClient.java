@@ -205,11 +205,6 @@ public final class JournalClient implements EntrySource {
         return closeReaders;
     }
 
-    /** Returns whether a connected replica has reported, in response to a read, a restore or an accepted loss of the group. */
-    public boolean mayHaveDiscardedEntries() {
-        return getDiskGeneration() > 0;
-    }
-
     /** Returns the highest disk generation that a connected replica has reported in response to a read. */
     public long getDiskGeneration() {
         return readers.getDiskGeneration();
@@ -221,6 +216,11 @@ public final class JournalClient implements EntrySource {
      */
     public long getPolledGeneration() {
         return readers.getPolledGeneration();
+    }
+
+    /** Returns whether a majority has answered the last poll with the loss of a witnessed entry, so that no read makes progress. */
+    public boolean isGroupStopped() {
+        return readers.countStoppedReplicas() > Catalog.JOURNAL_GROUP_SIZE / 2;
     }
 
     /** Passes the identity of the group's history, once two voters have answered. It waits for them without a timeout. */

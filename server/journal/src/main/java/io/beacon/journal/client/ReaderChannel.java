@@ -70,6 +70,10 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
     /** For each replica, when the last poll was sent that it answered as a voter. */
     private final long[] polledNanos = new long[JOURNAL_GROUP_SIZE];
 
+    /** The replicas whose last answer says that their group lacks a witnessed entry. */
+    private final BitSet stoppedReplicas = new BitSet(JOURNAL_GROUP_SIZE);
+    /** As polledNanos, but a stopped replica's answer counts too. */
+    private final long[] generationNanos = new long[JOURNAL_GROUP_SIZE];
     /** For each replica, its history generation in that answer, or NO_GENERATION if the connection has changed since. */
     private final long[] polledGenerations = new long[JOURNAL_GROUP_SIZE];
 
@@ -94,6 +98,7 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
             onTimer();
         });
         Arrays.fill(polledNanos, LogFreshness.NEVER);
+        Arrays.fill(generationNanos, LogFreshness.NEVER);
     }
 
     /** Counts a read of committed entries that has waited since the previous tick, and returns that replica's count at the previous tick. */
@@ -178,6 +183,10 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
                 .orElse(0);
     }
 
+    int countStoppedReplicas() {
+        return stoppedReplicas.cardinality();
+    }
+
     long getPolledGeneration() {
         return Math.max(Math.max(0, polledGenerations[0]), Math.max(polledGenerations[1], polledGenerations[2]));
     }
@@ -193,7 +202,8 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
         while (!generationQueries.isEmpty()) {
             long requestNanos = generationQueries.element().requestNanos();
             LongSummaryStatistics generations = IntStream.range(0, JOURNAL_GROUP_SIZE)
-                    .filter(index -> polledGenerations[index] != NO_GENERATION && polledNanos[index] >= requestNanos)
+                    .filter(index ->
+                            polledGenerations[index] != NO_GENERATION && generationNanos[index] >= requestNanos)
                     .mapToLong(index -> polledGenerations[index])
                     .summaryStatistics();
             if (generations.getCount() <= JOURNAL_GROUP_SIZE / 2) {
@@ -263,6 +273,7 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
         Arrays.fill(reportedGenerations[replicaIndex], 0);
         polledGenerations[replicaIndex] = NO_GENERATION;
         ignoredReplicas.clear(replicaIndex);
+        stoppedReplicas.clear(replicaIndex);
         copyReaders().forEach(reader -> reader.onLinkChange(replicaIndex));
         if (links.isConnected(replicaIndex)) {
             reconnectListeners.forEach(Runnable::run);
@@ -309,6 +320,11 @@ public final class ReaderChannel implements ReplicaLinks.Listener {
         }
         if (current && changes.voting() == BooleanType.TRUE) {
             polledNanos[replicaIndex] = changes.requestNanos();
+        }
+        stoppedReplicas.set(replicaIndex, current && changes.stopped() == BooleanType.TRUE);
+        // `accept-loss` needs the generation of stopped replicas.
+        if ((current && changes.voting() == BooleanType.TRUE) || stoppedReplicas.get(replicaIndex)) {
+            generationNanos[replicaIndex] = changes.requestNanos();
             polledGenerations[replicaIndex] =
                     DiskGenerations.createFrom(changes::diskGenerations).getMaxGeneration();
             completeGenerationQueries();

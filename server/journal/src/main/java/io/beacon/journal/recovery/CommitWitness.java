@@ -1,6 +1,6 @@
 package io.beacon.journal.recovery;
 
-import io.beacon.cluster.LossReporter;
+import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.PairLog;
 import io.beacon.journal.storage.ReplicaState;
 import io.beacon.journal.storage.StorageLoader;
@@ -13,7 +13,8 @@ import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,97 +24,111 @@ import org.slf4j.LoggerFactory;
  * replace it, so it shows a loss even if no other node has seen the entry. docs/formats/journal.md has the layout.
  */
 public final class CommitWitness {
-    record Entry(int pairId, long sequence, long epoch, long timestampNanos) {}
-
     private static final Logger LOG = LoggerFactory.getLogger(CommitWitness.class);
     private static final String FILE_NAME = "last-commit";
-    private static final int FORMAT_VERSION = 1;
-    private static final int CHECKSUM_OFFSET = 32;
-    private static final int LENGTH = CHECKSUM_OFFSET + Integer.BYTES;
+    private static final int VERSION_WITHOUT_GENERATION = 1;
+    private static final int NEWEST_VERSION = 2;
+    private static final int MAX_LENGTH = 44;
 
     private final Disk disk;
     private final Worker worker;
-    private final LossReporter reporter;
+
+    /** The end at startup of each log whose last entry was not known to be committed. */
+    private final Map<Integer, Long> loadedSequencesByPairId = new HashMap<>();
 
     /** The entry of an earlier process, until the group has shown it or its loss is accepted. The file stays unchanged meanwhile. */
-    private volatile @Nullable Entry unverifiedEntry;
+    private volatile @Nullable WitnessedEntry unverifiedEntry;
 
-    private boolean lossReported;
     private boolean writing;
     private boolean failureLogged;
 
-    public CommitWitness(Environment environment, Disk disk, LossReporter reporter) {
+    public CommitWitness(Environment environment, Disk disk) {
         this.disk = disk;
-        this.reporter = reporter;
         worker = environment.createWorker("journal-witness");
     }
 
     /** Blocking. A replica that knows that its disk is empty, damaged or restored needs no witness, and may begin another history. */
     public void loadEntry(StorageLoader.Result loaded) {
-        ByteBuffer content = ByteBuffer.allocate(LENGTH).order(ByteOrder.LITTLE_ENDIAN);
-        try (DiskFile file = disk.openFile(FILE_NAME)) {
+        for (PairLog log : loaded.state().listLogs(Integer.MIN_VALUE, Integer.MAX_VALUE)) {
+            if (log.getCommittedSequence() < log.getLastSequence()) {
+                loadedSequencesByPairId.put(log.getPairId(), log.getLastSequence());
+            }
+        }
+        try {
             if (loaded.incomplete() || loaded.restored()) {
-                file.truncate(0);
-                file.sync();
-            } else if (file.getSize() == LENGTH) {
-                file.read(content, 0);
+                clearFile();
+            } else {
+                unverifiedEntry = readFile();
             }
         } catch (IOException e) {
             LOG.warn("cannot read the record of the last commit: cause={}", e.toString());
         }
-        if (content.rewind().getInt() == FORMAT_VERSION
-                && content.getInt(CHECKSUM_OFFSET) == computeChecksum(content)) {
-            unverifiedEntry = new Entry(content.getInt(), content.getLong(), content.getLong(), content.getLong());
-        }
     }
 
-    /** Returns the entry of an earlier process if state lacks it, or null. */
     @Nullable
-    Entry findMissingEntry(ReplicaState state) {
-        Entry entry = unverifiedEntry;
-        return entry == null
-                        || (state.hasLog(entry.pairId())
-                                && state.getLog(entry.pairId()).getLastSequence() >= entry.sequence()
-                                && state.getLog(entry.pairId()).holdsEntry(entry.sequence(), entry.epoch()))
-                ? null
-                : entry;
+    WitnessedEntry getUnverifiedEntry() {
+        return unverifiedEntry;
     }
 
-    /** Reports a loss unless state, which has adopted the peers' logs, holds the entry of the earlier process. */
-    void verifyEntry(ReplicaState state) {
-        if (lossReported) {
-            return;
-        }
-        Entry missing = findMissingEntry(state);
-        unverifiedEntry = missing;
-        if (missing != null) {
-            lossReported = true;
-            reporter.reportLoss(
-                    missing.pairId(),
-                    new EntryMark(missing.sequence(), missing.timestampNanos()),
-                    "the record of the last commit",
-                    () -> unverifiedEntry = null);
-        }
+    /** Lets the next commit replace the entry of the earlier process. */
+    void releaseEntry() {
+        unverifiedEntry = null;
     }
 
-    /** Does not sync: a record that a power loss discards only weakens the evidence. */
-    void recordNewestCommit(ReplicaState state) {
+    /** Removes an entry whose loss is accepted, so that the next start needs no coordinator. */
+    void discardEntry() {
+        releaseEntry();
+        worker.submit(this::clearFile, this::logFailure);
+    }
+
+    /**
+     * Does not sync: a record that a power loss discards only weakens the evidence. It skips an entry that the disk had at
+     * startup, which can be older than the recorded one.
+     */
+    void recordNewestCommit(ReplicaState state, boolean withGeneration) {
         PairLog log = writing || unverifiedEntry != null ? null : state.pollLastCommittedPair();
-        if (log == null || log.getCommittedSequence() <= log.getArchivedSequence()) {
+        if (log == null
+                || log.getCommittedSequence() <= log.getArchivedSequence()
+                || log.getCommittedSequence() <= loadedSequencesByPairId.getOrDefault(log.getPairId(), 0L)) {
             return;
         }
         long sequence = log.getCommittedSequence();
         RecordQueue entries = log.getMemoryEntries();
-        ByteBuffer content = ByteBuffer.allocate(LENGTH)
+        ByteBuffer content = ByteBuffer.allocate(MAX_LENGTH)
                 .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(FORMAT_VERSION)
+                .putInt(withGeneration ? NEWEST_VERSION : VERSION_WITHOUT_GENERATION)
                 .putInt(log.getPairId())
                 .putLong(sequence)
                 .putLong(log.getEpochHistory().getEpoch(sequence))
                 .putLong(EntryMark.readTimestampNanos(entries.getBuffer(sequence), entries.getOffset(sequence)));
-        content.putInt(computeChecksum(content)).flip();
+        if (withGeneration) {
+            content.putLong(state.getDiskGenerations().getMaxGeneration());
+        }
+        content.putInt(JournalFiles.computeChecksum(content, 0, content.position()))
+                .flip();
         writing = true;
-        worker.submit(() -> writeFile(content), this::onFileWritten);
+        worker.submit(() -> writeFile(content), failure -> {
+            writing = false;
+            logFailure(failure);
+        });
+    }
+
+    private @Nullable WitnessedEntry readFile() throws IOException {
+        ByteBuffer content = ByteBuffer.allocate(MAX_LENGTH).order(ByteOrder.LITTLE_ENDIAN);
+        try (DiskFile file = disk.openFile(FILE_NAME)) {
+            file.read(content.limit((int) Math.min(MAX_LENGTH, file.getSize())), 0);
+        }
+        int version = content.clear().getInt();
+        WitnessedEntry entry = new WitnessedEntry(
+                content.getInt(),
+                content.getLong(),
+                content.getLong(),
+                content.getLong(),
+                version == NEWEST_VERSION ? content.getLong() : WitnessedEntry.UNKNOWN_GENERATION);
+        int checksum = JournalFiles.computeChecksum(content, 0, content.position());
+        return (version == VERSION_WITHOUT_GENERATION || version == NEWEST_VERSION) && content.getInt() == checksum
+                ? entry
+                : null;
     }
 
     private void writeFile(ByteBuffer content) throws IOException {
@@ -122,17 +137,17 @@ public final class CommitWitness {
         }
     }
 
-    private void onFileWritten(@Nullable IOException failure) {
-        writing = false;
+    private void clearFile() throws IOException {
+        try (DiskFile file = disk.openFile(FILE_NAME)) {
+            file.truncate(0);
+            file.sync();
+        }
+    }
+
+    private void logFailure(@Nullable IOException failure) {
         if (failure != null && !failureLogged) {
             LOG.warn("cannot record the last commit: cause={}", failure.toString());
         }
         failureLogged = failure != null;
-    }
-
-    private static int computeChecksum(ByteBuffer content) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(content.slice(0, CHECKSUM_OFFSET));
-        return (int) checksum.getValue();
     }
 }

@@ -2,12 +2,15 @@ package io.beacon.journal.recovery;
 
 import io.beacon.journal.storage.ReplicaState;
 import io.beacon.runtime.Environment;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The committed entries of a replica's group that are known outside its disk: from its witness, and from the coordinators. */
+/** The committed entries of a replica's group that are known outside its disk: from the witnesses, and from the coordinators. */
 public final class KnownCommits {
     private record Report(long sequence, long receivedNanos) {}
 
@@ -17,10 +20,20 @@ public final class KnownCommits {
     private final Environment environment;
     private final @Nullable CommitWitness witness;
     private final Map<Integer, Report> reportsByPairId = new TreeMap<>();
+    private long loadedGeneration;
 
     public KnownCommits(Environment environment, @Nullable CommitWitness witness) {
         this.environment = environment;
         this.witness = witness;
+    }
+
+    /** A witness from before the loaded disk's last restore or accepted loss says nothing about the disk's history. */
+    public void onDiskLoaded(ReplicaState state, int replicaIndex) {
+        loadedGeneration = state.getDiskGenerations().getGeneration(replicaIndex);
+        WitnessedEntry entry = getOwnEntry();
+        if (entry != null && isObsolete(entry)) {
+            onLossAccepted(entry);
+        }
     }
 
     public void onCoordinatorReport(int pairId, long sequence) {
@@ -31,12 +44,28 @@ public final class KnownCommits {
                 (known, added) -> added.sequence() >= known.sequence() ? added : known);
     }
 
+    /** Returns the entry in this replica's witness, until the group has shown it or its loss is accepted. */
+    @Nullable
+    WitnessedEntry getOwnEntry() {
+        return witness == null ? null : witness.getUnverifiedEntry();
+    }
+
+    /** Returns {@link #getOwnEntry} and those of the peers. */
+    List<WitnessedEntry> listWitnessedEntries(List<RecoveryPage> answers) {
+        return Stream.concat(Stream.ofNullable(getOwnEntry()), answers.stream().map(RecoveryPage::witnessedEntry))
+                .filter(Objects::nonNull)
+                .filter(entry -> !isObsolete(entry))
+                .distinct()
+                .toList();
+    }
+
     /** Describes a known entry that state lacks, or returns null. */
     @Nullable
-    String findMissingEntry(ReplicaState state) {
-        CommitWitness.Entry witnessed = witness == null ? null : witness.findMissingEntry(state);
-        if (witnessed != null) {
-            return formatEntry(witnessed.pairId(), witnessed.sequence());
+    String findMissingEntry(ReplicaState state, List<RecoveryPage> answers) {
+        for (WitnessedEntry entry : listWitnessedEntries(answers)) {
+            if (!entry.hasPositionIn(state)) {
+                return formatEntry(entry.pairId(), entry.sequence());
+            }
         }
         removeExpiredReports();
         for (Map.Entry<Integer, Report> report : reportsByPairId.entrySet()) {
@@ -49,16 +78,26 @@ public final class KnownCommits {
         return null;
     }
 
-    void onLogsAdopted(ReplicaState state) {
-        if (witness != null) {
-            witness.verifyEntry(state);
+    void onEntryFound(WitnessedEntry entry) {
+        if (witness != null && entry.equals(getOwnEntry())) {
+            witness.releaseEntry();
         }
     }
 
-    void recordNewestCommit(ReplicaState state) {
-        if (witness != null) {
-            witness.recordNewestCommit(state);
+    void onLossAccepted(WitnessedEntry entry) {
+        if (witness != null && entry.equals(getOwnEntry())) {
+            witness.discardEntry();
         }
+    }
+
+    void recordNewestCommit(ReplicaState state, boolean withGeneration) {
+        if (witness != null) {
+            witness.recordNewestCommit(state, withGeneration);
+        }
+    }
+
+    private boolean isObsolete(WitnessedEntry entry) {
+        return entry.diskGeneration() < loadedGeneration;
     }
 
     private void removeExpiredReports() {

@@ -15,6 +15,7 @@ final class LogAdoption {
     private final JournalStorage storage;
     private final CatchUp catchUp;
     private final Set<Integer> copyingPairIds = new LinkedHashSet<>();
+    private long selectionCount;
 
     LogAdoption(JournalStorage storage, CatchUp catchUp) {
         this.storage = storage;
@@ -23,6 +24,15 @@ final class LogAdoption {
 
     int getCopyCount() {
         return copyingPairIds.size();
+    }
+
+    /** Returns the log of each running copy in turn, of which there must be one. */
+    PairLog selectCopiedLog() {
+        int pairId = copyingPairIds.stream()
+                .skip(selectionCount++ % copyingPairIds.size())
+                .findFirst()
+                .orElseThrow();
+        return storage.getState().getLog(pairId);
     }
 
     /** Replaces the running copies. onCopied runs now and after each log, so it checks {@link #getCopyCount}. */

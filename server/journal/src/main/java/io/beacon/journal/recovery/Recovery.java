@@ -1,8 +1,10 @@
 package io.beacon.journal.recovery;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.journal.ReplicaLinks;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.client.PeerRelay;
 import io.beacon.journal.recovery.LostReplicaDeclaration.Result;
 import io.beacon.journal.recovery.RecoveryPeers.Peer;
@@ -10,6 +12,7 @@ import io.beacon.journal.replica.DurableReplies;
 import io.beacon.journal.replica.GroupMembers;
 import io.beacon.journal.replica.PeerRoutes;
 import io.beacon.journal.storage.JournalStorage;
+import io.beacon.journal.storage.PairLog;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.JournalRecoverDecoder;
 import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
@@ -36,7 +39,7 @@ public final class Recovery {
         INITIALIZING,
         /** Registers a higher incarnation number, and adopts the highest promise and log of all three replicas. */
         REGISTERING,
-        /** Waits until what was adopted is durable. */
+        /** Looks up the witnesses' entries, and waits until what was adopted is durable. */
         SYNCING,
         RECOVERED,
         /** Another process has a higher incarnation number. Waits until the queued replies have left with the old one. */
@@ -47,9 +50,12 @@ public final class Recovery {
 
     private static final int SKIP_RETRY_TICKS = 20;
 
+    private static final int COMPARISON_INTERVAL_TICKS = 20;
+
     /** A running peer answers within this many ticks of the sponsor, and is then not omitted. */
     private static final int OMISSION_DELAY_TICKS = 2;
 
+    private final GroupMembers group;
     private final Member self;
     private final int replicaIndex;
     private final JournalStorage storage;
@@ -58,6 +64,7 @@ public final class Recovery {
     private final CatchUp catchUp;
     private final DiskHistory history;
     private final KnownCommits commits;
+    private final LossCheck lossCheck;
     private final DeclarationCheck declarationCheck;
     private final RecoveryPeers peers;
     private final MessageBuffer message = new MessageBuffer();
@@ -77,6 +84,7 @@ public final class Recovery {
     /** Whether an operator has accepted a loss, for which the disk generations are not raised yet. */
     private boolean lossAccepted;
 
+    private boolean comparingLog;
     private long tickCount;
 
     private final int pageLogCount;
@@ -94,13 +102,16 @@ public final class Recovery {
             CatchUp catchUp,
             DiskHistory history,
             KnownCommits commits,
+            LossCheck lossCheck,
             RestartMark mark,
             int pageLogCount) {
         this.mark = mark;
         proof = new ProofCheck(mark.getProof(), storage.getState());
         adoption = new LogAdoption(storage, catchUp);
         this.commits = commits;
-        declarationCheck = new DeclarationCheck(commits, storage.getState());
+        declarationCheck = new DeclarationCheck(commits, storage.getState(), mark);
+        this.lossCheck = lossCheck;
+        this.group = group;
         this.history = history;
         this.pageLogCount = pageLogCount;
         self = group.self();
@@ -112,13 +123,28 @@ public final class Recovery {
         peers = new RecoveryPeers(group, storage.getState(), replies, links, routes, history);
     }
 
+    /** Returns whether this replica votes for every log. */
     public boolean isRecovered() {
+        return isComplete() && !lossCheck.hasLostEntries();
+    }
+
+    /** Returns whether this replica has recovered, and its group lacks a witnessed entry whose loss is not accepted. */
+    public boolean isStopped() {
+        return isComplete() && lossCheck.hasLostEntries();
+    }
+
+    /** A stopped replica still votes for the catalog's log, because only a leader can accept the loss. */
+    public boolean isVoting(int logId) {
+        return logId == JournalClient.CATALOG_LOG_ID ? isComplete() : isRecovered();
+    }
+
+    private boolean isComplete() {
         return phase == Phase.RECOVERED;
     }
 
     public @Nullable String getNotReadyReason() {
-        if (isRecovered()) {
-            return null;
+        if (isComplete()) {
+            return lossCheck.getLossReason();
         }
         Peer incompletePeer = findSecondIncompleteReplica();
         if (incompletePeer != null) {
@@ -141,7 +167,7 @@ public final class Recovery {
         int peerIndex = peers.findPeerIndex(memberIndex);
         if (peerIndex < 0) {
             onResult.accept(new Result(false, "memberIndex=" + memberIndex + " is not a peer of " + self.getName()));
-        } else if (isRecovered()) {
+        } else if (isComplete()) {
             onResult.accept(new Result(
                     true,
                     mark.releaseSponsor(peerIndex) ? "commits with its other peer" : "already votes; nothing changed"));
@@ -155,9 +181,11 @@ public final class Recovery {
                             + (storage.isIncomplete() ? " was empty or damaged" : " was restored from a backup")
                             + ", so committed entries may exist only on "
                             + peers.getPeer(peerIndex).member.getName()));
-        } else {
+        } else if (acceptDataLoss || declarationCheck.hasProof()) {
             declarationCheck.startCheck(acceptDataLoss, onResult);
             recoverWithout(peers.getPeer(peerIndex), acceptDataLoss);
+        } else {
+            onResult.accept(DeclarationCheck.createRefusal(peers.getPeer(peerIndex).member));
         }
     }
 
@@ -177,13 +205,13 @@ public final class Recovery {
 
     /** Applies `accept-loss` to a voter. A peer that was declared lost and has not returned may hold the lost entries. */
     public void onLossAccepted(long generation) {
-        if (isRecovered()) {
+        if (isComplete()) {
             history.applyAcceptance(generation, peers.listLostPeers());
         }
     }
 
     public void onPeerResponse(int peerIndex) {
-        peers.getPeer(peerIndex).lost &= !isRecovered();
+        peers.getPeer(peerIndex).lost &= !isComplete();
     }
 
     /**
@@ -191,7 +219,7 @@ public final class Recovery {
      * such as its replacement, so it becomes a learner first.
      */
     public boolean admitVector(long incarnationVector) {
-        if (isRecovered() && isSuperseded(incarnationVector)) {
+        if (isComplete() && isSuperseded(incarnationVector)) {
             phase = Phase.SUPERSEDED;
             mark.onVotingStopped();
             catchUp.cancelCopies();
@@ -209,8 +237,10 @@ public final class Recovery {
         tickCount++;
         declarationCheck.onTimer();
         if (isRecovered()) {
-            commits.recordNewestCommit(storage.getState());
+            commits.recordNewestCommit(
+                    storage.getState(), group.catalogSource().get().isEnabled(Feature.WITNESS_2));
         }
+        compareCopiedLog();
         if (phase == Phase.AWAITING_STORAGE) {
             skipHistory();
         }
@@ -225,7 +255,14 @@ public final class Recovery {
     public void answerPeer(Connection connection, JournalRecoverDecoder request, boolean archiveIntact) {
         long learnerWriteNumber = mark.getPeerWriteNumber(PeerRelay.getOriginIndex(request.requestId()));
         RecoveryPage.encodePage(
-                message, request, storage, isRecovered(), learnerWriteNumber, archiveIntact, pageLogCount);
+                message,
+                request,
+                storage,
+                isRecovered(),
+                learnerWriteNumber,
+                archiveIntact,
+                commits.getOwnEntry(),
+                pageLogCount);
         replies.sendWhenDurable(connection, message);
     }
 
@@ -248,6 +285,19 @@ public final class Recovery {
                 history.setConfirmed(true);
             }
             advancePhase();
+        }
+    }
+
+    /** The copy of a log never completes if the peers have replaced one of its committed entries. */
+    private void compareCopiedLog() {
+        if (phase == Phase.REGISTERING
+                && adoption.getCopyCount() > 0
+                && !comparingLog
+                && tickCount % COMPARISON_INTERVAL_TICKS == 0) {
+            comparingLog = true;
+            PairLog log = adoption.selectCopiedLog();
+            lossCheck.compareLog(
+                    log, log.getCommittedSequence(), peers.listAnsweredIndexes(), () -> comparingLog = false);
         }
     }
 
@@ -388,6 +438,7 @@ public final class Recovery {
         proof.recordOwnIncarnation(vector);
         storage.mergeVector(vector);
         incarnation = IncarnationVectors.getIncarnation(vector, replicaIndex);
+        declarationCheck.recordOwnIncarnation(incarnation);
         phase = Phase.REGISTERING;
         requestPage(Integer.MIN_VALUE);
     }
@@ -398,24 +449,34 @@ public final class Recovery {
         }
         if (lastPairId < Integer.MAX_VALUE) {
             requestPage(lastPairId + 1);
-        } else if (peers.hasOmittedPeer() && commits.findMissingEntry(storage.getState()) != null) {
+        } else if (peers.hasOmittedPeer()
+                && commits.findMissingEntry(storage.getState(), peers.listAnswers()) != null) {
             recoverFromBothPeers();
-        } else if (!declarationCheck.finishCheck(peers.listLostPeers())) {
+        } else if (!declarationCheck.finishCheck(peers.listLostPeers(), peers.listAnswers())) {
             peers.clearLosses();
             requestPage(Integer.MIN_VALUE);
         } else {
-            commits.onLogsAdopted(storage.getState());
             phase = Phase.SYNCING;
-            replies.runWhenDurable(() -> storage.markComplete(() -> {
-                if (isSuperseded(storage.getState().getIncarnationVector())) {
-                    restartRecovery();
-                    return;
-                }
-                phase = Phase.RECOVERED;
-                mark.onVotingStarted(incarnation, peers.hasOmittedPeer());
-                routes.clearRecoveryRelays();
-                LOG.info("{} votes from now on: incarnation={}", self.getName(), incarnation);
-            }));
+            lossCheck.verifyWitnesses(
+                    peers.listAnswers(),
+                    peers.listAnsweredIndexes(),
+                    () -> replies.runWhenDurable(() -> storage.markComplete(this::startVoting)));
+        }
+    }
+
+    private void startVoting() {
+        if (isSuperseded(storage.getState().getIncarnationVector())) {
+            restartRecovery();
+            return;
+        }
+        phase = Phase.RECOVERED;
+        mark.onVotingStarted(incarnation, peers.hasOmittedPeer());
+        declarationCheck.onVotingStarted();
+        routes.clearRecoveryRelays();
+        if (isStopped()) {
+            LOG.error("{} votes only for the catalog's log: {}", self.getName(), lossCheck.getLossReason());
+        } else {
+            LOG.info("{} votes from now on: incarnation={}", self.getName(), incarnation);
         }
     }
 }

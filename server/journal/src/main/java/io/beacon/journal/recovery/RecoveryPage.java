@@ -11,13 +11,16 @@ import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
 import io.beacon.protocol.codec.JournalRecoveryStateEncoder;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A peer's response to a learner: its logs from the requested pairId to lastPairId.
  *
  * @param incomplete whether the peer's disk was empty or damaged, and has not caught up since
  * @param archiveIntact whether the peer's archive has no gap and no known damage
+ * @param witnessedEntry the entry in the peer's witness, unless the peer has found it or its loss is accepted
  */
 record RecoveryPage(
         DiskGenerations generations,
@@ -25,6 +28,7 @@ record RecoveryPage(
         long learnerWriteNumber,
         boolean incomplete,
         boolean archiveIntact,
+        @Nullable WitnessedEntry witnessedEntry,
         int lastPairId,
         NavigableMap<Integer, Summary> logs) {
     record Summary(Promise promise, LogPosition end, LogPosition archivedEnd) {}
@@ -36,10 +40,17 @@ record RecoveryPage(
             boolean voting,
             long learnerWriteNumber,
             boolean archiveIntact,
+            @Nullable WitnessedEntry witnessedEntry,
             int maxLogCount) {
         List<PairLog> logs = storage.getState().listLogs(request.firstPairId(), maxLogCount);
         JournalRecoveryStateEncoder response = message.beginMessage(new JournalRecoveryStateEncoder());
         storage.getState().getDiskGenerations().encodeTo(response::putDiskGenerations);
+        WitnessedEntry entry = Objects.requireNonNullElse(witnessedEntry, new WitnessedEntry(0, 0, 0, 0, 0));
+        response.witnessPairId(entry.pairId())
+                .witnessSequence(entry.sequence())
+                .witnessEpoch(entry.epoch())
+                .witnessTimestampNanos(entry.timestampNanos())
+                .witnessDiskGeneration(entry.diskGeneration());
         JournalRecoveryStateEncoder.PairsEncoder pairs = response.requestId(request.requestId())
                 .requestVector(request.incarnationVector())
                 .incarnationVector(storage.getState().getIncarnationVector())
@@ -82,6 +93,14 @@ record RecoveryPage(
                 response.learnerWriteNumber(),
                 response.incomplete() == BooleanType.TRUE,
                 response.archiveIntact() == BooleanType.TRUE,
+                response.witnessSequence() > 0
+                        ? new WitnessedEntry(
+                                response.witnessPairId(),
+                                response.witnessSequence(),
+                                response.witnessEpoch(),
+                                response.witnessTimestampNanos(),
+                                response.witnessDiskGeneration())
+                        : null,
                 response.lastPairId(),
                 logs);
     }

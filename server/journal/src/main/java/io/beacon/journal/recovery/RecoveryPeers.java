@@ -131,6 +131,13 @@ final class RecoveryPeers {
         return peers.stream().map(peer -> peer.answer).filter(Objects::nonNull).toList();
     }
 
+    List<Integer> listAnsweredIndexes() {
+        return peers.stream()
+                .filter(peer -> peer.answer != null)
+                .map(peers::indexOf)
+                .toList();
+    }
+
     List<String> listAwaitedNames() {
         return peers.stream()
                 .filter(Peer::isAwaited)

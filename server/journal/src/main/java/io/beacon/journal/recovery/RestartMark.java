@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's record, outside its disk, of the state that it has acknowledged. If the next process loads exactly that state, it needs
- * only one peer to vote again. docs/formats/journal.md has the layout.
+ * only one peer to vote again: by itself if the mark names a sponsor, and otherwise after `declare-lost`. docs/formats/journal.md has the layout.
  *
  * <p>A restored memory image brings an old mark back together with its disk. So a mark names one peer as its sponsor, and the voter
  * forms quorums only with the sponsor until that has learned that the mark is deleted. The sponsor therefore either holds everything
@@ -24,7 +24,10 @@ public final class RestartMark {
     record Proof(int sponsorIndex, long writeNumber) {}
 
     private static final int NO_SPONSOR = -1;
-    private static final int FORMAT_VERSION = 1;
+    private static final int VERSION_WITH_SPONSOR = 1;
+    /** Release 0.4.0 ignores it, which is right for a mark without a sponsor. */
+    private static final int VERSION_WITHOUT_SPONSOR = 2;
+
     private static final int CHECKSUM_OFFSET = 32;
     private static final int LENGTH = CHECKSUM_OFFSET + Integer.BYTES;
     private static final int BATCH_COUNT_BITS = 42;
@@ -32,6 +35,7 @@ public final class RestartMark {
     private final BootRecord bootRecord;
     private final List<Member> peers;
     private final ReplicaState state;
+    /** Its sponsorIndex can be NO_SPONSOR. */
     private final @Nullable Proof proof;
     /** By replicaIndex, the highest writeNumber that this process has received. */
     private final long[] peerWriteNumbers = new long[Catalog.JOURNAL_GROUP_SIZE];
@@ -40,7 +44,9 @@ public final class RestartMark {
     private int sponsorIndex = NO_SPONSOR;
 
     private boolean proofUsed;
+    /** Whether the stored mark names a sponsor. */
     private boolean marked;
+
     private long markedWriteNumber;
     private long durableFingerprint;
     /** The process may end after it has written a batch, and before it learns that the sync has completed. */
@@ -89,10 +95,19 @@ public final class RestartMark {
         return sponsorIndex != NO_SPONSOR && peers.get(1 - sponsorIndex).index() == memberIndex;
     }
 
-    /** Returns null unless the previous process left a mark that matches the loaded state. */
+    /** Returns null unless the previous process left a mark that matches the loaded state, and names a sponsor. */
     @Nullable
     Proof getProof() {
-        return proof;
+        return proof == null || proof.sponsorIndex() == NO_SPONSOR ? null : proof;
+    }
+
+    /** Returns that of the previous process's mark, with or without a sponsor, or 0 unless it matches the loaded state. */
+    long getLoadedWriteNumber() {
+        return proof == null ? 0 : proof.writeNumber();
+    }
+
+    static long getIncarnation(long writeNumber) {
+        return writeNumber >>> BATCH_COUNT_BITS;
     }
 
     long getWriteNumber() {
@@ -168,19 +183,26 @@ public final class RestartMark {
         return writeNumber > 0;
     }
 
+    /** A voter keeps a mark without a sponsor. */
     private void deleteMark() {
         marked = false;
-        bootRecord.writeContent(new byte[0]);
+        if (isVoting()) {
+            writeMark();
+        } else {
+            bootRecord.writeContent(new byte[0]);
+        }
     }
 
     private void writeMark() {
         if (marked) {
             markedWriteNumber = writeNumber;
+        }
+        if (isVoting()) {
             byte[] content = new byte[LENGTH];
             ByteBuffer mark = ByteBuffer.wrap(content)
                     .order(ByteOrder.LITTLE_ENDIAN)
-                    .putInt(FORMAT_VERSION)
-                    .putInt(sponsorIndex)
+                    .putInt(marked ? VERSION_WITH_SPONSOR : VERSION_WITHOUT_SPONSOR)
+                    .putInt(marked ? sponsorIndex : NO_SPONSOR)
                     .putLong(writeNumber)
                     .putLong(durableFingerprint)
                     .putLong(writtenFingerprint);
@@ -192,7 +214,7 @@ public final class RestartMark {
     private static @Nullable Proof decodeProof(byte[] content, long loadedFingerprint) {
         ByteBuffer mark = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
         if (content.length != LENGTH
-                || mark.getInt() != FORMAT_VERSION
+                || !List.of(VERSION_WITH_SPONSOR, VERSION_WITHOUT_SPONSOR).contains(mark.getInt())
                 || mark.getInt(CHECKSUM_OFFSET) != JournalFiles.computeChecksum(mark, 0, CHECKSUM_OFFSET)) {
             return null;
         }

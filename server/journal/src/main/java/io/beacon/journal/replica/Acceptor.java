@@ -4,6 +4,7 @@ import io.beacon.journal.LogPosition;
 import io.beacon.journal.ReceivedEntries;
 import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.recovery.CatchUp;
+import io.beacon.journal.recovery.Recovery;
 import io.beacon.journal.replica.DurableReplies.Outbox;
 import io.beacon.journal.storage.JournalStorage;
 import io.beacon.journal.storage.PairLog;
@@ -19,7 +20,6 @@ import io.beacon.protocol.codec.JournalFenceDecoder;
 import io.beacon.protocol.codec.JournalFenceGrantedEncoder;
 import io.beacon.protocol.codec.JournalPromiseConflictEncoder;
 import io.beacon.runtime.Connection;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The voting part of a replica: it grants promises and accepts appends. */
@@ -32,21 +32,16 @@ public final class Acceptor {
     private final JournalStorage storage;
     private final DurableReplies replies;
     private final CatchUp catchUp;
-    private final BooleanSupplier isRecovered;
+    private final Recovery recovery;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalAppendRefusedEncoder refusedEncoder = new JournalAppendRefusedEncoder();
 
-    Acceptor(
-            JournalStorage storage,
-            DurableReplies replies,
-            CatchUp catchUp,
-            BooleanSupplier isRecovered,
-            long heapLimitBytes) {
+    Acceptor(JournalStorage storage, DurableReplies replies, CatchUp catchUp, Recovery recovery, long heapLimitBytes) {
         maxLogCount = heapLimitBytes / HEAP_BYTES_PER_LOG;
         this.storage = storage;
         this.replies = replies;
         this.catchUp = catchUp;
-        this.isRecovered = isRecovered;
+        this.recovery = recovery;
     }
 
     @Nullable
@@ -66,7 +61,7 @@ public final class Acceptor {
         long ownerId = fence.ownerId();
         if (!log.getPromise().admitsWriter(fence.epoch(), ownerId)) {
             sendConflict(connection, ownerId, log.getPromise());
-        } else if (canVote()) {
+        } else if (canVote(log)) {
             promiseEpoch(log, fence.epoch(), ownerId, fence.partitionId(), connection);
             LogPosition end = log.getEnd();
             long requiredLogSequence = storage.getState().hasLog(fence.requiredLogId())
@@ -97,7 +92,7 @@ public final class Acceptor {
             return;
         }
         // A probe's acknowledgement follows the full batch, and restarts the stream when there is room again.
-        if (!canVote()
+        if (!canVote(log)
                 || storage.isSuspended(log)
                 || !(entryCount == 0 ? storage.hasUnarchivedCapacity() : storage.hasCapacity())) {
             sendRefusal(outbox.getConnection(), ownerId, streamId);
@@ -121,7 +116,7 @@ public final class Acceptor {
 
     void onAppendProbe(Connection connection, JournalAppendProbeDecoder probe) {
         PairLog log = storage.getState().getLog(probe.pairId());
-        boolean accepting = canVote() && storage.hasCapacity() && log.getLastSequence() >= probe.sequence();
+        boolean accepting = canVote(log) && storage.hasCapacity() && log.getLastSequence() >= probe.sequence();
         message.beginMessage(new JournalAppendProbeResultEncoder())
                 .pairId(probe.pairId())
                 .accepting(accepting ? BooleanType.TRUE : BooleanType.FALSE);
@@ -129,7 +124,7 @@ public final class Acceptor {
     }
 
     void onCommitProbe(Connection connection) {
-        if (canVote() && storage.hasUnarchivedCapacity()) {
+        if (recovery.isRecovered() && replies.hasCapacity() && storage.hasUnarchivedCapacity()) {
             message.beginMessage(new JournalCommitProbeEncoder());
             replies.sendWhenDurable(connection, message);
         }
@@ -144,8 +139,8 @@ public final class Acceptor {
         catchUp.copyLog(log, target, () -> replies.queueAck(outbox, ownerId, streamId, target.sequence()));
     }
 
-    private boolean canVote() {
-        return isRecovered.getAsBoolean() && replies.hasCapacity();
+    private boolean canVote(PairLog log) {
+        return recovery.isVoting(log.getPairId()) && replies.hasCapacity();
     }
 
     private void promiseEpoch(PairLog log, long epoch, long ownerId, int partitionId, Connection connection) {

@@ -1,8 +1,10 @@
 package io.beacon.journal.replica;
 
 import io.beacon.journal.JournalSettings;
+import io.beacon.journal.client.PeerRelay;
 import io.beacon.journal.recovery.DiskGenerations;
 import io.beacon.journal.recovery.DiskHistory;
+import io.beacon.journal.recovery.Recovery;
 import io.beacon.journal.storage.EpochHistory;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.JournalFiles.DamageException;
@@ -20,7 +22,6 @@ import io.beacon.protocol.codec.JournalWatchDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -29,7 +30,14 @@ import org.slf4j.LoggerFactory;
 
 /** Answers readers and catching-up peers: recent entries from memory, older ones from the archive on a worker. */
 public final class ReadServer {
-    record Read(Connection connection, long requestId, PairLog log, long firstSequence, int maxEntryCount) {
+    /** A targeted read is a peer's, for a copy of the log up to an entry that it names. */
+    record Read(
+            Connection connection,
+            long requestId,
+            PairLog log,
+            long firstSequence,
+            int maxEntryCount,
+            boolean targeted) {
         boolean isCommitted() {
             return firstSequence <= log.getCommittedSequence();
         }
@@ -44,7 +52,7 @@ public final class ReadServer {
     private final int readEntryCount;
     private final ArchiveReads archiveReads;
     private final DiskHistory diskHistory;
-    private final BooleanSupplier isRecovered;
+    private final Recovery recovery;
     private final LongConsumer onDamagedArchive;
     private final MessageBuffer message = new MessageBuffer();
     private final EntryCodec codec = new EntryCodec();
@@ -56,6 +64,7 @@ public final class ReadServer {
     private int connectionCount;
     private boolean wasServing;
     private boolean wasVoting;
+    private boolean wasStopped;
 
     /** onDamagedArchive receives the segmentId of a damaged file. */
     ReadServer(
@@ -64,11 +73,10 @@ public final class ReadServer {
             JournalSettings settings,
             JournalFiles files,
             DiskHistory diskHistory,
-            BooleanSupplier isRecovered,
+            Recovery recovery,
             LongConsumer onDamagedArchive) {
         this.diskHistory = diskHistory;
-        this.isRecovered = isRecovered;
-
+        this.recovery = recovery;
         this.storage = storage;
         archiveReads = new ArchiveReads(environment, files, storage, settings.readEntryCount(), this::onArchiveResult);
         this.onDamagedArchive = onDamagedArchive;
@@ -94,19 +102,24 @@ public final class ReadServer {
 
     void onPoll(Connection connection, JournalPollDecoder request) {
         boolean serving = diskHistory.canServeReads();
-        boolean voting = serving && isRecovered.getAsBoolean();
+        boolean voting = serving && recovery.isRecovered();
+        boolean stopped = serving && recovery.isStopped();
         List<LogWatches.Watch> changedWatches = watches.removeChangedWatches(connection);
         JournalChangesEncoder response = message.beginMessage(new JournalChangesEncoder())
                 .requestNanos(request.requestNanos())
                 .voting(voting ? BooleanType.TRUE : BooleanType.FALSE)
+                .stopped(stopped ? BooleanType.TRUE : BooleanType.FALSE)
                 .isolated(diskHistory.isIsolated() ? BooleanType.TRUE : BooleanType.FALSE);
         diskHistory.getGenerations().encodeTo(response::putDiskGenerations);
         JournalChangesEncoder.LogsEncoder rows = response.logsCount(changedWatches.size());
         for (LogWatches.Watch watch : changedWatches) {
+            PairLog log = watch.getLog();
+            // Without the voting flag, an end confirms nothing. A reader that is beyond it asks again, and finds its
+            // loss.
             rows.next()
                     .readerId(watch.getReaderId())
-                    .committedSequence(serving ? watch.getLog().getCommittedSequence() : -1)
-                    .lastSequence(voting ? watch.getLog().getLastSequence() : -1);
+                    .committedSequence(serving && !isWithheld(log) ? log.getCommittedSequence() : -1)
+                    .lastSequence(voting || stopped ? log.getLastSequence() : -1);
         }
         connection.send(message.getBuffer(), message.getLength());
     }
@@ -118,13 +131,14 @@ public final class ReadServer {
                 request.requestId(),
                 log,
                 request.firstSequence(),
-                Math.min(request.maxEntryCount(), readEntryCount));
+                Math.min(request.maxEntryCount(), readEntryCount),
+                request.targetSequence() > 0);
         if (read.firstSequence() < 1
                 || storage.isSkipping()
                 || isCongested(connection)
                 || !log.holdsEntry(request.targetSequence(), request.targetEpoch())) {
             sendResult(read, memoryEntries, 0, BooleanType.TRUE);
-        } else if (request.targetSequence() > 0) {
+        } else if (read.targeted()) {
             serveRead(read, request.targetSequence());
         } else if (read.maxEntryCount() == 0 || read.isCommitted() || !watches.trySetWaitingRead(read)) {
             serveCommittedEntries(read);
@@ -133,9 +147,12 @@ public final class ReadServer {
 
     /** Answers the waiting reads whose first entry has been committed. */
     void serveWaitingReads() {
-        if (wasServing != diskHistory.canServeReads() || wasVoting != isRecovered.getAsBoolean()) {
+        if (wasServing != diskHistory.canServeReads()
+                || wasVoting != recovery.isRecovered()
+                || wasStopped != recovery.isStopped()) {
             wasServing = diskHistory.canServeReads();
-            wasVoting = isRecovered.getAsBoolean();
+            wasVoting = recovery.isRecovered();
+            wasStopped = recovery.isStopped();
             watches.markAllChanged();
         }
         watches.propagateChanges();
@@ -162,8 +179,13 @@ public final class ReadServer {
             // The skip has committed the entries of a waiting read, but no file or gap has them yet.
             sendResult(read, memoryEntries, 0, BooleanType.TRUE);
         } else if (read.firstSequence() <= read.log().getArchivedSequence()) {
-            if (!archiveReads.tryAddRead(
-                    new Read(read.connection(), read.requestId(), read.log(), read.firstSequence(), entryCount))) {
+            if (!archiveReads.tryAddRead(new Read(
+                    read.connection(),
+                    read.requestId(),
+                    read.log(),
+                    read.firstSequence(),
+                    entryCount,
+                    read.targeted()))) {
                 sendResult(read, memoryEntries, 0, BooleanType.TRUE);
             }
         } else {
@@ -193,9 +215,25 @@ public final class ReadServer {
         sendResult(read, payload, failed ? 0 : length, failed ? BooleanType.TRUE : BooleanType.FALSE);
     }
 
-    /** A disk that may hold a discarded history fails the read, and reveals nothing about the log. */
+    private boolean isWithheld(PairLog log) {
+        return recovery.isStopped() && !recovery.isVoting(log.getPairId());
+    }
+
+    /**
+     * A stopped replica must not confirm that a log is complete. It reports the end only to a reader that is beyond it, which then
+     * reports its own evidence of the loss, and to a writer's link probe, without which no leader obtains the catalog's log.
+     */
+    private boolean canReportEnd(Read read) {
+        return diskHistory.canServeReads()
+                && (recovery.isVoting(read.log().getPairId())
+                        || (recovery.isStopped()
+                                && (read.firstSequence() - 1 > read.log().getLastSequence()
+                                        || read.requestId() == PeerRelay.PROBE_REQUEST_ID)));
+    }
+
+    /** A disk that may hold a discarded history, or that lacks a witnessed entry, fails the read. */
     private void sendResult(Read read, DirectBuffer payload, int length, BooleanType failed) {
-        boolean serving = diskHistory.canServeReads();
+        boolean serving = diskHistory.canServeReads() && (read.targeted() || !isWithheld(read.log()));
         EpochHistory history = serving ? read.log().getEpochHistory() : new EpochHistory();
         long committedSequence = serving ? read.log().getCommittedSequence() : -1;
         DiskGenerations generations = diskHistory.getGenerations();
@@ -205,7 +243,7 @@ public final class ReadServer {
                 .previousEpoch(history.getEpoch(read.firstSequence() - 1))
                 .committedSequence(committedSequence)
                 .failed(serving ? failed : BooleanType.TRUE)
-                .lastSequence(serving && isRecovered.getAsBoolean() ? read.log().getLastSequence() : -1)
+                .lastSequence(canReportEnd(read) ? read.log().getLastSequence() : -1)
                 .firstEpoch(history.getEpoch(read.firstSequence()))
                 .epochCommittedSequence(history.getEpochEnd(read.firstSequence(), committedSequence))
                 .isolated(diskHistory.isIsolated() ? BooleanType.TRUE : BooleanType.FALSE)

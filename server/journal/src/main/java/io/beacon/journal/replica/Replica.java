@@ -1,6 +1,8 @@
 package io.beacon.journal.replica;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
+import io.beacon.cluster.LossReporter;
 import io.beacon.cluster.Member;
 import io.beacon.journal.JournalSettings;
 import io.beacon.journal.ReceivedEntries;
@@ -11,7 +13,9 @@ import io.beacon.journal.client.PeerRelay;
 import io.beacon.journal.recovery.CatchUp;
 import io.beacon.journal.recovery.DiskGenerations;
 import io.beacon.journal.recovery.DiskHistory;
+import io.beacon.journal.recovery.EntryLookup;
 import io.beacon.journal.recovery.KnownCommits;
+import io.beacon.journal.recovery.LossCheck;
 import io.beacon.journal.recovery.PeerComparison;
 import io.beacon.journal.recovery.Recovery;
 import io.beacon.journal.recovery.RestartMark;
@@ -74,6 +78,8 @@ public final class Replica {
     private final CatchUp catchUp;
     private final DiskHistory history;
     private final RestartMark mark;
+    private final EntryLookup lookup;
+    private final LossCheck lossCheck;
     private final Recovery recovery;
     private final Acceptor acceptor;
     private final ReadServer readServer;
@@ -94,6 +100,7 @@ public final class Replica {
             JournalFiles files,
             StorageLoader.Result loaded,
             KnownCommits commits,
+            LossReporter reporter,
             BootRecord bootRecord) {
         this.group = group;
         Member self = group.self();
@@ -105,11 +112,23 @@ public final class Replica {
         relay = new ReplicaRelay(peerMembers, peers);
         catchUp = new CatchUp(environment, storage, routes, settings);
         history = new DiskHistory(self, storage, replies, environment);
+        commits.onDiskLoaded(storage.getState(), self.index() % Catalog.JOURNAL_GROUP_SIZE);
+        lookup = new EntryLookup(environment, files, storage, routes);
+        lossCheck = new LossCheck(storage.getState(), commits, lookup, reporter);
         recovery = new Recovery(
-                group, storage, replies, peers, routes, catchUp, history, commits, mark, settings.readEntryCount());
-        acceptor = new Acceptor(storage, replies, catchUp, recovery::isRecovered, environment.getHeapLimitBytes());
-        readServer = new ReadServer(
-                environment, storage, settings, files, history, recovery::isRecovered, this::onDamagedArchive);
+                group,
+                storage,
+                replies,
+                peers,
+                routes,
+                catchUp,
+                history,
+                commits,
+                lossCheck,
+                mark,
+                settings.readEntryCount());
+        acceptor = new Acceptor(storage, replies, catchUp, recovery, environment.getHeapLimitBytes());
+        readServer = new ReadServer(environment, storage, settings, files, history, recovery, this::onDamagedArchive);
         repair = new ArchiveRepair(
                 environment, files, settings, storage, group::listMembers, peers, this::onArchiveReplaced);
         RunClock clock = new RunClock(environment, 2 * TIMER_NANOS);
@@ -131,7 +150,7 @@ public final class Replica {
 
     public @Nullable String getNotReadyReason() {
         if (isDiscarded()) {
-            return history.getDiscardReason();
+            return getDiscardReason();
         }
         String failure = storage.getFailureMessage();
         if (failure != null) {
@@ -163,7 +182,12 @@ public final class Replica {
     }
 
     private boolean isDiscarded() {
-        return history.getDiscardReason() != null;
+        return getDiscardReason() != null;
+    }
+
+    private @Nullable String getDiscardReason() {
+        String reason = history.getDiscardReason();
+        return reason != null ? reason : lossCheck.getConflictReason();
     }
 
     private Optional<String> findRedundancyProblem() {
@@ -404,6 +428,7 @@ public final class Replica {
             if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
                 if (!relay.tryForwardResponse(buffer, offset, length)) {
                     onReadResult(buffer, offset, length);
+                    lookup.onReadResult(peerIndex, resultDecoder, received);
                 }
             } else if (templateId == JournalRecoveryStateDecoder.TEMPLATE_ID) {
                 if (!relay.tryForwardResponse(buffer, offset, length)) {

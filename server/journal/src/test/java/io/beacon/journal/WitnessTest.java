@@ -1,0 +1,213 @@
+package io.beacon.journal;
+
+import static io.beacon.journal.SimulatedGroup.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
+import io.beacon.journal.SimulatedClient.Reader;
+import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.journal.client.JournalClient;
+import io.beacon.journal.storage.JournalFiles;
+import io.beacon.simulatedruntime.SimulatedDisk;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Replicas start on old disks while no coordinator runs, so only their witnesses can show a loss. */
+class WitnessTest {
+    private static final int PAIR_ID = 1;
+    private static final int INTACT_PAIR_ID = 2;
+    private static final String LOSS_REASON = "its group lacks a committed entry that a witness has";
+
+    private final SimulatedGroup group = SimulatedGroup.startGroupWithWitnesses(1);
+
+    @ParameterizedTest
+    @ValueSource(ints = {INTACT_PAIR_ID, JournalClient.FIRST_SESSION_LOG_ID})
+    void shouldCommitNothingOnOldDisksUntilTheNewerOnesReturn(int logId) {
+        Writer writer = new SimulatedClient(group, 1).takeOver(logId);
+        List<SimulatedDisk.Image> newerImages = loseLastEntries();
+
+        writer.appendEntries(1);
+        Writer successor = new SimulatedClient(group, 2).startTakeover(logId + 1);
+        group.world.runFor(5 * SECOND);
+
+        assertThat(writer.getUncommittedCount()).isOne();
+        assertThat(successor.started).isFalse();
+        assertAllStopped();
+        restartOnImages(newerImages);
+        writer.waitUntilCommitted();
+        group.waitUntil("the takeover starts", () -> successor.started);
+        group.verifyLog(PAIR_ID);
+    }
+
+    @Test
+    void shouldNeitherServeNorConfirmALogOnOldDisks() {
+        new SimulatedClient(group, 1).takeOver(INTACT_PAIR_ID);
+        loseLastEntries();
+
+        SimulatedClient client = new SimulatedClient(group, 5);
+        Reader reader = client.startReader(PAIR_ID, 1);
+        Reader readerAtEnd = client.startReader(INTACT_PAIR_ID, 2);
+        group.world.runFor(5 * SECOND);
+
+        assertThat(reader.nextSequence).isOne();
+        assertThat(readerAtEnd.log.computeStalenessNanos(1)).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void shouldLetALeaderUseTheCatalogLogOnOldDisks() {
+        loseLastEntries();
+
+        new SimulatedClient(group, 1).takeOver(JournalClient.CATALOG_LOG_ID).commitEntries(1);
+
+        group.verifyLog(JournalClient.CATALOG_LOG_ID);
+        assertAllStopped();
+    }
+
+    @Test
+    void shouldStopEveryReplicaIfOnlyOneWitnessIsCurrent() {
+        List<SimulatedDisk.Image> images = copyImages();
+        commitEntries(PAIR_ID, 5);
+        group.getWitnessDisk(0).wipe();
+        group.getWitnessDisk(1).wipe();
+
+        restartOnImages(images);
+
+        assertAllStopped();
+    }
+
+    @Test
+    void shouldHealOneOldDisk() {
+        List<SimulatedDisk.Image> images = copyImages();
+        commitEntries(PAIR_ID, 1000);
+
+        restartOnImages(images.subList(0, 1));
+
+        group.waitUntilRedundant();
+        group.killReplica(1);
+        commitEntries(PAIR_ID, 1);
+    }
+
+    @Test
+    void shouldKeepTheNewestEntryThroughARestartThatCommitsOlderOnes() {
+        commitEntries(INTACT_PAIR_ID, 1);
+        commitEntries(PAIR_ID, 1);
+        List<SimulatedDisk.Image> images = copyImages();
+        commitEntries(PAIR_ID, 5);
+        restartOnImages(List.of());
+
+        restartOnImages(images);
+
+        assertAllStopped();
+    }
+
+    @Test
+    void shouldNotTakeAnotherHistoryWithTheSameEpochsForTheWitnessedOne() {
+        List<SimulatedDisk.Image> commonImages = copyImages();
+        commitEntries(PAIR_ID, 5);
+        List<SimulatedDisk.Image> otherImages = copyImages();
+        rollBackWithWitnesses(commonImages);
+        commitEntries(PAIR_ID, 0);
+
+        restartOnImages(otherImages);
+
+        assertAllStopped();
+    }
+
+    /** Release 0.3.0 restores a backup without clearing the witnesses. */
+    @Test
+    void shouldIgnoreAWitnessFromBeforeARestore() throws IOException {
+        Catalog finalized = group.catalog.withMinFeatureLevel(Feature.NEWEST_LEVEL);
+        List<SimulatedDisk.Image> images = copyImages();
+        IntStream.range(0, 3).forEach(group::killReplica);
+        finalized.members().forEach(member -> group.startReplica(member, finalized));
+        commitEntries(PAIR_ID, 5);
+        SimulatedDisk.Image witness = group.getWitnessDisk(0).copyImage();
+        for (int index = 0; index < 3; index++) {
+            group.killReplica(index);
+            group.getDisk(index).restoreImage(images.get(index));
+            new JournalFiles(group.getDisk(index).openDisk(), index).createMarker(JournalFiles.RESTORED_MARKER_PATH);
+        }
+        restartOnImages(List.of());
+        IntStream.range(0, 3).forEach(index -> group.getWitnessDisk(index).restoreImage(witness));
+
+        restartOnImages(List.of());
+
+        group.waitUntilRedundant();
+    }
+
+    /** The peers' log has the same epoch, or a later one, or so many that they have archived it and forgotten the first. */
+    @ParameterizedTest
+    @CsvSource({"1, 20", "1, 50", "1, 80", "2, 0", "2, 40", "10, 150"})
+    void shouldStopAReturningReplicaWhosePeersHaveCommittedOtherEntries(int epochCount, int epochEntryCount) {
+        List<SimulatedDisk.Image> commonImages = copyImages();
+        commitEntries(PAIR_ID, 50);
+        SimulatedDisk.Image returningImage = group.getDisk(0).copyImage();
+        SimulatedDisk.Image witness = group.getWitnessDisk(0).copyImage();
+        rollBackWithWitnesses(commonImages);
+        for (int count = 0; count < epochCount; count++) {
+            commitEntries(PAIR_ID, epochEntryCount);
+        }
+
+        group.killReplica(0);
+        group.getDisk(0).restoreImage(returningImage);
+        group.getWitnessDisk(0).restoreImage(witness);
+        group.startReplica(0);
+        group.world.runFor(5 * SECOND);
+
+        assertThat(group.getNotReadyReason(0)).startsWith("its peers have committed other entries");
+        group.hideFromVerifier(1);
+        group.verifyLog(PAIR_ID);
+    }
+
+    /** Returns the newer disks. */
+    private List<SimulatedDisk.Image> loseLastEntries() {
+        commitEntries(PAIR_ID, 5);
+        List<SimulatedDisk.Image> images = copyImages();
+        commitEntries(PAIR_ID, 5);
+        List<SimulatedDisk.Image> newerImages = copyImages();
+        restartOnImages(images);
+        return newerImages;
+    }
+
+    /** Starts a new epoch first. */
+    private void commitEntries(int pairId, int entryCount) {
+        SimulatedClient client = new SimulatedClient(group, 0);
+        Writer writer = client.takeOver(pairId);
+        writer.timestampNanos = group.world.getMonotonicNanos();
+        writer.commitEntries(entryCount);
+        group.world.runFor(SECOND);
+        client.process.kill();
+    }
+
+    private void rollBackWithWitnesses(List<SimulatedDisk.Image> images) {
+        IntStream.range(0, 3).forEach(index -> group.getWitnessDisk(index).wipe());
+        group.oracle.clearHistory();
+        restartOnImages(images);
+    }
+
+    private List<SimulatedDisk.Image> copyImages() {
+        return IntStream.range(0, 3)
+                .mapToObj(index -> group.getDisk(index).copyImage())
+                .toList();
+    }
+
+    /** A replica without an image keeps its disk. */
+    private void restartOnImages(List<SimulatedDisk.Image> images) {
+        IntStream.range(0, 3).forEach(group::killReplica);
+        IntStream.range(0, images.size()).forEach(index -> group.getDisk(index).restoreImage(images.get(index)));
+        group.startStoppedReplicas();
+        group.world.runFor(3 * SECOND);
+    }
+
+    private void assertAllStopped() {
+        for (int index = 0; index < 3; index++) {
+            assertThat(group.getNotReadyReason(index)).startsWith(LOSS_REASON);
+        }
+    }
+}
