@@ -1,6 +1,7 @@
 package io.beacon.simulation;
 
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -51,6 +52,20 @@ class SessionOutageTest {
     @Test
     void shouldEndTheGracePeriodWithoutAResume() {
         assertThat(cancelsAfterGracePeriod(false)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a lost gateway starts a new period for a login that was never accepted",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotRenewTheGracePeriodWhenAWaitingLoginLosesItsGateway() {
+        checkPromise(
+                cancelsAfterFailedResume(true), "the order rests 7.5 s after a disconnect with cancelGraceMillis=6000");
+    }
+
+    @Test
+    void shouldNotRenewTheGracePeriodWhenAWaitingLoginIsClosed() {
+        assertThat(cancelsAfterFailedResume(false)).isTrue();
     }
 
     @Test
@@ -127,6 +142,27 @@ class SessionOutageTest {
         long orderCount = countOrdersAfter(3 * SECOND);
         assertThat(maker.canSend()).isFalse();
         return orderCount == otherOrderCount;
+    }
+
+    /** The grace period is 6 s. The client ends during a resume that started at 3 s, and that waits for the other pair. */
+    private boolean cancelsAfterFailedResume(boolean losesGateway) {
+        Trader maker = startTrader(true, 6_000);
+        long otherOrderCount = countOrdersAfter(SECOND);
+        placeOrder(maker, PAIR_ID);
+        placeOrder(maker, OTHER_PAIR_ID);
+        stopQuorum(1);
+        maker.stopProcess(false);
+        run.world.runFor(3 * SECOND);
+        Trader resuming = createTrader(true, 6_000);
+        assertThat(countOrdersAfter(500 * MILLISECOND)).isEqualTo(otherOrderCount + 1);
+        assertThat(resuming.canSend()).isFalse();
+
+        if (losesGateway) {
+            run.injectFault(gateways.get(0), NodeFault.KILL, 100 * SECOND);
+        }
+        resuming.stopProcess(false);
+
+        return countOrdersAfter(4 * SECOND) == otherOrderCount;
     }
 
     private boolean logsInAfterRefusedOrder(int cancelGraceMillis) {

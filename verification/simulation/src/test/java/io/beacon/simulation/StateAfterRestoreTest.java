@@ -1,0 +1,176 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static io.beacon.simulation.Choices.SECOND;
+import static io.beacon.simulation.ScriptedRun.PAIR_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairSettings;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
+import io.beacon.coordinator.admin.ClusterStatus;
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.SelfTradePrevention;
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.Address;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.simulatedruntime.SimulatedDisk;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What the cluster reports and permits after journal group 0 has returned to a backup. */
+class StateAfterRestoreTest {
+    @Test
+    @ExpectedToFail(
+            value = "no load report has a pair's reconciliation state",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReportAPairThatAwaitsItsReconciliation() throws IOException {
+        ScriptedRun run = new ScriptedRun(1);
+        PairSettings settings = PairSettings.createFromMap(Map.of(PairSettings.FUNDS_CHECK_KEY, 1L));
+        completeRequest(run, admin -> admin.changePairSettings(PAIR_ID, settings));
+        restoreBackup(run, copyDisks(run), member -> false);
+        run.confirmRestore();
+        run.world.runFor(5 * SECOND);
+
+        Trader trader = run.simulation.workload.startTrader(run.trader.identity);
+        run.simulation.waitUntil("a login", () -> trader.canSend() ? null : "it is pending");
+        trader.sendCommand(ScriptedRun.createRestingOrder(1));
+        run.world.runFor(3 * SECOND);
+        assertThat(trader.getRejectionCounts()).containsOnlyKeys(OutcomeReason.FUNDS_NOT_RECONCILED);
+
+        ClusterStatus status = run.cluster.callAdmin(AdminService::getStatus);
+        checkPromise(!status.trading(), "every order is rejected, but trading=true, problems=" + status.problems());
+    }
+
+    @Test
+    @ExpectedToFail(value = "the import does not read the copy's zones", withExceptions = BrokenPromiseException.class)
+    void shouldImportAMemberWithItsZone() throws IOException {
+        ScriptedRun run = new ScriptedRun(
+                1,
+                TestPlans.createPlan(
+                        ClusterPlan.spreadOverZones(ClusterPlan.createFixed().catalog(), 3, 0), "{}"));
+        List<SimulatedDisk.Image> backup = copyDisks(run);
+        AddMembersRequest request =
+                new AddMembersRequest(Role.GATEWAY, List.of(new Address("added-host", 7000)), false, List.of("2"));
+        Member added = completeRequest(run, admin -> admin.addMembers(request))
+                .members()
+                .get(0);
+        assertThat(run.cluster.callAdmin(AdminService::getCatalog).zones().getZone(added))
+                .isEqualTo("2");
+
+        restoreBackup(run, backup, member -> member.role() == Role.FEED);
+
+        Catalog catalog = run.cluster.callAdmin(AdminService::getCatalog);
+        assertThat(catalog.members()).contains(added);
+        checkPromise(
+                "2".equals(catalog.zones().getZone(added)),
+                "zone=" + catalog.zones().getZone(added));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "pairs journal the lost keys' revocation before the confirmation",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotRevokeAValidKeyOnAnotherGroupsPairOnceNewerDisksReturn() throws IOException {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
+        List<SimulatedDisk.Image> backup = copyDisks(run);
+        int sessionId =
+                completeRequest(run, admin -> admin.createKey(77, false)).sessionId();
+        Trader trader = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(sessionId, 77, false));
+        run.simulation.waitUntil("a login", () -> trader.canSend() ? null : "it is pending");
+        trader.sendCommand(new Trader.Command(
+                2,
+                EntryType.NEW_ORDER,
+                Side.BUY,
+                OrderType.GOOD_TILL_CANCELLED,
+                SelfTradePrevention.CANCEL_TAKER,
+                1,
+                1,
+                1,
+                0));
+        run.world.runFor(3 * SECOND);
+        assertThat(countOrdersInGroup1(run)).isOne();
+        List<SimulatedDisk.Image> newerDisks = copyDisks(run);
+
+        // Group 1 returns only after the leader has recorded the restore.
+        List<Member> otherGroup = run.cluster.catalog.getJournalGroup(1);
+        otherGroup.forEach(replica -> run.injectFault(replica, NodeFault.KILL, 15 * SECOND));
+        restoreBackup(run, backup, otherGroup::contains);
+        replaceDisks(run, newerDisks, member -> false);
+        run.world.runFor(10 * SECOND);
+        run.cluster.callAdmin(AdminService::acceptJournalLoss);
+        run.world.runFor(10 * SECOND);
+        run.cluster.callAdmin(AdminService::confirmAccess);
+        run.simulation.waitUntilReady();
+        run.world.runFor(3 * SECOND);
+
+        boolean revoked = AccessLists.copyFromCatalog(
+                        run.cluster.listGatewayCatalogs().get(0))
+                .isRevoked(sessionId);
+        checkPromise(
+                revoked || countOrdersInGroup1(run) == 1, "the key is valid, but its order in journal group 1 is gone");
+    }
+
+    private static long countOrdersInGroup1(ScriptedRun run) {
+        return run.cluster.callAdmin(AdminService::getStatus).findPair(2).restingOrderCount();
+    }
+
+    private static List<SimulatedDisk.Image> copyDisks(ScriptedRun run) {
+        run.world.runFor(3 * SECOND);
+        return run.journals.stream()
+                .map(replica -> run.cluster.getDisk(replica).copyImage())
+                .toList();
+    }
+
+    /** Marks the disks as `journal restore` does, and requires that the leader records it. */
+    private static void restoreBackup(ScriptedRun run, List<SimulatedDisk.Image> backup, Predicate<Member> isSpared)
+            throws IOException {
+        replaceDisks(run, backup, isSpared);
+        for (Member replica : run.journals) {
+            run.cluster
+                    .getDisk(replica)
+                    .openDisk()
+                    .openFile("journal/wal/restored")
+                    .close();
+        }
+        run.world.runFor(25 * SECOND);
+        assertThat(run.cluster.callAdmin(AdminService::getAccessSummary).loginsSuspended())
+                .isTrue();
+    }
+
+    /** Restarts every member for which isSpared is false. Of those, only the journal replicas have data afterwards. */
+    private static void replaceDisks(ScriptedRun run, List<SimulatedDisk.Image> images, Predicate<Member> isSpared) {
+        run.simulation.workload.getLiveTraders().forEach(trader -> trader.stopProcess(false));
+        run.simulation.monitor.recordEntryLoss();
+        for (Member member :
+                run.cluster.catalog.members().stream().filter(isSpared.negate()).toList()) {
+            run.injectFault(member, NodeFault.KILL, SECOND);
+            if (member.role() != Role.JOURNAL) {
+                run.cluster.getDisk(member).wipe();
+            }
+        }
+        for (int index = 0; index < images.size(); index++) {
+            run.cluster.getDisk(run.journals.get(index)).restoreImage(images.get(index));
+        }
+        run.cluster.ensemble.restoreRecords(Map.of());
+    }
+
+    private static <T> T completeRequest(ScriptedRun run, Function<AdminService, CompletableFuture<T>> request) {
+        CompletableFuture<T> result = run.cluster.callAdmin(request);
+        run.simulation.waitUntil("the response", () -> result.isDone() ? null : "it is pending");
+        return result.join();
+    }
+}
