@@ -122,7 +122,7 @@ public final class ApiKeys {
     }
 
     /** Returns whether a refused key may be valid, because the catalog or the key shows a staged secret that this machine lacks. */
-    public synchronized boolean lacksSigningSecret(String key) {
+    private boolean lacksSigningSecret(String key) {
         if (!matchesSecret(stateSource.get())) {
             return true;
         }

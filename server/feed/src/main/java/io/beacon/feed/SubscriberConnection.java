@@ -227,8 +227,9 @@ final class SubscriberConnection implements ConnectionHandler {
             if (!confirmed
                     || lists.loginsSuspended()
                     || (checked == null
-                            && !server.apiKeys.matchesSecret(
-                                    server.streams.getCatalog().keys()))) {
+                            && (!server.apiKeys.matchesSecret(
+                                            server.streams.getCatalog().keys())
+                                    || server.apiKeys.followsUnknownRestore(apiKey)))) {
                 disconnect(DisconnectReason.UNAVAILABLE, true, "the feed cannot confirm which keys are valid");
                 return;
             }
@@ -253,8 +254,9 @@ final class SubscriberConnection implements ConnectionHandler {
 
     private void authenticateKey(String apiKey) {
         ApiKeys.Identity claimed = server.apiKeys.authenticateKey(apiKey);
-        if (claimed == null && server.apiKeys.lacksSigningSecret(apiKey)) {
-            disconnect(DisconnectReason.UNAVAILABLE, true, "the feed lacks the staged secret");
+        String retryReason = claimed == null ? server.apiKeys.findRetryReason(apiKey) : null;
+        if (retryReason != null) {
+            disconnect(DisconnectReason.UNAVAILABLE, true, retryReason);
             return;
         }
         if (claimed == null || !(claimed.privileged() || claimed.readOnly())) {

@@ -131,8 +131,10 @@ public final class FixGateway {
         @Override
         public int authenticateLogon(InboundMessage logon) throws LogonException {
             ApiKeys.Identity identity = context.apiKeys().authenticateKey(logon.getValue(Password.FIELD));
-            if (identity == null && context.apiKeys().lacksSigningSecret(logon.getValue(Password.FIELD))) {
-                throw new LogonException("UNAVAILABLE retryable=true: the gateway lacks the staged secret", false);
+            String retryReason =
+                    identity == null ? context.apiKeys().findRetryReason(logon.getValue(Password.FIELD)) : null;
+            if (retryReason != null) {
+                throw new LogonException("UNAVAILABLE retryable=true: " + retryReason, false);
             }
             if (identity == null || identity.readOnly() || identity.transfer()) {
                 throw new LogonException(

@@ -37,8 +37,9 @@ final class AccessControl {
         return apiKeys.authenticateKey(apiKey);
     }
 
-    boolean lacksSigningSecret(String apiKey) {
-        return apiKeys.lacksSigningSecret(apiKey);
+    @Nullable
+    String findRetryReason(String apiKey) {
+        return apiKeys.findRetryReason(apiKey);
     }
 
     boolean areLoginsSuspended() {

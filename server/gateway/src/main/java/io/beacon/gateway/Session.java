@@ -176,8 +176,9 @@ public final class Session {
             return;
         }
         ApiKeys.Identity identity = manager.getAccessControl().authenticateKey(request.apiKey());
-        if (identity == null && manager.getAccessControl().lacksSigningSecret(request.apiKey())) {
-            disconnect(DisconnectReason.UNAVAILABLE, "the gateway lacks the staged secret");
+        String retryReason = identity == null ? manager.getAccessControl().findRetryReason(request.apiKey()) : null;
+        if (retryReason != null) {
+            disconnect(DisconnectReason.UNAVAILABLE, retryReason);
             return;
         }
         if (identity == null || identity.readOnly()) {

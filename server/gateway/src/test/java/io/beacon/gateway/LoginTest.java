@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -88,6 +89,15 @@ class LoginTest {
 
         assertThat(client.takeEvents()).containsExactly("DISCONNECT AUTHENTICATION_FAILED");
         assertThat(cluster.getPair(0).countEntries(EntryType.SESSION_LOGIN)).isZero();
+    }
+
+    @Test
+    void shouldRefuseAKeyOfAnUnknownRestoreAsRetryable() {
+        client.apiKey = cluster.apiKeys.issueKey(new ApiKeys.Identity(1, 1, false), 5_000, new Random(1));
+
+        client.logIn(0);
+
+        assertThat(client.takeEvents()).containsExactly("DISCONNECT UNAVAILABLE retryable");
     }
 
     @Test
