@@ -40,6 +40,10 @@ def read_json(launcher: str, *arguments: str) -> Any:
     return json.loads(subprocess.run([launcher, *arguments, "--json"], stdout=subprocess.PIPE, check=False).stdout)
 
 
+def read_version(launcher: str) -> str:
+    return subprocess.run([launcher, "--version"], stdout=subprocess.PIPE, text=True, check=True).stdout.split()[-1]
+
+
 class Operator:
     def __init__(self, old_launcher: str, new_launcher: str) -> None:
         self.old_launcher = old_launcher
@@ -110,11 +114,11 @@ class Operator:
     def upgrade_cluster(self, launcher: str) -> None:
         run_command(launcher, "cluster", "upgrade", "--timeout-seconds", str(TIMEOUT_SECONDS))
         status = read_json(launcher, "upgrade", "status")
-        new_flags = {member["release"]["version"] == VERSION for member in status["members"]}
-        require_condition(new_flags == {launcher == self.new_launcher} and not status["draining_members"], str(status))
+        versions = {member["release"]["version"] for member in status["members"]}
+        require_condition(versions == {read_version(launcher)} and not status["draining_members"], str(status))
 
     def finalize_upgrade(self) -> None:
-        """The migration afterwards transfers the new state in the new snapshot layout."""
+        """The migration afterwards transfers the new state, which has a new snapshot layout in next_release.py."""
         old_versions = self.read_snapshot_versions()
         require_condition(len(old_versions) == 1, f"before the finalization: snapshot_versions={old_versions}")
         run_command(self.new_launcher, "upgrade", "finalize")
@@ -122,7 +126,8 @@ class Operator:
         pair = next(pair for pair in read_json(self.new_launcher, "status")["pairs"] if pair["pair_id"] == 1)
         for action in ("drain", "undrain"):
             run_command(self.new_launcher, "member", action, f"partition-{pair['owner_partition_id']}")
-        wait_until(lambda: max(old_versions) + 1 in self.read_snapshot_versions(), "a checkpoint in the new layout")
+        if read_version(self.new_launcher) == VERSION:
+            wait_until(lambda: max(old_versions) + 1 in self.read_snapshot_versions(), "a checkpoint in the new layout")
 
     def read_snapshot_versions(self) -> set[int]:
         versions = set()
