@@ -44,3 +44,16 @@ of two restores usually refuses the disks of the earlier one, and not the revers
 
 A disk of the first of two restores of one backup is told from the second's, but which of them continues follows the clocks. With a clock that was set back, the returning disk stops the
 group until an operator removes it. No node has other evidence of the order, because the second restore deleted all that the first had written.
+
+Two cases were examined again, and have no evidence:
+
+- **A backup from before the first use of funds**, with no surviving `.catalog` and no `funds_check` in the cluster file. The runbook moves every data directory away, so the nodes have the backup and the
+  file, and both are byte for byte those of a venue that never had funds. The generation shows that entries may be lost, but not which. Asking every venue for `--unfunded-pairs` would detect nothing, and would break each scripted restore.
+- **A run on disks that were exchanged by hand, between two runs on restored ones, with a wrong clock.** If any member keeps its `.catalog` through the exchange, that run imports the restore, and its copy
+  is ordered correctly. Otherwise it runs with the original history's generation and catalog, so its copy is what the original history would have left had it run longer
+  [before the restore](catalog-import.md#ordering-without-clocks). The generation cannot separate them, since no command or node saw the exchange. Taking every restriction would undo a later enable in the common case instead.
+
+## The random simulation
+
+`HistorySimulationTest` draws 12 events per seed: backups, restores of any earlier backup, old disks with `accept-loss`, declared losses, clock steps of up to 2 h on the coordinators, replicas or partitions, a funds
+check, a funded pair in an unused group, and a leader's failure. CI runs 12 seeds, and `-DhistorySeedCount` more. It has no FIX sessions or resuming clients, and no faults during an event.

@@ -135,6 +135,12 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertname="BeaconFeedLagging"}', eval_time: 55s, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="BeaconFeedLagging", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_pair_unreconciled{pair="A"}', values: 0x11 1x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconPairUnreconciled"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconPairUnreconciled", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
   # One pair has no owner, and the gateway stops after 10 min.
   - interval: 5s
     input_series:

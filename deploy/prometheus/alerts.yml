@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.pair }} accepts no orders; beacon status gives the reason."
           runbook_url: docs/runbooks.md#runbooks
+      - alert: BeaconPairUnreconciled
+        expr: max by (pair) (beacon_pair_unreconciled) == 1 unless on (pair) beacon_pair_info{trading_status="DELISTED"}
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.pair }} neither trades nor transfers until its funds are reconciled."
+          runbook_url: docs/runbooks.md#unreconciled-funds
       - alert: BeaconNoGateway
         # A running gateway is also not ready while one pair has no owner, which BeaconPairUnavailable reports.
         expr: >

@@ -11,5 +11,4 @@
 - **A position beyond the end** (independent model-run check, protocols8-4): The first fix ended a subscription only once the pair had reached its
   position again. The feed now also ends it after the usual wait, if the owner confirms an earlier end whose outcome is newer. The sequence alone would
   not do, because a feed that follows the journal can be ahead of the owner.
-- **Limit:** That case compares two timestamps. If the restored cluster's clock is behind the lost outcome's, the subscription ends only once the pair has a
-  newer outcome or reaches the position. It receives nothing until then.
+- **Limit:** That case compared two timestamps, until [a later fix](discarded-cursor-is-never-refused.md).

@@ -370,6 +370,9 @@
     <field name="timestampNanos" id="4" type="int64"/>
     <field name="catalogVersion" id="5" type="int64"/>
     <field name="pairCount" id="6" type="int32"/>
+    <!-- Of entries. lastSequence covers those up to appliedSequence, and no feed has one after committedSequence. -->
+    <field name="appliedSequence" id="7" type="int64" sinceVersion="1"/>
+    <field name="committedSequence" id="8" type="int64" sinceVersion="1"/>
   </sbe:message>
 
   <!-- Partition to consumer, before the first Route and for each new catalog: the partition's newest one. A partition

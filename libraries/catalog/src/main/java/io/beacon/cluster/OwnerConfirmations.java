@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
  * request. One request is in flight, and all callers meanwhile share the next. Used on the environment's thread.
  */
 public final class OwnerConfirmations {
-    /** The fields of OwnerConfirmed. arrivalNanos is on the consumer's monotonic clock. */
-    public record Response(long requestId, long lastSequence, long timestampNanos, long arrivalNanos) {}
+    /** The fields of OwnerConfirmed. arrivalNanos is on the consumer's monotonic clock. From release 0.4.0, the entries' sequences are negative. */
+    public record Response(
+            long requestId,
+            long lastSequence,
+            long timestampNanos,
+            long appliedSequence,
+            long committedSequence,
+            long arrivalNanos) {}
 
     private record Waiter(long requestId, Runnable task) {}
 

@@ -473,6 +473,8 @@ public final class PartitionLinks {
                             response.requestId(),
                             response.lastSequence(),
                             response.timestampNanos(),
+                            response.appliedSequence(),
+                            response.committedSequence(),
                             environment.getMonotonicNanos()));
         }
 

@@ -82,7 +82,7 @@ public final class Leader {
         pairAdditions = new PairAdditions(context);
         accessChanges = new AccessChanges(context, catalogs, requests);
         restoreConfirmation = new RestoreConfirmation(context, log, catalogs, requests);
-        lossAcceptances = new LossAcceptances(context, log);
+        lossAcceptances = new LossAcceptances(context, log, store, records);
         newestEntries = new NewestEntries(context, log, store, records);
     }
 

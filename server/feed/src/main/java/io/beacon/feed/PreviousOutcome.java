@@ -15,6 +15,8 @@ final class PreviousOutcome {
 
     /** The request for the owner's last sequence, or 0. */
     private long confirmationRequestId;
+    /** The committed end of the log in the owner's first response. */
+    private long requiredEntrySequence = Long.MAX_VALUE;
 
     /** subscriberTimestampNanos is 0 if the subscriber sent none. */
     PreviousOutcome(long subscriberTimestampNanos) {
@@ -55,8 +57,8 @@ final class PreviousOutcome {
     }
 
     /**
-     * Returns whether the owner has confirmed, since the first call, that its outcomes end before sequence. The subscriber's
-     * outcome must also be older than that end, because a feed that follows the journal can be ahead of a slow owner.
+     * Returns whether the owner has confirmed, since the first call, that its outcomes end before sequence. It must have applied
+     * every entry that had committed at its first response, because a feed that follows the journal can be ahead of a slow owner.
      */
     boolean pollAbsence(PairStream stream, PartitionLinks links, long sequence) {
         if (!needsComparison || sequence <= stream.getLastSequence()) {
@@ -68,13 +70,15 @@ final class PreviousOutcome {
             confirmationRequestId = confirmations.requestConfirmation();
         }
         OwnerConfirmations.Response response = confirmations.findResponse(confirmationRequestId);
-        return response != null && findTimestampNanos(stream, response.lastSequence()) > timestampNanos;
-    }
-
-    /** Returns 0 if the outcome is not in memory. */
-    private static long findTimestampNanos(PairStream stream, long sequence) {
-        Block block = sequence > 0 && sequence <= stream.getLastSequence() ? stream.requestChainBlock(sequence) : null;
-        return block == null ? 0 : readTimestampNanos(block, sequence);
+        if (response == null || response.committedSequence() < 0) {
+            return false;
+        }
+        requiredEntrySequence = Math.min(requiredEntrySequence, response.committedSequence());
+        if (response.appliedSequence() < requiredEntrySequence) {
+            confirmationRequestId = confirmations.requestConfirmation();
+            return false;
+        }
+        return response.lastSequence() < sequence;
     }
 
     private static long readTimestampNanos(Block block, long sequence) {

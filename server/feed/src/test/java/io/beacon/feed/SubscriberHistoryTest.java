@@ -12,7 +12,9 @@ import io.beacon.protocol.codec.StreamOutcomesDecoder;
 import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
 import io.beacon.runtime.ConnectionKind;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -79,6 +81,8 @@ class SubscriberHistoryTest {
         FeedFixture fixture = startCluster(0, 100);
         if (ownerIsCutOff) {
             fixture.world.getNetwork().cut("partition", FeedFixture.FEED.host());
+        } else {
+            fixture.partition.setUnappliedEntryCount(2);
         }
 
         TestConnection subscriber = subscribeToDropCopy(
@@ -87,6 +91,18 @@ class SubscriberHistoryTest {
                 ownerIsCutOff ? 1 : fixture.feedProcess.getEnvironment().getEpochNanos());
 
         assertThat(readRetryableFlags(subscriber)).containsExactly(BooleanType.TRUE);
+    }
+
+    @Test
+    void shouldEndADropCopyBeyondTheEndWhoseTimestampIsFromAFasterClock() {
+        FeedFixture fixture = startCluster(0, 100);
+
+        TestConnection subscriber = subscribeToDropCopy(
+                fixture,
+                fixture.partition.outcomes.size() + 2L,
+                fixture.feedProcess.getEnvironment().getEpochNanos() + TimeUnit.HOURS.toNanos(1));
+
+        assertThat(readRetryableFlags(subscriber)).containsExactly(BooleanType.FALSE);
     }
 
     private static List<BooleanType> readRetryableFlags(TestConnection subscriber) {

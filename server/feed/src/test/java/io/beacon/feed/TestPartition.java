@@ -62,6 +62,7 @@ final class TestPartition implements LogWriter.Listener {
     private final BatchSender sender = new BatchSender();
     private LogWriter writer;
     private long epoch;
+    private int unappliedEntryCount;
     private Connection feed;
     private int subscriptionId;
     private long cursor;
@@ -100,6 +101,11 @@ final class TestPartition implements LogWriter.Listener {
         long previousEpoch = epoch;
         epoch = 0;
         writer = journal.takeOver(pair.pairId(), previousEpoch, member.index(), 1 + previousEpoch, this);
+    }
+
+    /** Makes OwnerConfirmed report a matcher that trails the journal. */
+    void setUnappliedEntryCount(int entryCount) {
+        unappliedEntryCount = entryCount;
     }
 
     void recordAcceptedLoss() {
@@ -155,7 +161,9 @@ final class TestPartition implements LogWriter.Listener {
                     .lastSequence(outcomes.size())
                     .timestampNanos(environment.getEpochNanos())
                     .catalogVersion(0)
-                    .pairCount(0);
+                    .pairCount(0)
+                    .appliedSequence(writer.getCommittedSequence() - unappliedEntryCount)
+                    .committedSequence(writer.getCommittedSequence());
             connection.send(message.getBuffer(), message.getLength());
             return;
         }

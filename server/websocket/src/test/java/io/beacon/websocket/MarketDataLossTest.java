@@ -83,7 +83,7 @@ class MarketDataLossTest {
     }
 
     @Test
-    void shouldNeedAnIdentifierAfterARestoreExceptForASessionsOlderCursor() throws IOException {
+    void shouldNeedAnIdentifierAfterARestore() throws IOException {
         SimulatedVenue venue = new SimulatedVenue(1);
         JsonNode earlierAck = placeBid(venue, 1, "100.00");
         for (Member journal : venue.catalog.getMembers(Role.JOURNAL)) {
@@ -100,11 +100,18 @@ class MarketDataLossTest {
             venue.getProcess(Role.PARTITION, partition.index()).kill();
             venue.startMember(partition);
         }
-        venue.runForMillis(10_000);
+        confirmAccess(venue);
         JsonNode laterAck = placeBid(venue, 2, "200.00");
         MarketView view = placeLaterBids(venue);
 
-        resumeSession(venue, 1, earlierAck, 0).expectMessage("{'type':'login_accepted'}");
+        // An older backup may have been restored and continued before this one.
+        resumeSession(venue, 1, earlierAck, 0).expectDisconnect("protocol_error", false);
+        resumeSession(
+                        venue,
+                        1,
+                        earlierAck,
+                        earlierAck.required("timestamp_nanos").asLong())
+                .expectMessage("{'type':'login_accepted'}");
         resumeSession(venue, 2, laterAck, 0).expectDisconnect("protocol_error", false);
         assertThat(isResumed(venue, "trades", earlierAck.required("sequence").asLong()))
                 .isFalse();
@@ -192,11 +199,15 @@ class MarketDataLossTest {
         venue.catalog.getMembers(Role.FEED).forEach(feedFault);
         venue.runForMillis(3000);
         var unused = venue.callAdmin(AdminService::acceptJournalLoss);
+        confirmAccess(venue);
+        return view;
+    }
+
+    private static void confirmAccess(SimulatedVenue venue) {
         venue.waitUntil(() -> venue.callAdmin(AdminService::getStatus).problems().stream()
                 .anyMatch(problem -> problem.contains("beacon access confirm")));
-        var unusedConfirmation = venue.callAdmin(AdminService::confirmAccess);
+        var unused = venue.callAdmin(AdminService::confirmAccess);
         venue.waitUntil(() -> venue.callAdmin(admin -> admin.getStatus().ready()));
-        return view;
     }
 
     /** Resumes the session's first login from ack. A timestampNanos of 0 is omitted. */

@@ -8,6 +8,7 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.journal.recovery.LostReplicaDeclaration;
 import io.beacon.protocol.codec.EntryType;
@@ -45,7 +46,7 @@ class FundsLossTest {
         run.world.runFor(10 * SECOND);
         run.cluster.callAdmin(AdminService::acceptJournalLoss);
         run.confirmRestore();
-        run.simulation.waitUntilReady();
+        waitUntilReportedAsUnreconciled();
 
         assertThat(sendTransfer(EntryType.RECALL_FUNDS, 2).getRejectionCounts())
                 .containsOnlyKeys(OutcomeReason.FUNDS_NOT_RECONCILED);
@@ -69,10 +70,21 @@ class FundsLossTest {
                 "operator", environment -> declaration.sendTo(environment, run.journals.get(0), result -> {}));
         run.world.runFor(3 * SECOND);
         run.cluster.callAdmin(AdminService::confirmAccess);
-        run.simulation.waitUntilReady();
+        waitUntilReportedAsUnreconciled();
 
         assertThat(sendTransfer(EntryType.RECALL_FUNDS, 2).getRejectionCounts())
                 .containsOnlyKeys(OutcomeReason.FUNDS_NOT_RECONCILED);
+    }
+
+    private void waitUntilReportedAsUnreconciled() {
+        String expected = List.of("PAIR-1" + ClusterStatus.UNRECONCILED_SUFFIX).toString();
+        run.simulation.waitUntil("only the unreconciled pair as a problem", () -> {
+            String problems = run.simulation.findClusterProblem();
+            return expected.equals(problems) ? null : "problems=" + problems;
+        });
+        ClusterStatus status = run.cluster.callAdmin(AdminService::getStatus);
+        assertThat(status.trading()).isFalse();
+        assertThat(status.listStartProblems()).isEmpty();
     }
 
     /** Returns the client that has received the ack. All clients are stopped then. */

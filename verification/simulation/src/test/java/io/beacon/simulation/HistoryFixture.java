@@ -2,6 +2,7 @@ package io.beacon.simulation;
 
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
@@ -10,7 +11,9 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.coordinator.admin.AdminMessages.ConfirmAccessRequest;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.journal.recovery.LostReplicaDeclaration;
 import io.beacon.journal.storage.JournalFiles;
@@ -113,6 +116,22 @@ final class HistoryFixture {
         CompletableFuture<PairDefinition> result = run.cluster.callAdmin(admin -> admin.addPair(request));
         run.world.runFor(3 * SECOND);
         return result.getNow(null);
+    }
+
+    /** Waits for the suspension of logins, and ends it. */
+    void confirmAccess() {
+        run.simulation.waitUntil("suspended logins", () -> {
+            AccessSummary summary = run.cluster.callAdmin(AdminService::getAccessSummary);
+            return summary != null && summary.loginsSuspended() ? null : "summary=" + summary;
+        });
+        run.world.runFor(10 * SECOND);
+        int unfundedPairCount = (int) run.cluster.callAdmin(AdminService::getCatalog).getTradingPairs().stream()
+                .filter(pair -> !pair.rules().getFundsOrNone().fundsCheck())
+                .count();
+        CompletableFuture<?> result =
+                run.cluster.callAdmin(admin -> admin.confirmAccess(new ConfirmAccessRequest(unfundedPairCount)));
+        run.world.runFor(2 * SECOND);
+        assertThat(result).as("problems=" + run.simulation.findClusterProblem()).isCompleted();
     }
 
     void setClockSkew(Role role, long skewNanos) {

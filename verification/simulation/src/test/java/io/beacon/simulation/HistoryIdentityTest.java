@@ -59,6 +59,24 @@ class HistoryIdentityTest {
                 .anyMatch(problem -> problem.startsWith("journal-1: its disk may hold a discarded history"));
     }
 
+    @Test
+    void shouldNotCoverASecondLossByTheFirstAcceptanceIfTheOwnersClockIsBehind() {
+        HistoryFixture fixture = new HistoryFixture(1, 0);
+        for (int lossIndex = 0; lossIndex < 2; lossIndex++) {
+            var images = fixture.copyDisks(0);
+            fixture.setClockSkew(Role.PARTITION, -lossIndex * HOUR);
+            fixture.sendCommand(TRADER, ScriptedRun.createRestingOrder(1));
+
+            fixture.exchangeDisks(images);
+            fixture.run.world.runFor(10 * SECOND);
+
+            assertThat(fixture.run.simulation.findClusterProblem()).contains("has lost committed entries");
+            fixture.acceptLoss();
+            fixture.confirmAccess();
+            fixture.waitUntilOwned();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void shouldStopAPairWhoseLostCheckIsEnabledAgain(int group) {

@@ -34,9 +34,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What the cluster reports and permits after journal group 0 has returned to a backup. */
 class StateAfterRestoreTest {
     @Test
-    @ExpectedToFail(
-            value = "no load report has a pair's reconciliation state",
-            withExceptions = BrokenPromiseException.class)
     void shouldReportAPairThatAwaitsItsReconciliation() throws IOException {
         ScriptedRun run = new ScriptedRun(1);
         PairSettings settings = PairSettings.createFromMap(Map.of(PairSettings.FUNDS_CHECK_KEY, 1L));

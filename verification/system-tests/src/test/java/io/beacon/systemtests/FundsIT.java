@@ -13,6 +13,7 @@ import io.beacon.client.Transfer;
 import io.beacon.client.TransferResult;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Address;
@@ -155,7 +156,9 @@ class FundsIT {
             FileUtils.deleteDirectory(cluster.file.getDataDirectory(member).toFile());
         }
         runCommand("journal restore " + directory.resolve("backup"), 0);
-        cluster.confirmRestore();
+        runCommand("cluster start", 0);
+        runCommand("access confirm", 0);
+        assertThat(runCommand("status --trading", 1)).contains("BTC-USD" + ClusterStatus.UNRECONCILED_SUFFIX);
 
         assertThat(runCommand(recall, 3)).contains("funds_not_reconciled");
         reconcilePair("BTC-USD");

@@ -213,7 +213,8 @@ final class ScriptedVenue implements AutoCloseable {
                 1,
                 -1,
                 hot ? 100 : 0,
-                hot ? new FundsRules(true, 1_000, 2_000, 0) : null);
+                hot ? new FundsRules(true, 1_000, 2_000, 0) : null,
+                false);
     }
 
     private static PartitionStatus createPartition(int partitionId, List<PairStatus> pairs) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param problems one line for each thing that is unavailable or misconfigured, with the reason
  * @param nodes every member except those of ZooKeeper
  * @param pairs every log, including the session registry
- * @param trading whether a gateway runs, logins are not suspended and every listed pair is available, whatever else has failed
+ * @param trading whether a gateway runs, logins are not suspended and every listed pair is available and reconciled, whatever else has failed
  * @param warnings risks that do not make the cluster unready
  */
 public record ClusterStatus(
@@ -39,6 +39,11 @@ public record ClusterStatus(
     public static final String FULL_BOOK_SUFFIX =
             " refuses new orders: its book has reached its share of direct_memory_mebibytes";
 
+    /** Follows the symbol in the problem of a funded pair after a restore or an accepted loss. */
+    public static final String UNRECONCILED_SUFFIX =
+            " neither trades nor transfers until its funds are reconciled: run the `beacon funds reconcile` command that"
+                    + " `beacon funds show` prints; see the runbook \"Unreconciled funds\"";
+
     public static final String SUSPENDED_LOGINS_PROBLEM =
             "logins are suspended, because a restore can lose revocations:"
                     + " check `beacon access show`, repeat the missing `key revoke` and `account disable` commands,"
@@ -50,10 +55,12 @@ public record ClusterStatus(
         zones = Objects.requireNonNullElse(zones, List.of());
     }
 
-    /** Returns the problems other than full books and suspended logins. Those outlast a restart, and their remedy needs the running cluster. */
+    /** Returns the problems other than full books, unreconciled funds and suspended logins. Those outlast a restart, and their remedy needs the running cluster. */
     public List<String> listStartProblems() {
         return problems.stream()
-                .filter(problem -> !problem.endsWith(FULL_BOOK_SUFFIX) && !problem.equals(SUSPENDED_LOGINS_PROBLEM))
+                .filter(problem -> !problem.endsWith(FULL_BOOK_SUFFIX)
+                        && !problem.endsWith(UNRECONCILED_SUFFIX)
+                        && !problem.equals(SUSPENDED_LOGINS_PROBLEM))
                 .toList();
     }
 
@@ -94,6 +101,7 @@ public record ClusterStatus(
      * @param tradingStatus OPEN, AUCTION, CANCEL_ONLY, HALTED or DELISTED
      * @param standbyPartitionId -1 without a standby that has finished loading
      * @param migrationId 0 outside a migration
+     * @param unreconciled whether the pair rejects orders and transfers until `beacon funds reconcile`
      */
     public record PairStatus(
             int pairId,
@@ -115,7 +123,9 @@ public record ClusterStatus(
             long migrationId,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            FundsRules funds) {}
+            FundsRules funds,
+
+            boolean unreconciled) {}
 
     public @Nullable PairStatus findPair(int pairId) {
         return pairs.stream().filter(pair -> pair.pairId() == pairId).findAny().orElse(null);

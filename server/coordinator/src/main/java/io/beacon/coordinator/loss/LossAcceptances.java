@@ -6,6 +6,7 @@ import io.beacon.coordinator.loss.JournalLosses.Acceptance;
 import io.beacon.coordinator.store.StoredRecord;
 import io.beacon.journal.HistoryGenerations;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,9 @@ public final class LossAcceptances {
     /** Release 0.2.0 stored one timestamp for all groups. */
     private static final String LEGACY_KEY = "accepted-loss";
 
+    /** A decrease of lastTimestampNanos must outlast old disks of group 0, or the acceptance would cover their loss too. */
+    private static final String STORE_KEY = "narrowed-acceptances";
+
     private record Document(Map<Integer, Acceptance> acceptancesByGroup) {}
 
     private record LegacyDocument(long lastTimestampNanos) {}
@@ -24,10 +28,13 @@ public final class LossAcceptances {
     private final CoordinatorContext context;
     private final Map<Integer, Acceptance> acceptancesByGroup = new TreeMap<>();
     private final StoredRecord record;
+    private final StoredRecord storeCopy;
 
-    public LossAcceptances(CoordinatorContext context, CatalogLog log) {
+    public LossAcceptances(
+            CoordinatorContext context, CatalogLog log, RecordStore store, Map<String, String> storeRecords) {
         this.context = context;
         record = new StoredRecord(log, KEY, () -> new Document(acceptancesByGroup));
+        storeCopy = new StoredRecord(store, STORE_KEY, () -> new Document(acceptancesByGroup));
         Document stored = StoredRecord.parseRecord(log.getRecords(), KEY, Document.class);
         LegacyDocument legacy = StoredRecord.parseRecord(log.getRecords(), LEGACY_KEY, LegacyDocument.class);
         if (stored != null) {
@@ -37,7 +44,13 @@ public final class LossAcceptances {
                 acceptancesByGroup.put(group, new Acceptance(0, legacy.lastTimestampNanos()));
             }
         }
-        acceptancesByGroup.forEach(context.losses::applyAcceptance);
+        Document copy = StoredRecord.parseRecord(storeRecords, STORE_KEY, Document.class);
+        acceptancesByGroup.forEach((group, acceptance) -> {
+            Acceptance copied =
+                    copy == null ? acceptance : copy.acceptancesByGroup().getOrDefault(group, acceptance);
+            boolean narrower = copied.generation() == acceptance.generation() && copied.supersedes(acceptance);
+            context.losses.applyAcceptance(group, narrower ? copied : acceptance);
+        });
     }
 
     /**
@@ -95,6 +108,7 @@ public final class LossAcceptances {
             if (current.supersedes(stored.getValue())) {
                 stored.setValue(current);
                 record.writeDocument();
+                storeCopy.writeDocument();
             }
         }
     }

@@ -146,14 +146,18 @@ public final class NewestEntries {
         return verification;
     }
 
+    /** Only the entries of different logs have no other order than their timestamps. */
+    private static boolean isNewer(LogEntry first, LogEntry second) {
+        return (first.logId() == second.logId() && !second.entry().equals(EntryMark.ANY_FIRST))
+                ? first.entry().sequence() > second.entry().sequence()
+                : first.entry().timestampNanos() > second.entry().timestampNanos();
+    }
+
     private void updateEntries() {
         for (LogEntry reported : context.losses.listNewestGroupEntries()) {
             int group = context.losses.getGroup(reported.logId());
             LogEntry newest = entriesByGroup.get(group);
-            if (reported.entry().sequence() > 0
-                    && (newest == null
-                            || reported.entry().timestampNanos()
-                                    > newest.entry().timestampNanos())) {
+            if (reported.entry().sequence() > 0 && (newest == null || isNewer(reported, newest))) {
                 entriesByGroup.put(group, reported);
                 changed = true;
             }

@@ -35,6 +35,8 @@ public final class CoordinatorMetrics {
     private static final Metric JOURNAL_VOTERS =
             createGauge("cluster_journal_voting_replicas", "Ready or degraded replicas of 3.", "journal_group");
     private static final Metric AVAILABLE = createGauge("pair_available", "1 if an owner can commit.", "pair");
+    private static final Metric UNRECONCILED =
+            createGauge("pair_unreconciled", "1 while the pair waits for a reconciliation of its funds.", "pair");
     private static final Metric PAIR_INFO = createGauge(
             "pair_info", "Always 1; the labels give the placement.", "pair", "pair_id", "partition", "trading_status");
     private static final Metric TERM = createGauge("pair_term", "The epoch's term; a takeover raises it.", "pair");
@@ -102,6 +104,7 @@ public final class CoordinatorMetrics {
         Overview.Traffic traffic = series.getLatest();
         sink.addValue(PAIR_INFO, 1, symbol, pair.pairId(), pair.ownerPartitionId(), pair.tradingStatus());
         sink.addValue(AVAILABLE, pair.available() ? 1 : 0, symbol);
+        sink.addValue(UNRECONCILED, pair.unreconciled() ? 1 : 0, symbol);
         sink.addValue(TERM, Epochs.getTerm(pair.epoch()), symbol);
         sink.addValue(HOT, pair.hot() ? 1 : 0, symbol);
         sink.addValue(RATE, (double) pair.commandsPerSecond(), symbol);

@@ -89,8 +89,8 @@ public final class StatusBuilder {
                 && !catalog.keys().loginsSuspended()
                 && listGateways().anyMatch(failures::isRunning)
                 && pairs.stream()
-                        .allMatch(pair -> pair.available()
-                                || CUTOVER_REASON.equals(pair.unavailableReason())
+                        .allMatch(pair -> ((pair.available() || CUTOVER_REASON.equals(pair.unavailableReason()))
+                                        && !pair.unreconciled())
                                 || pair.tradingStatus().equals(TradingStatus.DELISTED.name()));
     }
 
@@ -184,6 +184,8 @@ public final class StatusBuilder {
                 reasonsBySymbol.put(pair.definition.symbol(), "trading is restricted to cancels");
             } else if (hasTradingStatus(pair, TradingStatus.AUCTION)) {
                 reasonsBySymbol.put(pair.definition.symbol(), "an auction is collecting orders");
+            } else if (isUnreconciled(pair) && !hasTradingStatus(pair, TradingStatus.DELISTED)) {
+                reasonsBySymbol.put(pair.definition.symbol(), "its funds are not reconciled");
             }
         }
         return reasonsBySymbol;
@@ -194,6 +196,10 @@ public final class StatusBuilder {
         return gatewaysLost || getUnavailableReason(pair, failures.findOwner(pair)) != null
                 ? 0
                 : pair.surge.getRate(context.clock.getNanos());
+    }
+
+    private static boolean isUnreconciled(PairView pair) {
+        return pair.lastOwner != null && pair.lastOwner.unreconciled;
     }
 
     private static boolean hasTradingStatus(PairView pair, TradingStatus status) {
@@ -247,6 +253,9 @@ public final class StatusBuilder {
             PairCopy owner = failures.findOwner(pair);
             if (owner != null && owner.outOfMemory) {
                 problems.add(pair.definition.symbol() + ClusterStatus.FULL_BOOK_SUFFIX);
+            }
+            if (isUnreconciled(pair)) {
+                problems.add(pair.definition.symbol() + ClusterStatus.UNRECONCILED_SUFFIX);
             }
         }
         Map<String, List<String>> symbolsByReason = new LinkedHashMap<>();
@@ -312,6 +321,7 @@ public final class StatusBuilder {
         for (PairView pair : listPairs()) {
             if (page.includesPair(index++, pair)
                     || migratingPairIds.contains(pair.getId())
+                    || isUnreconciled(pair)
                     || getUnavailableReason(pair, failures.findOwner(pair)) != null) {
                 pairs.add(buildPair(pair));
             }
@@ -345,7 +355,8 @@ public final class StatusBuilder {
                 figures == null ? 0 : figures.sizeBytes,
                 standby == null ? -1 : standby.partition.getId(),
                 migration == null ? 0 : migration.migrationId(),
-                pair.definition.rules().funds());
+                pair.definition.rules().funds(),
+                isUnreconciled(pair));
     }
 
     private @Nullable String getUnavailableReason(PairView pair, @Nullable PairCopy owner) {

@@ -216,6 +216,7 @@ public final class LoadReports {
         copy.workUnitCount = row.workUnitCount();
         copy.replayWorkCount = row.replayWorkCount();
         copy.requiredBytes = row.requiredBytes();
+        copy.unreconciled = row.unreconciled() == 1;
         copy.outOfMemory = row.outOfMemory() == 1;
         copy.busyNanos = row.busyNanos();
         copy.pendingQueueDelayNanos = Math.max(copy.pendingQueueDelayNanos, row.queueDelayNanos());

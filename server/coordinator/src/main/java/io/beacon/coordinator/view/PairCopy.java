@@ -11,6 +11,7 @@ public final class PairCopy {
     public PairRole role = PairRole.NULL_VAL;
     public short tradingStatus;
     public int rulesRevision;
+    public boolean unreconciled;
     public long statusRevision;
     public long accessRevision;
     public long epoch;

@@ -17,7 +17,7 @@ const ROLES_BY_SEVERITY = ["journal", "gateway", "partition", "feed", "coordinat
 
 /** Returns [{pairs, headline, text}], where pairs are those that the problem stops. */
 export function listProblems(model) {
-  const stops = [...listGatewayStops(model), ...listPairStops(model)].sort((first, second) => second.pairs.length - first.pairs.length);
+  const stops = [...listGatewayStops(model), ...listPairStops(model), ...listUnreconciledStops(model)].sort((first, second) => second.pairs.length - first.pairs.length);
   return [...stops, ...listRestrictions(model), ...listOtherProblems(model)];
 }
 
@@ -63,6 +63,12 @@ function listPairStops(model) {
       ? PAIR_ACTIONS.find(([pattern]) => pattern.test(reason))[1]
       : `${formatStartAction(replicas.filter((node) => !node.ready && !node.degraded))} with their data; see the runbook “Quorum loss”.`);
   });
+}
+
+function listUnreconciledStops(model) {
+  const pairs = model.status.pairs.filter((pair) => pair.unreconciled && isListed(pair));
+  return pairs.length === 0 ? [] : [createStop(model, pairs, "funds are not reconciled after a restore or an accepted loss",
+    `Run “beacon funds show ${pairs.length === 1 ? pairs[0].symbol : "PAIR"}”; see the runbook “Unreconciled funds”.`)];
 }
 
 function listRestrictions(model) {

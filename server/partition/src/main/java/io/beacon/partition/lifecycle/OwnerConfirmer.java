@@ -90,7 +90,9 @@ final class OwnerConfirmer {
                         .lastSequence(replica.getOutcomes().getNextSequence() - 1)
                         .timestampNanos(context.getEnvironment().getEpochNanos())
                         .catalogVersion(catalog.version())
-                        .pairCount(catalog.pairs().size());
+                        .pairCount(catalog.pairs().size())
+                        .appliedSequence(replica.getAppliedSequence())
+                        .committedSequence(writer.getCommittedSequence());
                 context.sendMessage(connection);
                 consumer.requestId = NO_REQUEST_ID;
             }
