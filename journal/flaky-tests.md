@@ -9,7 +9,7 @@
 | All system tests | A timeout only interrupted the test. Detached nodes outlived the test JVM. `PairRulesIT` timed out before the cluster's start did. | Timeouts use a separate thread, and a shutdown hook stops the nodes. |
 | `CatalogSizeIT` | It slept for 5 s after a revocation. | The response now confirms the revocation. |
 | `LostEntriesIT` | It slept for two flush intervals. | It waits until the feed's files have the last ack. |
-| `CrashIT` | Its nine faults had to fit into 50 s of load, and did not at a load average of about 200 on 32 cores. Their order depended on threads that started 1 s apart. | The load lasts at least 50 s, and until the cluster is ready after the last fault (`max_extension_seconds`). Each step waits for its predecessor. Every fault must have recovered within 50 s, divided by the fraction of a core that a runnable thread gets during the test. |
+| `CrashIT` | Its nine faults had to fit into 50 s of load, and did not at a load average of about 200 on 32 cores. Their order depended on threads that started 1 s apart. | The load lasts at least 50 s, and until the cluster is ready after the last fault (`max_extension_seconds`). Each step waits for its predecessor. Every fault must recover; [the simulator bounds the time](#time-bounds-in-tests-of-real-processes). |
 | `CoordinatorServerTest` | A ZooKeeper member that had joined late [replayed a log with a gap](bugs/zookeeper-replays-log-with-gap.md). | Such a member does not start. The test is unchanged. |
 | `.ci/run` | A low limit of open files failed `ConnectionFloodIT` late, and npm could revalidate cached packages. | It checks the limit first, and prefers npm's cache. |
 
@@ -18,7 +18,6 @@
 ## Unchanged
 
 - `TranscriptTest` and `BitstampIT` are skipped without their data, which the repository cannot contain.
-- Real-process tests use the default failure detector, so a stall of the machine can abort a migration that a test expects to complete.
 - Property tests and `bench` draw a seed, and print it. A failing seed is a defect, as [one was](bugs/bench-preload-exceeds-account-limit.md).
 - `SimulationTest` is deterministic, so it can lose a required event only with a change of the code.
 - `WarmUpCluster`, `StoredSession` and `FixConnection` log the exceptions that they catch, and `MemberLookup` logs an unreachable coordinator.
@@ -30,3 +29,21 @@
 The test paused the only coordinator beyond its ZooKeeper session timeout, resumed it, and took a successful `key list` as proof of a leader. After a pause of 10 s,
 the old leader still answered for 0.2 s, and the next term began at 0.45 s, in two runs each of 0.3.0 and 0.4.0. A write in flight at 0.2 s gets "the
 coordinator lost its leadership", which is true, and which `journal accept-loss` once printed in this test. The test now restarts the paused coordinator.
+
+## Time bounds in tests of real processes
+
+`WebSocketFailoverIT` failed on a busy machine: its migration ended with `HANDOFF_UNCONFIRMED` after 400 ms, with no violation. The system was right. A source that gets no
+confirmation in `handoff_timeout_millis` takes its pair back, and the test required the first attempt to complete. The test's scenario, with pauses of 0.7 s, showed which stalls abort
+a migration (one run of each):
+
+| Paused | Default settings | Timeouts of 30 s | Those, and no standby |
+|---|---|---|---|
+| The journal's quorum, at the cutover | `HANDOFF_UNCONFIRMED` after 450 ms (without a standby) | Not run | Completed after 798 ms |
+| The source, at the start | Not run | Taken over by the standby | Completed |
+| The target, at the cutover | Taken back by the source | Taken back | Taken back |
+
+The tests that require a completed migration now use `StallTolerantSettings`, the last column, with unchanged assertions. `CrashIT` and the upgrade check keep the defaults, and migrate to standbys.
+No setting prevents the last row: a pause of the target's whole process for about 100 ms, inside the cutover, while commands wait. A retry in the tests would cover it, but would also hide a first attempt that always fails.
+
+`CrashIT` required its nine faults and their recoveries to end within 50 s of wall-clock time. It now requires each to recover. `HandoffFaultTest` allows 2.6 s of simulated time for each phase,
+participant and fault, and `RecoveryCheck` 9 s for the rest. The upgrade check's grace period and drain timeout, both 30 s, were time bounds too, and are now 60 s and 120 s.

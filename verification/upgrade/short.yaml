@@ -11,11 +11,12 @@ cluster:
 duration_seconds: 5
 max_extension_seconds: 590
 warmup_seconds: 2
+drain_timeout_seconds: 120
 
 sessions:
-  - {name: binary, count: 30, pairs_per_session: 2, cancel_on_disconnect: true, cancel_grace_millis: 30000}
-  - {name: websocket, count: 10, pairs_per_session: 2, protocol: websocket, cancel_on_disconnect: true, cancel_grace_millis: 30000}
-  - {name: fix, count: 10, pairs_per_session: 2, protocol: fix, cancel_on_disconnect: true, cancel_grace_millis: 30000}
+  - {name: binary, count: 30, pairs_per_session: 2, cancel_on_disconnect: true, cancel_grace_millis: 60000}
+  - {name: websocket, count: 10, pairs_per_session: 2, protocol: websocket, cancel_on_disconnect: true, cancel_grace_millis: 60000}
+  - {name: fix, count: 10, pairs_per_session: 2, protocol: fix, cancel_on_disconnect: true, cancel_grace_millis: 60000}
 
 flows:
   - {pairs: all, per_second: 250}

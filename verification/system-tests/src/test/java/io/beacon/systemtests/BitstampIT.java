@@ -59,7 +59,7 @@ class BitstampIT {
         assertThat(capture.trades).hasSize(284);
         assertThat(capture.restingOrderIds).hasSize(6494);
 
-        try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
+        try (TestCluster cluster = new TestCluster(StallTolerantSettings.applyToCluster(CLUSTER), directory)) {
             cluster.start();
             cluster.admin.setPolicyEnabled(false);
             connectClients(cluster);

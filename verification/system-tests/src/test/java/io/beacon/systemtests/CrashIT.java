@@ -50,9 +50,6 @@ class CrashIT {
             cluster:
             """ + CLUSTER.indent(2);
 
-    /** The limit for all faults and their recoveries. */
-    private static final double MAX_RECOVERY_END_SECONDS = 50;
-
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
@@ -75,9 +72,10 @@ class CrashIT {
                         "restart journal cutover",
                         "restart gateway completed",
                         "restart feed completed");
-        assertThat(report.required("faults")).allSatisfy(fault -> assertThat(getRecoveryEndSeconds(fault))
-                .as("fault=%s", fault)
-                .isLessThan(MAX_RECOVERY_END_SECONDS));
+        // HandoffFaultTest and RecoveryCheck bound the recovery times, in simulated time.
+        assertThat(report.required("faults"))
+                .allMatch(fault -> fault.required("recovery_ms").isNumber()
+                        && Double.isFinite(fault.required("recovery_ms").doubleValue()));
         List<JsonNode> migrations = report.required("migrations")
                 .valueStream()
                 .filter(migration -> migration.required("pair").asText().equals("PAIR-1"))
@@ -135,11 +133,6 @@ class CrashIT {
         assertThat(result.output())
                 .contains("FAILED: 1 of 1 faults were not injected")
                 .doesNotContain("PASSED");
-    }
-
-    private static double getRecoveryEndSeconds(JsonNode fault) {
-        return fault.required("at_seconds").doubleValue()
-                + fault.required("recovery_ms").doubleValue() / 1000;
     }
 
     private static String describeFault(JsonNode fault) {

@@ -89,7 +89,7 @@ class FixIT {
     @Test
     @Timeout(400)
     void shouldFillEachOrderOfAStockInitiatorOnceAcrossAMigrationAndAGatewayKill() throws Exception {
-        try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
+        try (TestCluster cluster = new TestCluster(StallTolerantSettings.applyToCluster(CLUSTER), directory)) {
             cluster.start();
             List<Member> gateways = cluster.getMembers(Role.GATEWAY);
             ApiKeys apiKeys = new ApiKeys(cluster.file.readSecret());

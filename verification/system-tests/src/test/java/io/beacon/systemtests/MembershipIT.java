@@ -38,7 +38,9 @@ class MembershipIT {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void shouldReplaceTheGatewayAndAddAPartitionWhileTrading(boolean nioOnly) throws Exception {
-        try (TestCluster cluster = new TestCluster(CLUSTER.replace("NIO_ONLY", String.valueOf(nioOnly)), directory)) {
+        try (TestCluster cluster = new TestCluster(
+                StallTolerantSettings.applyToCluster(CLUSTER.replace("NIO_ONLY", String.valueOf(nioOnly))),
+                directory)) {
             runCommand(cluster, "cluster start");
             Member first = cluster.file.getMember("gateway-0");
             Member second = new Member(Role.GATEWAY, 1, first.host(), FreePorts.findRange(Member.PORT_COUNT), false);

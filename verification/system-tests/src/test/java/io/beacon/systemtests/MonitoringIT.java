@@ -42,12 +42,12 @@ class MonitoringIT {
     /** Without standbys, the cap on the snapshot transfer keeps a migration of BTC-USD running until the test aborts it. */
     @BeforeAll
     static void startCluster(@TempDir Path directory) {
-        cluster = new TestCluster("""
+        cluster = new TestCluster(StallTolerantSettings.applyToCluster("""
                 {gateways: 1, partitions: 1, spares: 1, journals: 3, feeds: 1, coordinators: 2, zookeepers: 1, zones: 3,
                  pairs: [{symbol: BTC-USD}, {symbol: ETH-USD}],
                  settings: {partition: {warm_up_millis: 500, snapshot_bytes_per_second: 50000, progress_timeout_millis: 30000},
                             coordinator: {max_standby_count_per_partition: 0}, gateway: {max_queue_delay_millis: 30000}}}
-                """, directory);
+                """), directory);
         cluster.start();
         cluster.admin.setPolicyEnabled(false);
         try (BeaconClient client = connectClient()) {

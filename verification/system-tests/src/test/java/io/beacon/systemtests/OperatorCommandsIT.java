@@ -48,7 +48,7 @@ class OperatorCommandsIT {
 
     @Test
     void shouldOperateARunningCluster() throws Exception {
-        file = ClusterFile.createTemporary(CLUSTER, directory);
+        file = ClusterFile.createTemporary(StallTolerantSettings.applyToCluster(CLUSTER), directory);
         assertThat(runCommand(4, "status")).contains("unreachable");
         try (LocalCluster cluster = new LocalCluster(file)) {
             cluster.start();

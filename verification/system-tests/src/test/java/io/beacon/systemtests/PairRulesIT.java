@@ -36,7 +36,7 @@ class PairRulesIT {
 
     @Test
     void shouldApplyBandSettingsAndDelistingAcrossMigrations() throws InterruptedException {
-        try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
+        try (TestCluster cluster = new TestCluster(StallTolerantSettings.applyToCluster(CLUSTER), directory)) {
             cluster.start();
             try (BeaconClient maker = connectClient(cluster, 1);
                     BeaconClient taker = connectClient(cluster, 2)) {

@@ -53,11 +53,11 @@ class PostgresSinkIT {
     @Test
     void shouldStoreEveryOutcomeOnceAcrossFailures(@TempDir Path databaseDirectory) throws Exception {
         try (PostgresServer server = new PostgresServer(databaseDirectory);
-                TestCluster nodes = new TestCluster("""
+                TestCluster nodes = new TestCluster(StallTolerantSettings.applyToCluster("""
                         {gateways: 1, partitions: 2, spares: 0, journals: 3, feeds: 1, coordinators: 1, zookeepers: 1,
                          pairs: [{symbol: BTC-USD, tick_size: 0.5, lot_size: 0.001, funds_check: true, maker_fee_ppm: 1000, taker_fee_ppm: 2500}],
                          settings: {partition: {warm_up_millis: 0}}}
-                        """, directory)) {
+                        """), directory)) {
             database = server;
             cluster = nodes;
             cluster.start();

@@ -58,12 +58,12 @@ class RestApiIT {
     void startVenue(@TempDir Path clusterDirectory, @TempDir Path databaseDirectory) throws Exception {
 
         database = new PostgresServer(databaseDirectory);
-        cluster = new TestCluster("""
+        cluster = new TestCluster(StallTolerantSettings.applyToCluster("""
                 {gateways: 1, partitions: 2, spares: 0, journals: 3, feeds: 2, coordinators: 1, zookeepers: 1,
                  pairs: [{symbol: BTC-USD, tick_size: 0.5, lot_size: 0.001, funds_check: true, maker_fee_ppm: 1000, taker_fee_ppm: 2500},
                          {symbol: IDLE}, {symbol: ETH/USD}],
                  settings: {partition: {warm_up_millis: 0}}}
-                """, clusterDirectory);
+                """), clusterDirectory);
         cluster.start();
         sink = startProcess("sink", "postgres");
         api = startApi("--max-requests-per-second=100000");

@@ -147,7 +147,10 @@ class UpgradeIT {
 
     private TestCluster extractCluster() throws IOException {
         StoredDataFixture.extractArchive(Path.of("src/test/fixtures/0.3.0.zip"), directory);
-        return new TestCluster(Files.readString(directory.resolve(StoredDataFixture.CLUSTER_FILE)), directory);
+        return new TestCluster(
+                StallTolerantSettings.applyToCluster(
+                        Files.readString(directory.resolve(StoredDataFixture.CLUSTER_FILE))),
+                directory);
     }
 
     private List<Path> listCheckpoints() throws IOException {

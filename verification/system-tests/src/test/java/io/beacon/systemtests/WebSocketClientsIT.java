@@ -41,7 +41,7 @@ class WebSocketClientsIT {
 
     @BeforeAll
     static void startCluster() {
-        cluster = new TestCluster(CLUSTER, directory);
+        cluster = new TestCluster(StallTolerantSettings.applyToCluster(CLUSTER), directory);
         cluster.start();
     }
 

@@ -42,7 +42,7 @@ class WebSocketFailoverIT {
     @Test
     @Timeout(400)
     void shouldKeepEveryPromiseAcrossAMigrationAndAGatewayKill() throws IOException {
-        JsonNode report = runPassingScenario(SCENARIO, directory);
+        JsonNode report = runPassingScenario(StallTolerantSettings.applyToScenario(SCENARIO), directory);
 
         assertThat(report.required("accepted_command_count").longValue()).isGreaterThan(2000);
         assertThat(report.requiredAt("/migrations/0/completed").booleanValue()).isTrue();
