@@ -101,6 +101,25 @@ class SessionOutageTest {
 
     @Test
     @ExpectedToFail(
+            value = "the client blames its gateway for every result that takes 10 s",
+            withExceptions = BrokenPromiseException.class)
+    void shouldCancelOnAHealthyPairWhileAnEarlierCancelWaits() {
+        Trader trader = startTrader(false, 0);
+        long otherOrderCount = countOrdersAfter(SECOND);
+        placeOrder(trader, PAIR_ID);
+        placeOrder(trader, OTHER_PAIR_ID);
+        stopQuorum(1);
+        trader.sendCommand(Trader.Command.createWithoutOrder(OTHER_PAIR_ID, EntryType.CANCEL, Side.NONE, 1));
+        assertThat(countOrdersAfter(12 * SECOND)).isEqualTo(otherOrderCount + 1);
+
+        run.world.runUntil(trader::canSend, 15 * SECOND);
+        trader.sendCommand(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.CANCEL, Side.NONE, 1));
+
+        checkPromise(countOrdersAfter(SECOND) == otherOrderCount, "the client has left its gateway, and cannot resume");
+    }
+
+    @Test
+    @ExpectedToFail(
             value = "a gateway reports readiness while the registry cannot commit",
             withExceptions = BrokenPromiseException.class)
     void shouldNotReturnToTheFirstGatewayDuringAnOutageOfTheRegistry() {

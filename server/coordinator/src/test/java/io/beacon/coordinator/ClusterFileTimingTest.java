@@ -1,0 +1,88 @@
+package io.beacon.coordinator;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PairSettings;
+import io.beacon.cluster.Role;
+import io.beacon.cluster.TradingRules;
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.coordinator.catalog.CatalogAdditions;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A leader applies the file that its process has read, once at the start of its term. */
+class ClusterFileTimingTest {
+    @Test
+    @ExpectedToFail(
+            value = "a file removes each member that it lacks, unless that is connected",
+            withExceptions = BrokenPromiseException.class)
+    void shouldKeepAStoppedMemberThatTheNextLeadersFileLacks() {
+        checkPromise(keepsAddedPartition(true), "the outdated file has removed a stopped partition");
+    }
+
+    @Test
+    void shouldKeepARunningMemberThatTheNextLeadersFileLacks() {
+        assertThat(keepsAddedPartition(false)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the finalization does not apply the file again",
+            withExceptions = BrokenPromiseException.class)
+    void shouldAddAPairThatWaitedForTheFinalization() {
+        ScriptedCluster cluster = new ScriptedCluster(1);
+        // The data of an earlier release stays at the oldest level.
+        cluster.fileCatalog = cluster.fileCatalog.withVersion(Catalog.LAYOUT_VERSION);
+        ScriptedCluster.startCluster(cluster);
+        PairDefinition funded = PairSettings.createFromMap(Map.of(PairSettings.FUNDS_CHECK_KEY, 1L))
+                .applyTo(
+                        PairDefinition.createDefault(ScriptedCluster.PAIR_COUNT + 1, "FUNDED", 0, 0),
+                        TradingRules.CLUSTER_FILE_REVISION);
+        cluster.fileCatalog = CatalogAdditions.addPair(cluster.fileCatalog, funded);
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.runMillis(6_000);
+        assertThat(cluster.getStatus().problems()).singleElement().asString().contains("upgrade finalize");
+
+        cluster.completeRequest(AdminService::finalizeUpgrade);
+        cluster.runMillis(10_000);
+
+        checkPromise(
+                cluster.getStatus().problems().isEmpty(),
+                "problems=" + cluster.getStatus().problems());
+    }
+
+    /** Only one coordinator has read the file with the added partition. It leads, and then fails. */
+    private static boolean keepsAddedPartition(boolean stopsPartition) {
+        ScriptedCluster cluster = ScriptedCluster.startCluster(1);
+        Catalog outdatedFile = cluster.fileCatalog;
+        List<Member> coordinators = outdatedFile.getMembers(Role.COORDINATOR);
+        Member added = ScriptedCluster.createMember(Role.PARTITION, 5, true);
+        coordinators.forEach(
+                coordinator -> cluster.getProcess(coordinator.getName()).kill());
+        cluster.fileCatalog = outdatedFile.withMembers(
+                Stream.concat(outdatedFile.members().stream(), Stream.of(added)).toList());
+        cluster.startMember(coordinators.get(0));
+        cluster.startMember(added);
+        cluster.runMillis(6_000);
+        cluster.fileCatalog = outdatedFile;
+        coordinators.subList(1, 3).forEach(cluster::startMember);
+        cluster.waitUntilReady();
+        assertThat(cluster.callAdmin(AdminService::getCatalog).members()).contains(added);
+
+        if (stopsPartition) {
+            cluster.getProcess(added.getName()).kill();
+        }
+        cluster.getProcess(coordinators.get(0).getName()).kill();
+        cluster.runMillis(10_000);
+
+        return cluster.callAdmin(AdminService::getCatalog).members().contains(added);
+    }
+}

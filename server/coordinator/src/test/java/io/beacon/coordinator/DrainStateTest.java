@@ -1,0 +1,98 @@
+package io.beacon.coordinator;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
+import io.beacon.coordinator.admin.AdminMessages.ZoneRequest;
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.runtime.Address;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A partition's drain and its zone's are stored separately, and can disagree. */
+class DrainStateTest {
+    private final ScriptedCluster cluster = ZoneStandbyTest.startZonedCluster(12);
+
+    @Test
+    @ExpectedToFail(value = "the check reads only committed drains", withExceptions = BrokenPromiseException.class)
+    void shouldRefuseOneOfTwoConcurrentZoneDrains() {
+        CompletableFuture<?> first = tryRequest(admin -> admin.setZoneDraining(new ZoneRequest("1", false), true));
+        var unused = tryRequest(admin -> admin.setZoneDraining(new ZoneRequest("2", false), true));
+        cluster.runMillis(3_000);
+
+        assertThat(first).isCompleted();
+        checkPromise(!cluster.getStatus().zones().get(2).draining(), "two of three zones are draining");
+    }
+
+    @Test
+    @ExpectedToFail(value = "an undrain does not read the zone's state", withExceptions = BrokenPromiseException.class)
+    void shouldKeepAPartitionOfADrainingZoneDrained() {
+        cluster.completeRequest(admin -> admin.setZoneDraining(new ZoneRequest("1", false), true));
+        assertThat(isDraining(1)).isTrue();
+
+        var unused = tryRequest(admin -> admin.setMemberDraining("partition-1", false));
+        cluster.runMillis(1_000);
+
+        checkPromise(isDraining(1), "partition-1 accepts pairs in a draining zone");
+    }
+
+    @Test
+    @ExpectedToFail(value = "an addition does not read the zone's state", withExceptions = BrokenPromiseException.class)
+    void shouldDrainAPartitionThatIsAddedToADrainingZone() {
+        cluster.completeRequest(admin -> admin.setZoneDraining(new ZoneRequest("1", false), true));
+
+        Member added = addPartition(new Address("added-host", 9_000));
+
+        checkPromise(isDraining(added.index()), added.getName() + " accepts pairs in a draining zone");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a removal does not clear the drain", withExceptions = BrokenPromiseException.class)
+    void shouldNotDrainAPartitionThatIsAddedAgain() {
+        Member partition = cluster.fileCatalog.findMember(Role.PARTITION, 1);
+        cluster.completeRequest(admin -> admin.setMemberDraining(partition.getName(), true));
+        cluster.runMillis(10_000);
+        cluster.getProcess(partition.getName()).kill();
+        cluster.runMillis(3_000);
+        cluster.completeRequest(admin -> admin.removeMember(partition.getName()));
+
+        Member added = addPartition(partition.getInternalAddress());
+
+        checkPromise(!isDraining(added.index()), added.getName() + " is still draining");
+    }
+
+    private Member addPartition(Address address) {
+        AddMembersRequest request = new AddMembersRequest(Role.PARTITION, List.of(address), false, List.of("1"));
+        Member added = cluster.completeRequest(admin -> admin.addMembers(request))
+                .members()
+                .get(0);
+        cluster.startMember(added);
+        cluster.runMillis(3_000);
+        return added;
+    }
+
+    private boolean isDraining(int partitionId) {
+        return cluster.getStatus().partitions().stream()
+                .filter(partition -> partition.partitionId() == partitionId)
+                .findAny()
+                .orElseThrow()
+                .draining();
+    }
+
+    /** Returns a failed future if the leader refuses the request at once. */
+    private CompletableFuture<?> tryRequest(Function<AdminService, CompletableFuture<?>> request) {
+        try {
+            return cluster.callAdmin(request);
+        } catch (AdminException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+}

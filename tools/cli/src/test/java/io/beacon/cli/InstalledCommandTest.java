@@ -1,0 +1,62 @@
+package io.beacon.cli;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.ClusterFile;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ClearSystemProperty;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Commands in an installed release, whose nodes run as a service's user. */
+class InstalledCommandTest {
+    private final StringWriter output = new StringWriter();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    @ClearSystemProperty(key = "beacon.home")
+    @DisabledIfEnvironmentVariable(named = "BEACON_CLUSTER", matches = ".+")
+    @ExpectedToFail(
+            value = "the command silently uses the file beside the script",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotSilentlyStopTheSampleClusterFromAnotherDirectory() throws IOException {
+        assertThat(Path.of("cluster.yaml")).doesNotExist();
+        Path sample = Files.writeString(directory.resolve("cluster.yaml"), "gateways: 1");
+        System.setProperty("beacon.home", directory.toString());
+
+        int exitCode = runCommand("cluster", "stop");
+
+        checkPromise(exitCode != 0 || output.toString().contains(sample.toString()), "exitCode=0, output=" + output);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the new key gets the mode of a first one", withExceptions = BrokenPromiseException.class)
+    void shouldKeepTheModeOfAReplacedTlsKey() throws IOException {
+        Path path = Files.writeString(directory.resolve("cluster.yaml"), "gateways: 1");
+        assertThat(runCommand("tls", "create", "--cluster", path.toString())).isZero();
+        Path keyFile = ClusterFile.readFile(path).getTls().getKeyFile();
+        Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-r-----"));
+
+        assertThat(runCommand("tls", "create", "--replace", "--cluster", path.toString()))
+                .isZero();
+
+        String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(keyFile));
+        checkPromise(mode.equals("rw-r-----"), "mode=" + mode);
+    }
+
+    private int runCommand(String... arguments) {
+        PrintWriter writer = new PrintWriter(output, true);
+        return Main.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
+    }
+}
