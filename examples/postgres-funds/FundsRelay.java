@@ -1,8 +1,11 @@
 import io.beacon.client.BeaconClient;
+import io.beacon.client.ClientOptions;
 import io.beacon.client.Pair;
 import io.beacon.client.Transfer;
 import io.beacon.client.TransferResult;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.ClientTls;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -28,12 +31,16 @@ public final class FundsRelay {
         String apiKey = System.getenv("BEACON_API_KEY");
         String databaseUrl = System.getenv("JDBC_URL");
         if (arguments.length != 3 || apiKey == null || databaseUrl == null) {
-            System.err.println("usage: BEACON_API_KEY=TRANSFER_KEY JDBC_URL=URL java FundsRelay.java HOST PORT SYMBOL");
+            System.err.println("usage: BEACON_API_KEY=TRANSFER_KEY JDBC_URL=URL [BEACON_CA_FILE=PEM] java FundsRelay.java HOST PORT SYMBOL");
             System.exit(2);
         }
+        String caFile = System.getenv("BEACON_CA_FILE");
+        ClientOptions options = caFile == null
+                ? ClientOptions.createDefault()
+                : ClientOptions.createDefault().withTls(ClientTls.trustAuthorities(Path.of(caFile)));
         Address gateway = new Address(arguments[0], Integer.parseInt(arguments[1]));
         try (Connection database = DriverManager.getConnection(databaseUrl);
-                BeaconClient client = BeaconClient.connect(List.of(gateway), apiKey, report -> {})) {
+                BeaconClient client = BeaconClient.connect(List.of(gateway), apiKey, options, report -> {})) {
             Pair pair = client.getPair(arguments[2]);
             while (true) {
                 Map<Long, CompletableFuture<TransferResult>> resultsByNumber = sendPendingTransfers(database, client, pair);
