@@ -13,6 +13,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The offload and the scrub of replica 2. */
 class ArchiveMaintenanceTest {
@@ -108,6 +110,73 @@ class ArchiveMaintenanceTest {
         assertThat(offloaded.readWholeArchive(1)).isEqualTo(foreignContent);
         assertThat(listFiles(ARCHIVE_DIRECTORY)).contains(1L);
         assertThat(group.getDegradedReason(2)).contains("exists with other content");
+    }
+
+    /** The other history has the same ranges in its files. With oneFile, the newest offloaded file is this replica's. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNeitherServeNorOverwriteOffloadedFilesOfAnotherHistory(boolean oneFile) throws IOException {
+        List<Long> offloadedIds = offloadEntries();
+        List<Long> foreignIds = oneFile ? List.of(2L) : offloadedIds;
+
+        JournalFiles foreignFiles = mountFilesOfAnotherHistory(foreignIds);
+
+        assertForeignFilesAreRefused(foreignFiles, foreignIds);
+        renameFiles(foreignIds, OFFLOAD_DIRECTORY, "elsewhere");
+        group.world.runFor(2 * SECOND);
+        verifyReplica();
+    }
+
+    @Test
+    void shouldListFilesThatAnEarlierReleaseHasOffloaded() throws IOException {
+        List<Long> offloadedIds = offloadEntries();
+        group.killReplica(2);
+        openFiles().disk().deleteFile(JournalFiles.WAL_DIRECTORY + "/offloaded-checksums");
+        group.startReplica(2);
+        group.waitUntilRedundant();
+        group.world.runFor(3 * SECOND);
+
+        assertForeignFilesAreRefused(mountFilesOfAnotherHistory(offloadedIds), offloadedIds);
+    }
+
+    private List<Long> offloadEntries() throws IOException {
+        group.configureOffload(2, KEPT_FILE_COUNT);
+        writer.commitEntries(5000);
+        group.world.runFor(3 * SECOND);
+        return listFiles(OFFLOAD_DIRECTORY);
+    }
+
+    private JournalFiles mountFilesOfAnotherHistory(List<Long> ids) throws IOException {
+        SimulatedGroup other = SimulatedGroup.startGroup(1);
+        Writer otherWriter = new SimulatedClient(other, 0).takeOver(PAIR_ID);
+        var unused = other.createEntryId();
+        otherWriter.commitEntries(5000);
+        other.world.runFor(3 * SECOND);
+        JournalFiles foreignFiles = new JournalFiles(other.getDisk(2).openDisk(), 2);
+        group.killReplica(2);
+        for (long id : ids) {
+            openFiles()
+                    .writeFile(JournalFiles.getArchivePath(OFFLOAD_DIRECTORY, id), foreignFiles.readWholeArchive(id));
+        }
+        group.startReplica(2);
+        return foreignFiles;
+    }
+
+    /** The oracle fails if the reader receives an entry of the other history. */
+    private void assertForeignFilesAreRefused(JournalFiles foreignFiles, List<Long> ids) throws IOException {
+        SimulatedClient client = new SimulatedClient(group, 1);
+        group.world.getNetwork().cut(client.hostName, "journal-0");
+        group.world.getNetwork().cut(client.hostName, "journal-1");
+        client.startReader(PAIR_ID, 1);
+        group.world.runFor(10 * SECOND);
+        client.process.kill();
+
+        assertThat(group.getDegradedReason(2)).contains("is of another disk or history");
+        assertThat(group.checkFiles(2).problems()).isNotEmpty();
+        JournalFiles offloaded = new JournalFiles(group.getDisk(2).openDisk(), 2, new AtomicLong(Long.MAX_VALUE));
+        for (long id : ids) {
+            assertThat(offloaded.readWholeArchive(id)).isEqualTo(foreignFiles.readWholeArchive(id));
+        }
     }
 
     private void verifyReplica() {

@@ -76,6 +76,9 @@ public final class ArchiveIndex {
         String clusterId = ArchiveOrigin.decodeLabel(
                 JournalFiles.readBytes(file, directory.getEndPosition(), (int) labelLength), segmentId);
         ArchiveOrigin.requireClusterId(files.locateArchive(segmentId), clusterId, files.clusterId());
+        if (!OffloadedChecksums.isAccepted(files, segmentId, footer.getInt(FOOTER_CHECKSUM_OFFSET))) {
+            throw new DamageException(segmentId, OffloadedChecksums.describeForeignFile(files, segmentId));
+        }
         if (labelLength == 0) {
             ArchiveOrigin.verifyUnnamedFile(files, segmentId, footer.getInt(FOOTER_CHECKSUM_OFFSET));
         }

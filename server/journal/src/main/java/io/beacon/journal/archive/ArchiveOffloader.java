@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,25 +23,37 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveOffloader {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int STALLED_POLL_COUNT = 10;
+    private static final int LISTED_FILES_PER_POLL = 64;
 
     private final JournalFiles files;
     private final BackgroundJobs jobs;
+    private final Runnable onMounted;
     private long keptFileCount;
+    private @Nullable String foreignVolumeReason;
+
+    /** The worker has passed the files up to this one to {@link OffloadedChecksums#recordIfUnlisted}. */
+    private long listedId;
+
     private boolean polling;
     private int skippedPollCount;
     private boolean retryDelayed;
     private @Nullable String failureMessage;
 
-    ArchiveOffloader(Environment environment, JournalFiles files, BackgroundJobs jobs) {
+    ArchiveOffloader(Environment environment, JournalFiles files, BackgroundJobs jobs, Runnable onMounted) {
+        this.onMounted = onMounted;
         this.files = files;
         this.jobs = jobs;
         readConfiguration();
         environment.scheduleRepeating(POLL_INTERVAL_NANOS, this::readConfiguration);
     }
 
-    /** Returns whether the file is in an offload directory that is not mounted. */
+    /** Returns whether the file is in an offload directory that is not mounted, or has another disk's files. */
     boolean isUnavailable(long segmentId) {
-        return keptFileCount == 0 && segmentId <= files.offloadedId().get();
+        return keptFileCount == 0 && files.isOffloaded(segmentId);
+    }
+
+    String getUnavailableReason() {
+        return foreignVolumeReason != null ? foreignVolumeReason : OFFLOAD_DIRECTORY + " is not mounted";
     }
 
     /** Returns whether the worker, which also verifies and repairs files, is blocked in a file operation. */
@@ -80,15 +93,37 @@ final class ArchiveOffloader {
         }
         polling = true;
         long[] count = {0};
+        AtomicReference<@Nullable String> foreignReason = new AtomicReference<>();
+        boolean wasUnavailable = keptFileCount == 0;
         BackgroundJobs.Job job = stepBytes -> {
-            count[0] = Marker.KEPT_FILE_COUNT.readValue(files);
+            long markedCount = Marker.KEPT_FILE_COUNT.readValue(files);
+            long newestId = files.offloadedId().get();
+            // Two histories differ from some file on. Every read checks its own file too.
+            if (markedCount > 0
+                    && wasUnavailable
+                    && newestId > 0
+                    && OffloadedChecksums.isForeignFile(files, newestId)) {
+                foreignReason.set(OffloadedChecksums.describeForeignFile(files, newestId));
+            } else if (markedCount > 0) {
+                count[0] = markedCount;
+                if (wasUnavailable && newestId > 0) {
+                    OffloadedChecksums.recordIfUnlisted(files, newestId);
+                }
+                for (long lastId = Math.min(newestId, listedId + LISTED_FILES_PER_POLL); listedId < lastId; ) {
+                    OffloadedChecksums.recordIfUnlisted(files, ++listedId);
+                }
+            }
             return true;
         };
         Runnable onRead = () -> {
             keptFileCount = count[0];
+            foreignVolumeReason = foreignReason.get();
             polling = false;
             skippedPollCount = 0;
             retryDelayed = false;
+            if (wasUnavailable && keptFileCount > 0) {
+                onMounted.run();
+            }
         };
         jobs.attemptJob(job, () -> true, onRead, failure -> onRead.run());
     }
@@ -111,6 +146,7 @@ final class ArchiveOffloader {
             JournalFiles moved = new JournalFiles(files.disk(), files.memberIndex(), new AtomicLong(segmentId));
             if (position == 0) {
                 requireNoForeignCopy(moved, stepBytes);
+                OffloadedChecksums.recordOriginal(files, segmentId, files.locateArchive(segmentId));
             }
             try (DiskFile copy = files.disk().openFile(moved.locateArchive(segmentId))) {
                 copy.truncate(position);
@@ -137,7 +173,9 @@ final class ArchiveOffloader {
             try {
                 new ArchiveReader(moved).verifyFile(segmentId);
             } catch (JournalFiles.DamageException e) {
-                return; // The file is missing, or the result of an interrupted move.
+                if (!OffloadedChecksums.isForeignFile(moved, segmentId)) {
+                    return; // The file is missing, or the result of an interrupted move.
+                }
             }
             ByteBuffer chunk;
             long offset = 0;

@@ -88,8 +88,8 @@ public final class ArchiveRepair {
         this.onReplaced = onReplaced;
         entries = new RecordQueue(storage.getState().getPool(), 0);
         jobs = new BackgroundJobs(environment, "journal-repair", settings, () -> false);
-        offloader = new ArchiveOffloader(environment, files, jobs);
         ArchiveScrubber scrubber = new ArchiveScrubber(files, storage, jobs, this::reportDamage, this::isUnverified);
+        offloader = new ArchiveOffloader(environment, files, jobs, scrubber::listAllDirectories);
         scrubber.listNextDirectory();
         environment.scheduleRepeating(
                 TimeUnit.MILLISECONDS.toNanos(settings.scrubIntervalMillis()), scrubber::onInterval);
@@ -102,7 +102,7 @@ public final class ArchiveRepair {
                     + " does not return";
         }
         if (offloader.isUnavailable(1)) {
-            return JournalFiles.OFFLOAD_DIRECTORY + " is not mounted";
+            return offloader.getUnavailableReason();
         }
         if (!damageBySegmentId.isEmpty()) {
             return "a damaged file is not yet rewritten from the peers: "
@@ -184,11 +184,20 @@ public final class ArchiveRepair {
         BackgroundJobs.Job job = stepBytes -> {
             damage.set(missing ? null : findDamage(suspectId));
             if (missing || damage.get() != null) {
-                plan.set(RepairPlan.createPlan(files, suspectId, range));
+                plan.set(createPlan(suspectId, range));
             }
             return true;
         };
         runJob(suspectId, job, () -> onFileChecked(suspectId, missing, damage.get(), plan.get()));
+    }
+
+    /** The file of another history is kept, because an operator may still return to that history. */
+    private @Nullable RepairPlan createPlan(long suspectId, ArchiveRange range) throws IOException {
+        RepairPlan plan = RepairPlan.createPlan(files, suspectId, range);
+        if (plan != null && OffloadedChecksums.isForeignFile(files, plan.segmentId())) {
+            throw new IOException(OffloadedChecksums.describeForeignFile(files, plan.segmentId()));
+        }
+        return plan;
     }
 
     private @Nullable String findDamage(long segmentId) throws IOException {

@@ -87,6 +87,13 @@ final class ArchiveScrubber {
         selectedIds.forEach(onSuspect::accept);
     }
 
+    /** For an offload volume that has returned, and may lack files. */
+    void listAllDirectories() {
+        unlistedId = storage.getArchiveRange().newestId();
+        firstPass = true;
+        listNextDirectory();
+    }
+
     void listNextDirectory() {
         ArchiveRange range = storage.getArchiveRange();
         long lastId = unlistedId > 0 ? unlistedId : range.newestId();

@@ -61,6 +61,9 @@ public final class ArchiveWriter implements BackgroundJobs.Job {
                 }
                 flushBytes(file);
                 JournalFiles.syncFile(file);
+                if (complete && files.isOffloaded(content.segmentId())) {
+                    OffloadedChecksums.recordRewrite(files, content.segmentId(), file);
+                }
             }
             if (complete) {
                 files.disk().renameFile(temporaryPath, path);

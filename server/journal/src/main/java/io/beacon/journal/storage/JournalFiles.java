@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.beacon.journal.archive.ArchiveRange;
 import io.beacon.journal.archive.ArchiveReader;
+import io.beacon.journal.archive.OffloadedChecksums;
 import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.disk.DiskFile;
 import io.beacon.runtime.security.ClusterIdentity;
@@ -114,8 +115,12 @@ public record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId, S
         return getArchiveDirectory(locateRoot(segmentId), segmentId);
     }
 
+    public boolean isOffloaded(long segmentId) {
+        return segmentId <= offloadedId.get();
+    }
+
     private String locateRoot(long segmentId) {
-        return segmentId <= offloadedId.get() ? OFFLOAD_DIRECTORY : ARCHIVE_DIRECTORY;
+        return isOffloaded(segmentId) ? OFFLOAD_DIRECTORY : ARCHIVE_DIRECTORY;
     }
 
     /** Returns the CRC-32C of a range, ignoring the buffer's position and limit. */
@@ -241,6 +246,9 @@ public record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId, S
     public void writeVerifiedArchive(long segmentId, ByteBuffer content) throws IOException {
         writeFile(locateArchive(segmentId), content);
         syncDirectory(locateDirectory(segmentId));
+        if (isOffloaded(segmentId)) {
+            OffloadedChecksums.recordOriginal(this, segmentId, locateArchive(segmentId));
+        }
         new ArchiveReader(this).verifyFile(segmentId);
     }
 
