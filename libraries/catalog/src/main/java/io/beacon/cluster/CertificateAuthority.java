@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -177,6 +178,9 @@ public final class CertificateAuthority {
         }
         try (FileChannel written = FileChannel.open(temporary, StandardOpenOption.WRITE);
                 FileChannel parent = FileChannel.open(directory)) {
+            if (Files.exists(file)) {
+                SecretFiles.setAccess(temporary, Files.readAttributes(file, PosixFileAttributes.class));
+            }
             written.force(true);
             Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
             parent.force(true);

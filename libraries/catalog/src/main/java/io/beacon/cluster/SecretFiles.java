@@ -47,11 +47,16 @@ public final class SecretFiles {
         if (!Files.exists(staged)) {
             PosixFileAttributes attributes = Files.readAttributes(file, PosixFileAttributes.class);
             createIfAbsent(Objects.requireNonNull(file.getParent()), staged);
-            PosixFileAttributeView view = Files.getFileAttributeView(staged, PosixFileAttributeView.class);
-            view.setOwner(attributes.owner());
-            view.setGroup(attributes.group());
-            view.setPermissions(attributes.permissions());
+            setAccess(staged, attributes);
         }
+    }
+
+    /** Gives file the owner, group and mode in attributes. */
+    static void setAccess(Path file, PosixFileAttributes attributes) throws IOException {
+        PosixFileAttributeView view = Files.getFileAttributeView(file, PosixFileAttributeView.class);
+        view.setOwner(attributes.owner());
+        view.setGroup(attributes.group());
+        view.setPermissions(attributes.permissions());
     }
 
     /** Durably replaces file by the staged file. */

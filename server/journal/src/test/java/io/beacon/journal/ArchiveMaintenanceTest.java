@@ -3,18 +3,24 @@ package io.beacon.journal;
 import static io.beacon.journal.SimulatedGroup.SECOND;
 import static io.beacon.journal.storage.JournalFiles.ARCHIVE_DIRECTORY;
 import static io.beacon.journal.storage.JournalFiles.OFFLOAD_DIRECTORY;
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.Marker;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The offload and the scrub of replica 2. */
 class ArchiveMaintenanceTest {
@@ -137,6 +143,30 @@ class ArchiveMaintenanceTest {
         group.world.runFor(3 * SECOND);
 
         assertForeignFilesAreRefused(mountFilesOfAnotherHistory(offloadedIds), offloadedIds);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the replica cannot tell its own later files from those of a copy",
+            withExceptions = BrokenPromiseException.class)
+    void shouldOffloadAgainAfterReturningToAnOlderDisk() throws IOException {
+        var unused = offloadEntries();
+        SimulatedDisk.Image image = group.getDisk(2).copyImage();
+        Map<Long, ByteBuffer> volumeFiles = new TreeMap<>();
+        JournalFiles offloaded = new JournalFiles(group.getDisk(2).openDisk(), 2, new AtomicLong(Long.MAX_VALUE));
+        for (long id : offloadEntries()) {
+            volumeFiles.put(id, offloaded.readWholeArchive(id));
+        }
+        group.killReplica(2);
+        group.getDisk(2).restoreImage(image);
+        for (Map.Entry<Long, ByteBuffer> file : volumeFiles.entrySet()) {
+            openFiles().writeFile(JournalFiles.getArchivePath(OFFLOAD_DIRECTORY, file.getKey()), file.getValue());
+        }
+        group.startReplica(2);
+        writer.commitEntries(5000);
+        group.world.runFor(30 * SECOND);
+
+        checkPromise(group.getDegradedReason(2) == null, "degradedReason=" + group.getDegradedReason(2));
     }
 
     private List<Long> offloadEntries() throws IOException {

@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /** Decides which cluster the members on this machine belong to, before they start. See docs/cluster-identity.md. */
 public final class MachineIdentity {
+    static final String LOCK_FILE_NAME = ".cluster-id.lock";
+
     private static final Logger LOG = LoggerFactory.getLogger(MachineIdentity.class);
 
     private interface LockedAction {
@@ -187,7 +189,7 @@ public final class MachineIdentity {
 
     /** Stores the result of action, unless the cluster file has cluster_id. The machine's processes do so one at a time. */
     private String assignClusterId(LockedAction action) throws IOException {
-        Path lockPath = Files.createDirectories(file.getDataDirectory()).resolve(".cluster-id.lock");
+        Path lockPath = Files.createDirectories(file.getDataDirectory()).resolve(LOCK_FILE_NAME);
         // A second lock of one file in one JVM throws instead of waiting.
         synchronized (MachineIdentity.class) {
             try (FileChannel lockFile =

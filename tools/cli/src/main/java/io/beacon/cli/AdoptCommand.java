@@ -1,6 +1,8 @@
 package io.beacon.cli;
 
+import io.beacon.cluster.ClusterFile;
 import io.beacon.node.DataAdoption;
+import io.beacon.node.DataOwner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +30,10 @@ final class AdoptCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        json.printResult(DataAdoption.adoptData(cluster.readFile(), memberNames), AdoptCommand::formatAdoption);
+        ClusterFile file = cluster.readFile();
+        DataAdoption adoption = DataAdoption.adoptData(file, memberNames);
+        DataOwner.transferFiles(file.getDataDirectory(), List.of());
+        json.printResult(adoption, AdoptCommand::formatAdoption);
         return ExitCode.OK;
     }
 

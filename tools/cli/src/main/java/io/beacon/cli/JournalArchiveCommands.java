@@ -12,6 +12,7 @@ import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.journal.archive.ArchiveDirectories;
 import io.beacon.journal.backup.JournalBackup;
 import io.beacon.journal.backup.JournalRestore;
+import io.beacon.node.DataOwner;
 import io.beacon.node.MachineIdentity;
 import io.beacon.node.MemberLookup;
 import io.beacon.runtime.Address;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Parameters;
 final class JournalArchiveCommands {
     private static final Logger LOG = LoggerFactory.getLogger(JournalArchiveCommands.class);
     private static final int DEFAULT_KEPT_FILE_COUNT = 1000;
+    private static final int COMPLETENESS_TIMEOUT_SECONDS = 30;
     private static final String KEEP_FILES_DESCRIPTION =
             "The newest files that are not offloaded. Default: " + DEFAULT_KEPT_FILE_COUNT + ".";
 
@@ -123,8 +125,13 @@ final class JournalArchiveCommands {
             ClusterFile file = cluster.readFile();
             Catalog catalog = PairLookup.readCatalog(file);
             JournalBackup backup = new JournalBackup(directory);
-            JournalBackup.CatalogReader catalogReader =
-                    manifest -> readBackupCatalog(backup, catalog.getJournalGroup(CatalogLog.JOURNAL_GROUP), manifest);
+            // Replicas on old disks agree with each other. The check is repeated before any manifest is replaced.
+            CompletenessCheck completeness = new CompletenessCheck(file, catalog, COMPLETENESS_TIMEOUT_SECONDS);
+            completeness.confirmPairs(catalog.pairs());
+            JournalBackup.CatalogReader catalogReader = manifest -> {
+                completeness.confirmPairs(catalog.pairs());
+                return readBackupCatalog(backup, catalog.getJournalGroup(CatalogLog.JOURNAL_GROUP), manifest);
+            };
             Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
             try (NettyEnvironment environment = NettyEnvironment.start("backup")) {
                 environment.setSecurity(file.createClientSecurity(catalog));
@@ -213,11 +220,21 @@ final class JournalArchiveCommands {
             for (Member member : restorableMembers) {
                 manifests.put(member.getName(), restore.restoreReplica(member, file.getDataDirectory(member)));
             }
+            DataOwner.transferFiles(file.getDataDirectory(), listOffloadDirectories(file));
             json.printResult(
                     manifests,
                     results -> formatLines(results, result -> "restored " + formatManifest(result))
                             + "\nAfter the start, " + ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
             return ExitCode.OK;
+        }
+
+        private List<Path> listOffloadDirectories(ClusterFile file) {
+            OffloadOptions options = offload;
+            return options == null
+                    ? List.of()
+                    : selectMembers(file).stream()
+                            .map(member -> options.directory.resolve(member.getName()))
+                            .toList();
         }
 
         /** Returns {@link Catalog#EMPTY} on a machine that has only another group's part of the backup. */

@@ -18,7 +18,9 @@ final class RestoredMembers {
 
     /** Throws IllegalArgumentException if the restored cluster would ignore a replica of file, and use that of stored. */
     static void verifyMembers(Catalog stored, ClusterFile file) {
-        List<Member> keptMembers = MemberNumbering.resolveFile(file.getCatalog(), stored).members().stream()
+        Catalog resolved = MemberNumbering.resolveFile(file.getCatalog(), stored);
+        requireStoredOrder(resolved, file);
+        List<Member> keptMembers = resolved.members().stream()
                 .filter(member -> file.getDeclaredCatalog().members().stream().noneMatch(member::hasSameRoleAndAddress))
                 .toList();
         // This machine's copy of the catalog may know a replica that has moved since the backup.
@@ -43,6 +45,19 @@ final class RestoredMembers {
             LOG.warn(
                     "the restored cluster also uses members that the cluster file omits: {}",
                     formatMembers(keptMembers));
+        }
+    }
+
+    /** Without a copy of the catalog, a replica's position in file decides which files it gets and under which name it starts. */
+    private static void requireStoredOrder(Catalog resolved, ClusterFile file) {
+        List<Member> replicas = resolved.getMembers(Role.JOURNAL);
+        for (Member listed : file.getCatalog().getMembers(Role.JOURNAL)) {
+            if (replicas.stream()
+                    .anyMatch(replica -> replica.hasSameRoleAndAddress(listed) && replica.index() != listed.index())) {
+                throw new IllegalArgumentException(
+                        "the cluster file lists journals in another order than the backup's catalog; use this order on every machine: "
+                                + formatMembers(replicas));
+            }
         }
     }
 

@@ -48,6 +48,16 @@ class RestoredMembersTest {
         }
     }
 
+    @Test
+    void shouldRefuseAnotherOrderOfTheReplicas() throws IOException {
+        Catalog stored = writeFile(7100, false).getCatalog().withVersion(Catalog.MIN_COMMITTED_VERSION);
+        ClusterFile file = ClusterFile.readFile(Files.writeString(
+                directory.resolve("cluster.yaml"), "journals: ['127.0.0.1:7100', '127.0.0.1:7300', '127.0.0.1:7200']"));
+
+        assertThatThrownBy(() -> RestoredMembers.verifyMembers(stored, file))
+                .hasMessageContaining("journal-1 at 127.0.0.1:7200, journal-2 at 127.0.0.1:7300");
+    }
+
     private Catalog createStoredCatalog(String host) throws IOException {
         ClusterFile original = writeFile(7100, false);
         return original.getCatalog()

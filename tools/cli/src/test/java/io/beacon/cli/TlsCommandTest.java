@@ -12,11 +12,26 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class TlsCommandTest {
+    @Test
+    void shouldKeepTheModeOfAReplacedKey(@TempDir Path directory) throws IOException {
+        Path path = Files.writeString(directory.resolve("cluster.yaml"), "gateways: 1");
+        Path keyFile = ClusterFile.readFile(path).getTls().getKeyFile();
+        String[] arguments = {"tls", "create", "--replace", "--cluster", path.toString()};
+        assertThat(Main.createCommandLine().execute(arguments)).isZero();
+        Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-r-----"));
+
+        assertThat(Main.createCommandLine().execute(arguments)).isZero();
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(keyFile)))
+                .isEqualTo("rw-r-----");
+    }
+
     @Test
     void shouldCoverTheHostOfAnAddedMember(@TempDir Path directory) throws IOException {
         Path path = Files.writeString(directory.resolve("cluster.yaml"), "gateways: 1");

@@ -88,6 +88,13 @@ class LostEntriesIT {
             TestCommands.CommandResult export = TestCommands.runCommand(cluster.file, "export", "book", "BTC-USD");
             assertThat(export.exitCode()).as(export.output()).isEqualTo(1);
             assertThat(export.output()).contains("has lost committed entries");
+            TestCommands.CommandResult backup = TestCommands.runCommand(
+                    cluster.file,
+                    "journal",
+                    "backup",
+                    directory.resolve("backup").toString());
+            assertThat(backup.exitCode()).as(backup.output()).isEqualTo(1);
+            assertThat(backup.output()).contains("has lost committed entries");
             assertExportFailsWithoutLeader(cluster, "the stored outcomes contradict the journal");
             cluster.processes.awaitReady(
                     () -> TestCommands.runCommand(cluster.file, "key", "list").exitCode() == 0 ? null : "no leader",

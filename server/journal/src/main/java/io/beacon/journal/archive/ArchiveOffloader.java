@@ -182,8 +182,10 @@ final class ArchiveOffloader {
             do {
                 chunk = readChunk(files, offset, stepBytes);
                 if (!chunk.equals(readChunk(moved, offset, stepBytes))) {
-                    throw new IOException(moved.locateArchive(segmentId)
-                            + " exists with other content; a copy of this replica may use the same directory");
+                    throw new IOException(
+                            moved.locateArchive(segmentId)
+                                    + " exists with other content; a copy of this replica may use the same directory. If instead this"
+                                    + " replica has returned to an older disk, move that file and the later ones off the volume");
                 }
                 offset += stepBytes;
             } while (chunk.limit() == stepBytes);
