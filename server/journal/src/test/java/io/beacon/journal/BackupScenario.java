@@ -1,6 +1,5 @@
 package io.beacon.journal;
 
-import static io.beacon.journal.SimulatedGroup.MILLISECOND;
 import static io.beacon.journal.SimulatedGroup.SECOND;
 
 import io.beacon.simulatedruntime.SimulatedWorld;
@@ -14,6 +13,7 @@ import java.util.random.RandomGenerator;
  */
 final class BackupScenario {
     private static final int ROUND_COUNT = 12;
+    private static final long MAX_OPERATOR_CUT_NANOS = 8 * SECOND;
 
     int successCount;
     int failureCount;
@@ -60,8 +60,7 @@ final class BackupScenario {
         concurrentStepCount = 0;
         faults.stopFaults();
         faults.verifyLiveness();
-        // A replica that is down cannot be the source of a damaged file's repair.
-        world.runFor(5 * SECOND);
+        world.runFor(MAX_OPERATOR_CUT_NANOS);
         group.waitUntilRedundant();
         backup = createBackup();
         backup.updateBackup();
@@ -138,7 +137,7 @@ final class BackupScenario {
     private void cutOperatorLink() {
         String hostName = SimulatedGroup.getHostName(random.nextInt(3));
         world.getNetwork().cut(SimulatedBackup.HOST_NAME, hostName);
-        world.schedule(random.nextLong(8000 * MILLISECOND), () -> world.getNetwork()
+        world.schedule(random.nextLong(MAX_OPERATOR_CUT_NANOS), () -> world.getNetwork()
                 .heal(SimulatedBackup.HOST_NAME, hostName));
     }
 }

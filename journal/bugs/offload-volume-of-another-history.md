@@ -1,0 +1,13 @@
+# A replica served the offload volume of a discarded history
+
+- **Found by:** independent model-run check of the operator's tools, after a lead of the recovery report.
+- **Symptom:** After a restore, one replica started with its earlier offload volume. `status` was ready, and an export and a new backup exited with 0 with the discarded history's trades.
+- **Cause:** An archive file names its cluster and member, but not its history. Where the ranges did not meet, the repair rewrote the later, correct file.
+- **Fix:** The replica's own disk lists the footer checksum of each offloaded file (`OffloadedChecksums`), and every read of an index checks it. A file with another checksum is never
+  overwritten, because an operator may still return to its history. If the newest offloaded file is foreign, the whole volume counts as unavailable. A returning volume is searched for missing files at once.
+- **Test:** `ArchiveMaintenanceTest.shouldNeitherServeNorOverwriteOffloadedFilesOfAnotherHistory` and `shouldListFilesThatAnEarlierReleaseHasOffloaded`.
+- **Rejected:** An identifier for the whole volume. A snapshot of the same volume from a discarded history would have it too.
+- **Cost:** 16 bytes and two syncs per offloaded file. The files that 0.4.0 has offloaded are trusted when they are first listed, at 64 files per second. If 0.4.0 repairs an offloaded file between a
+  rollback and the next upgrade, that file counts as foreign until the operator moves it away.
+- **Open:** A replica that returns to an older disk stops offloading, because it cannot tell its own later files on the volume from those of a copy that shares it. Overwriting them would destroy the
+  newer disk's data, and a copy has higher incarnations too. `status` names the remedy. `shouldOffloadAgainAfterReturningToAnOlderDisk` is expected to fail.
