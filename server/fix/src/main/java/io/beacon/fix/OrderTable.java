@@ -47,8 +47,9 @@ final class OrderTable {
                 settings.maxOpenOrderCount(), settings.maxMemoryBytes() / 4 / (OPEN_ORDER_BYTES + HASH_SLOT_BYTES));
     }
 
-    boolean canStoreForeignOrder() {
-        return openOrders.size() < maxStoredOrderCount;
+    /** pendingCount further orders are about to be stored. */
+    boolean canStoreForeignOrder(int pendingCount) {
+        return openOrders.size() + pendingCount < maxStoredOrderCount;
     }
 
     boolean containsId(String clOrdId) {

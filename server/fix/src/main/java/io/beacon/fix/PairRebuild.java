@@ -14,6 +14,9 @@ final class PairRebuild {
 
     final int pairId;
 
+    /** The open orders of other protocols for which the session has no room. It is complete after {@link #listCorrections}. */
+    final UnstoredOrders unstoredOrders = new UnstoredOrders();
+
     // Of the outcomes so far.
     long lastSequence;
     long lastTimestampNanos;
@@ -22,8 +25,11 @@ final class PairRebuild {
     private final TradingState state;
     private final long lostCursor;
 
-    /** The open orders, and the closed ones that state has as open. */
+    /** The session's own open orders, and all orders that state has as open. */
     private final Map<Long, Order> ordersById = new TreeMap<>();
+
+    /** The open orders of other protocols that state lacks. */
+    private final Map<Long, Order> foreignOrdersById = new TreeMap<>();
 
     PairRebuild(TradingState state, int pairId, long lostCursor) {
         this.state = state;
@@ -68,11 +74,21 @@ final class PairRebuild {
         Map<Long, Order> closedOrders = state.orders.retiredIds.listFinalStates(pairId);
         ordersById.forEach((orderId, actual) ->
                 corrections.add(createCorrection(closedOrders.getOrDefault(orderId, actual), actual)));
+        long nextNumber = state.getNextOrderNumber();
+        int addedCount = 0;
+        for (Order actual : foreignOrdersById.values()) {
+            if (state.orders.canStoreForeignOrder(addedCount)) {
+                Order identity = new Order(nextNumber + addedCount++, pairId, Long.toString(actual.clientOrderId));
+                corrections.add(createCorrection(identity, actual));
+            } else {
+                unstoredOrders.addOrder(actual);
+            }
+        }
         return corrections;
     }
 
     long getHeapBytes() {
-        return (long) ORDER_BYTES * ordersById.size();
+        return (long) ORDER_BYTES * (ordersById.size() + foreignOrdersById.size());
     }
 
     private static Order createCorrection(Order identity, Order actual) {
@@ -90,11 +106,26 @@ final class PairRebuild {
                     outcome.orderId(), new Order(clientOrderId & 0xFFFF_FFFFL, pairId, Long.toString(clientOrderId)));
         }
         Order order = ordersById.get(outcome.orderId());
-        if (order != null) {
-            order.applyOutcome(outcome);
-            if (order.isClosed() && !known) {
-                ordersById.remove(order.orderId);
-            }
+        if (order == null) {
+            updateForeignOrder(outcome);
+            return;
+        }
+        order.applyOutcome(outcome);
+        if (order.isClosed() && !known) {
+            ordersById.remove(order.orderId);
+        }
+    }
+
+    private void updateForeignOrder(OutcomeDecoder outcome) {
+        Order followed = foreignOrdersById.remove(outcome.orderId());
+        Order order = followed != null ? followed : new Order(0, pairId, "");
+        order.applyOutcome(outcome);
+        if (followed == null
+                && !(TradingState.isPlacement(outcome)
+                        && state.orders.canStoreForeignOrder(foreignOrdersById.size()))) {
+            unstoredOrders.recordOutcome(order, outcome, false);
+        } else if (!order.isClosed()) {
+            foreignOrdersById.put(order.orderId, order);
         }
     }
 }

@@ -21,7 +21,7 @@ enum RecordType {
     TRADING_CHECKPOINT(11),
     /** The state of an order after its pair has lost entries. */
     ORDER_CORRECTION(12),
-    /** Follows a pair's corrections: pairId, the sequence and timestamp of the last remaining outcome, and the last orderId. */
+    /** Follows a pair's corrections: pairId, the sequence and timestamp of the last remaining outcome, the last orderId and, except up to release 0.4.0, the digest of its unstored orders. */
     CURSOR_CORRECTION(13),
     /** A full chunk of retired ClOrdIDs with their details, to which later checkpoints refer. */
     RETIRED_ID_CHUNK(14),

@@ -374,12 +374,14 @@ final class TradingSession implements FixApplication, SessionTransport {
     /** The cursor changes last, so the next logon repeats an interrupted correction. */
     private void prependCorrections(PairRebuild rebuild) {
         waitingEvents.addFirst(() -> {
-            session.getLog()
+            RecordBuffer record = session.getLog()
                     .beginRecord(RecordType.CURSOR_CORRECTION)
                     .writeInt(rebuild.pairId)
                     .writeLong(rebuild.lastSequence)
                     .writeLong(rebuild.lastTimestampNanos)
                     .writeLong(rebuild.lastEntrySequence);
+            rebuild.unstoredOrders.encodeDigests(record);
+            state.unstoredOrders.replacePair(rebuild.pairId, rebuild.unstoredOrders);
             state.correctCursor(
                     rebuild.pairId, rebuild.lastSequence, rebuild.lastTimestampNanos, rebuild.lastEntrySequence);
             session.requestCheckpoint(); // The stored details of retired ClOrdIDs are outdated.

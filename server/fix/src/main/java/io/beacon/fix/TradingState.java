@@ -158,8 +158,15 @@ final class TradingState {
             case TRADING_CHECKPOINT, TRADING_CHECKPOINT_V2, TRADING_CHECKPOINT_V1 -> decodeState(type, record);
             case UNSTORED_ORDERS -> unstoredOrders.decodeDigests(record);
             case ORDER_CORRECTION -> correctOrder(Order.decodeOrder(record));
-            case CURSOR_CORRECTION ->
-                correctCursor(record.readInt(), record.readLong(), record.readLong(), record.readLong());
+            case CURSOR_CORRECTION -> {
+                int pairId = record.readInt();
+                correctCursor(pairId, record.readLong(), record.readLong(), record.readLong());
+                if (record.hasUnreadFields()) {
+                    UnstoredOrders rebuilt = new UnstoredOrders();
+                    rebuilt.decodeDigests(record);
+                    unstoredOrders.replacePair(pairId, rebuilt);
+                }
+            }
             case REQUEST -> applyRequest(Request.decodeRequest(record), RECOVERY_LISTENER);
             case REQUEST_FOR_CLOSED_ORDER -> {
                 Request request = Request.decodeRequest(record);
@@ -308,7 +315,10 @@ final class TradingState {
         if (order == null) {
             order = correction;
             orderCount = Math.max(orderCount, order.number);
-            orders.activateId(order.clOrdId, order);
+            // An order of another protocol is named after its client order identifier, and no request reaches it.
+            if (isOwnClientOrderId(order.clientOrderId) || !order.clOrdId.equals(Long.toString(order.clientOrderId))) {
+                orders.activateId(order.clOrdId, order);
+            }
         }
         order.copyState(correction);
         orders.updateOrder(order);
@@ -425,8 +435,11 @@ final class TradingState {
 
     /** Returns whether outcome accepts an order with a client order identifier of this session's range. */
     boolean isOwnPlacement(OutcomeDecoder outcome) {
-        return isPlacement(outcome)
-                && outcome.clientOrderId() == Order.createClientOrderId(sessionId, outcome.clientOrderId());
+        return isPlacement(outcome) && isOwnClientOrderId(outcome.clientOrderId());
+    }
+
+    private boolean isOwnClientOrderId(long clientOrderId) {
+        return clientOrderId == Order.createClientOrderId(sessionId, clientOrderId);
     }
 
     static boolean isPlacement(OutcomeDecoder outcome) {
@@ -474,7 +487,7 @@ final class TradingState {
         }
         // The ack of a replace may name an order of another session, which receives all of its later reports.
         boolean stored = order != null
-                || (orders.canStoreForeignOrder()
+                || (orders.canStoreForeignOrder(0)
                         && (outcome.outcomeType() != OutcomeType.ACCEPTED
                                 || outcome.entryType() == EntryType.NEW_ORDER));
         boolean unknown = order == null;

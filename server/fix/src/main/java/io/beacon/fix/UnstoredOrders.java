@@ -36,10 +36,7 @@ final class UnstoredOrders {
     /** Call for each outcome of an order that was not stored before it. stored is whether the table takes the order now. */
     void recordOutcome(Order order, OutcomeDecoder outcome, boolean stored) {
         if (TradingState.isPlacement(outcome)) {
-            addHash(
-                    order.pairId,
-                    digestsByPairId.getOrDefault(order.pairId, new Digest(order.orderId, 0)),
-                    hashOrder(order));
+            addOrder(order);
         }
         Digest digest = digestsByPairId.get(order.pairId);
         boolean inDigest = digest != null && order.orderId >= digest.firstOrderId();
@@ -58,6 +55,15 @@ final class UnstoredOrders {
         }
     }
 
+    /** Adds an open order that the digest does not have. */
+    void addOrder(Order order) {
+        Digest digest = digestsByPairId.getOrDefault(order.pairId, new Digest(order.orderId, 0));
+        addHash(
+                order.pairId,
+                new Digest(Math.min(digest.firstOrderId(), order.orderId), digest.hashSum()),
+                hashOrder(order));
+    }
+
     /** The session may not have seen the pair's outcomes up to sequence. */
     void recordSkippedOutcomes(int pairId, long sequence) {
         skippedSequencesByPairId.put(pairId, sequence);
@@ -68,6 +74,12 @@ final class UnstoredOrders {
         digestsByPairId.remove(pairId);
         skippedSequencesByPairId.remove(pairId);
         listedOrders.removeIf(key -> key.pairId() == pairId);
+    }
+
+    /** rebuilt has followed the pair's whole chain, and no other pair. */
+    void replacePair(int pairId, UnstoredOrders rebuilt) {
+        removePair(pairId);
+        digestsByPairId.putAll(rebuilt.digestsByPairId);
     }
 
     long getHeapBytes() {

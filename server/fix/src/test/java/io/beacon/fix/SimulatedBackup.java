@@ -11,16 +11,23 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A copy of the first groupCount journal groups of a venue, which can be restored as the runbook describes. */
+/** A copy of some journal groups of a venue, which can be restored as the runbook describes. */
 final class SimulatedBackup {
     private final SimulatedVenue venue;
     private final Map<Member, SimulatedDisk.Image> images = new LinkedHashMap<>();
 
+    /** Copies the first groupCount groups. */
     SimulatedBackup(SimulatedVenue venue, int groupCount) {
+        this(venue, 0, groupCount);
+    }
+
+    /** endGroup is exclusive. */
+    SimulatedBackup(SimulatedVenue venue, int firstGroup, int endGroup) {
         this.venue = venue;
         venue.runForMillis(1000);
         for (Member member : venue.catalog.getMembers(Role.JOURNAL)) {
-            if (member.index() < groupCount * Catalog.JOURNAL_GROUP_SIZE) {
+            int group = member.index() / Catalog.JOURNAL_GROUP_SIZE;
+            if (group >= firstGroup && group < endGroup) {
                 images.put(member, getDisk(member).copyImage());
             }
         }
