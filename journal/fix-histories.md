@@ -40,3 +40,6 @@ protocols there, because a key that has traded for years without FIX would other
 
 An `ExecID` gets the outcome's timestamp as a suffix from the pair's [first ambiguous sequence](cursor-history.md) on. A suffix on every report would be simpler,
 but would change the documented form on clusters that never lost anything. The history generation would not do: a report that is repeated after a restore must keep its identifier.
+
+An `OrderID` gets the timestamp of the order's ack in the same way. Later outcomes do not have it, so the order stores it. That needs FIX session log 6, and a gateway of
+0.4.0 would reject a cancel that names such an identifier.

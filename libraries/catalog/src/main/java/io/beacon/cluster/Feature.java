@@ -26,6 +26,9 @@ public enum Feature {
     /** The record of a FIX checkpoint for the orders that the session does not store. */
     FIX_SESSION_LOG_5(2),
 
+    /** The part of a FIX OrderID that names its history, which release 0.4.0 would neither report nor accept. */
+    FIX_SESSION_LOG_6(3),
+
     /** Version 2 of a journal replica's witness, which names its disk generation. */
     WITNESS_2(3),
 

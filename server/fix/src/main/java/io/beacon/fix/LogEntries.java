@@ -21,7 +21,7 @@ final class LogEntries {
     static final int PAYLOAD_OFFSET = 10;
     private static final int MAX_PAYLOAD_LENGTH = ENTRY_LENGTH - PAYLOAD_OFFSET;
     private static final byte VERSION_1_MARKER = 0x40;
-    private static final int MAX_VERSION = 5;
+    private static final int MAX_VERSION = 6;
     private static final int LAST_ENTRY_FLAG = 0x80;
     private static final int CHECKPOINT_OFFSET = 2;
 

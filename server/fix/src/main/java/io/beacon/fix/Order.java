@@ -35,6 +35,9 @@ final class Order {
     /** 0 until the order is accepted. */
     long orderId;
 
+    /** Distinguishes the order from those that had its orderId in a discarded history, or is 0. See {@link ReportIds}. */
+    long historyTag;
+
     Side side = Side.NONE;
     OrderType orderType = OrderType.NONE;
 
@@ -61,7 +64,8 @@ final class Order {
         order.status = (char) (statusByte & ~RecordBuffer.EXTENSION_FLAG);
         order.clientOrderId = record.readLong();
         order.orderId = record.readLong();
-        order.side = Side.get((short) record.readByte());
+        int sideByte = record.readByte();
+        order.side = Side.get((short) (sideByte & ~RecordBuffer.EXTENSION_FLAG));
         order.orderType = OrderType.get((short) record.readByte());
         order.price = record.readLong();
         order.quantity = record.readLong();
@@ -69,6 +73,7 @@ final class Order {
         order.observedNotional = new BigInteger(record.readArray());
         order.observedQuantity = record.readLong();
         order.account = statusByte == order.status ? "" : record.readString();
+        order.historyTag = sideByte == order.side.value() ? 0 : record.readLong();
         return order;
     }
 
@@ -79,12 +84,15 @@ final class Order {
                 .writeByte(account.isEmpty() ? status : status | RecordBuffer.EXTENSION_FLAG);
         record.writeLong(clientOrderId)
                 .writeLong(orderId)
-                .writeByte(side.value())
+                .writeByte(historyTag == 0 ? side.value() : side.value() | RecordBuffer.EXTENSION_FLAG)
                 .writeByte(orderType.value());
         record.writeLong(price).writeLong(quantity).writeLong(filledQuantity);
         record.writeArray(observedNotional.toByteArray()).writeLong(observedQuantity);
         if (!account.isEmpty()) {
             record.writeString(account);
+        }
+        if (historyTag != 0) {
+            record.writeLong(historyTag);
         }
     }
 
@@ -117,7 +125,7 @@ final class Order {
 
     /** Returns the value of OrderID (37). */
     String formatOrderId() {
-        return orderId == 0 ? NO_ORDER_ID : pairId + "-" + orderId;
+        return orderId == 0 ? NO_ORDER_ID : pairId + "-" + orderId + ReportIds.formatSuffix(historyTag);
     }
 
     boolean isClosed() {

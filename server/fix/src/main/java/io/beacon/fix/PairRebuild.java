@@ -94,6 +94,7 @@ final class PairRebuild {
     private static Order createCorrection(Order identity, Order actual) {
         Order correction = new Order(identity.number, identity.pairId, identity.clOrdId);
         correction.account = identity.account;
+        correction.historyTag = identity.historyTag;
         correction.copyState(actual);
         return correction;
     }

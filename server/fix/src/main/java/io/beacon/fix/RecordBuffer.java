@@ -8,7 +8,7 @@ import org.agrona.ExpandableArrayBuffer;
 
 /** The little-endian fields of session log records, written or read at one advancing position. */
 final class RecordBuffer {
-    /** Set in the ASCII byte of an order or a request that has the fields of format version 3. */
+    /** Set in the ASCII byte of an order or a request that has the fields of format version 3, and in the side of an order that has those of version 6. */
     static final int EXTENSION_FLAG = 0x80;
 
     final ExpandableArrayBuffer bytes;

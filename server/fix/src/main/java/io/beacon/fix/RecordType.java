@@ -12,6 +12,7 @@ enum RecordType {
     /** The new cursors, the next request sequence and, except up to release 0.4.0, the timestamps of the cursors. */
     CORE_LOGIN(5),
     REQUEST(6),
+    /** The pairId, the outcome and, from format version 6 on, a nonzero {@link Order#historyTag}. */
     OUTCOME(7),
     REFUSAL(8),
     /** Format version 1, which stored each retired ClOrdID like an active one. */

@@ -1,11 +1,12 @@
 package io.beacon.fix;
 
+import io.beacon.cluster.Feature;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import java.util.function.IntToLongFunction;
 
 /**
- * Creates the ExecIDs of a session. A restore or an accepted loss makes the journal reuse sequences, so an identifier that a discarded
+ * Creates the ExecIDs of a session, and the suffixes of its OrderIDs. A restore or an accepted loss makes the journal reuse sequences, so an identifier that a discarded
  * history may have used has a suffix that names its own history.
  */
 final class ReportIds {
@@ -23,10 +24,17 @@ final class ReportIds {
     }
 
     /** Returns the outcome's timestamp, which also identifies the history of a cursor, or 0 if its sequence was never used before. */
-    long getHistoryTag(int pairId, OutcomeDecoder outcome) {
+    private long getHistoryTag(int pairId, OutcomeDecoder outcome) {
         return Cursors.isUnambiguous(outcome.sequence(), firstAmbiguousSequenceByPairId.applyAsLong(pairId))
                 ? 0
                 : outcome.timestampNanos();
+    }
+
+    /** Returns the {@link Order#historyTag} of the order that outcome accepts, and 0 for any other outcome. */
+    long selectOrderTag(int pairId, OutcomeDecoder outcome) {
+        return TradingState.isPlacement(outcome) && session.isEnabled(Feature.FIX_SESSION_LOG_6)
+                ? getHistoryTag(pairId, outcome)
+                : 0;
     }
 
     String formatOutcomeId(int pairId, OutcomeDecoder outcome) {

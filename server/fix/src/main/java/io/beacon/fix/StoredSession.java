@@ -180,6 +180,9 @@ final class StoredSession implements SessionLog.Owner {
 
     /** Commits the open transaction, which waits while a checkpoint is written, and advances a checkpoint that is due. */
     void commitChanges() {
+        if (session != null && session.isEnabled(Feature.FIX_SESSION_LOG_6)) {
+            log.enableVersion6();
+        }
         if (checkpointWriter == null) {
             store.commitChanges();
             if (phase == Phase.WRITING

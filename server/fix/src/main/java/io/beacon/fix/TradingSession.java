@@ -297,13 +297,20 @@ final class TradingSession implements FixApplication, SessionTransport {
             if (unloggedPairs.skipsOutcome(pairId, outcome.wrap(buffer, 0))) {
                 return;
             }
-            session.getLog().beginRecord(RecordType.OUTCOME).writeInt(pairId).writeBytes(buffer, 0, OUTCOME_LENGTH);
+            RecordBuffer record = session.getLog()
+                    .beginRecord(RecordType.OUTCOME)
+                    .writeInt(pairId)
+                    .writeBytes(buffer, 0, OUTCOME_LENGTH);
+            long historyTag = reportIds.selectOrderTag(pairId, outcome);
+            if (historyTag != 0) {
+                record.writeLong(historyTag);
+            }
             OutcomeType type = outcome.outcomeType();
             if (type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED) {
                 recordResult();
             }
             reports.setOutcome(pairId, partitionId, epoch, buffer, 0);
-            state.applyOutcome(pairId, outcome, reports);
+            state.applyOutcome(pairId, outcome, historyTag, reports);
             reports.clearSource();
         });
     }

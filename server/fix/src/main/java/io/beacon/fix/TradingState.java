@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.util.Objects.requireNonNull;
 
 import io.beacon.gateway.LoginRequest;
@@ -174,9 +175,12 @@ final class TradingState {
                 applyRequest(request, RECOVERY_LISTENER);
             }
             case RETIRED_ID_CHUNK -> {} // The following checkpoint has its range.
-            case OUTCOME ->
-                applyOutcome(
-                        record.readInt(), new OutcomeDecoder().wrap(record.bytes, record.position), RECOVERY_LISTENER);
+            case OUTCOME -> {
+                int pairId = record.readInt();
+                OutcomeDecoder outcome = new OutcomeDecoder().wrap(record.bytes, record.position);
+                record.position += OUTCOME_LENGTH;
+                applyOutcome(pairId, outcome, record.hasUnreadFields() ? record.readLong() : 0, RECOVERY_LISTENER);
+            }
             case REFUSAL -> applyRefusal(record.readLong(), new Failure("", false, ""), RECOVERY_LISTENER);
             case CORE_LOGIN -> {
                 List<PairCursor> cursors = new ArrayList<>();
@@ -275,7 +279,8 @@ final class TradingState {
         answerLocalRequests(listener);
     }
 
-    void applyOutcome(int pairId, OutcomeDecoder outcome, Listener listener) {
+    /** historyTag is that of the order that outcome accepts, or 0. */
+    void applyOutcome(int pairId, OutcomeDecoder outcome, long historyTag, Listener listener) {
         setCursor(pairId, outcome.sequence(), outcome.timestampNanos());
         OutcomeType type = outcome.outcomeType();
         boolean ack = type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED;
@@ -289,7 +294,7 @@ final class TradingState {
                 && request.order.orderId != outcome.orderId()) {
             // Before rules version 3: another session gave the order's client order identifier to another order.
             failRequest(request, createFailure(request, OutcomeReason.UNKNOWN_ORDER), listener);
-            updateOrder(pairId, null, outcome, listener);
+            updateOrder(pairId, null, outcome, historyTag, listener);
         } else if (request != null && request.isAccountCommand()) {
             if (request.type != Request.QUERY_FUNDS) {
                 orders.retireId(request.clOrdId);
@@ -299,7 +304,7 @@ final class TradingState {
             }
             listener.onAccountCommand(request, outcome);
         } else if (changesOrder(outcome)) {
-            updateOrder(pairId, request, outcome, listener);
+            updateOrder(pairId, request, outcome, historyTag, listener);
         }
         if (type == OutcomeType.ACCEPTED
                 && outcome.entryType() == EntryType.MASS_CANCEL
@@ -478,7 +483,8 @@ final class TradingState {
         return order;
     }
 
-    private void updateOrder(int pairId, @Nullable Request request, OutcomeDecoder outcome, Listener listener) {
+    private void updateOrder(
+            int pairId, @Nullable Request request, OutcomeDecoder outcome, long historyTag, Listener listener) {
         Order order = request != null && request.order != null
                 ? request.order
                 : orders.findOpenOrder(pairId, outcome.orderId());
@@ -496,6 +502,9 @@ final class TradingState {
             order = new Order(++orderCount, pairId, Long.toString(outcome.clientOrderId()));
         }
         order.applyOutcome(outcome);
+        if (stored && historyTag != 0) { // The later reports of an unstored order could not repeat it.
+            order.historyTag = historyTag;
+        }
         if (request != null && request.type != Request.NEW_ORDER) {
             orders.renameOrder(order, request.clOrdId);
         }

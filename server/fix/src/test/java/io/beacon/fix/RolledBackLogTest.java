@@ -91,10 +91,11 @@ class RolledBackLogTest extends VenueTest {
     }
 
     @Test
-    void shouldNotReuseTheExecIdOfALostReport() {
+    void shouldNotReuseTheIdentifiersOfLostReports() {
         RawClient client = logOn(1);
         SimulatedBackup backup = new SimulatedBackup(venue, 2);
         List<String> execIds = new ArrayList<>();
+        List<String> orderIds = new ArrayList<>();
         for (int historyIndex = 0; historyIndex < 3; historyIndex++) {
             if (historyIndex > 0) {
                 backup.restoreGroups();
@@ -103,10 +104,42 @@ class RolledBackLogTest extends VenueTest {
             }
             for (int index = 0; index < 10; index++) {
                 client.sendMessage("D", "11=" + index + "|40=2|38=1|44=" + (index == 0 ? "0.001|" : "1|") + BUY);
-                execIds.add(RawClient.getField(client.expectMessage("35=8"), 17));
+                String report = client.expectMessage("35=8");
+                execIds.add(RawClient.getField(report, 17));
+                orderIds.add(RawClient.getField(report, 37));
             }
         }
         assertThat(execIds).doesNotHaveDuplicates();
+        assertThat(orderIds)
+                .filteredOn(orderId -> !orderId.equals(Order.NO_ORDER_ID))
+                .doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50})
+    void shouldKeepEachOrderIdWithAndWithoutACheckpoint(int statusCount) {
+        RawClient client = logOn(1);
+        client.sendMessage("D", "11=old|40=2|44=1|38=1|" + BUY);
+        String oldOrderId = RawClient.getField(client.expectMessage("150=0"), 37);
+        new SimulatedBackup(venue, 2).restoreGroups();
+        client = resetSession();
+        client.expectMessage("150=D|37=" + oldOrderId);
+        client.expectMessage(RESTATEMENT_END + 1);
+        client.sendMessage("D", "11=new|1=label|40=2|44=1|38=1|" + BUY);
+        String newOrderId = RawClient.getField(client.expectMessage("150=0"), 37);
+        assertThat(newOrderId).matches("1-[0-9]+-[0-9a-z]+");
+        for (int count = 0; count < statusCount; count++) {
+            client.sendMessage("H", "11=new|55=BTC-USD|54=1");
+            client.expectMessage("37=" + newOrderId);
+        }
+
+        restartGateways();
+        client = sendLogon(1, apiKey, client.nextNumber, "");
+        client.expectMessage("35=A");
+        client.sendMessage("F", "11=cancel|41=new|37=" + newOrderId + "|" + BUY);
+        client.expectMessage("150=4|1=label|37=" + newOrderId);
+        client.sendMessage("H", "11=new|55=BTC-USD|54=1");
+        client.expectMessage("39=4|37=" + newOrderId);
     }
 
     @ParameterizedTest

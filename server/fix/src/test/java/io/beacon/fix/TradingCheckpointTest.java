@@ -75,7 +75,7 @@ class TradingCheckpointTest {
                 .entryType(EntryType.NEW_ORDER)
                 .orderId(1)
                 .remainingQuantity(1);
-        state.applyOutcome(1, new OutcomeDecoder().wrap(ack, 0), new TradingState.Listener() {});
+        state.applyOutcome(1, new OutcomeDecoder().wrap(ack, 0), 0, new TradingState.Listener() {});
 
         assertThat(copyState(state, 10).unstoredOrders.mayHaveOpenOrder(1)).isTrue();
     }

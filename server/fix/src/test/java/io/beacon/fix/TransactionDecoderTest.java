@@ -34,12 +34,12 @@ class TransactionDecoderTest {
     void shouldRejectALaterFormatVersion() {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
         LogEntries.encodeEntry(createTransaction("a"), 0, 1, entry, 0);
-        entry.putByte(0, (byte) 0x45);
+        entry.putByte(0, (byte) 0x46);
         TransactionDecoder decoder = new TransactionDecoder((type, record, sequence) -> {});
 
         assertThatIllegalStateException()
                 .isThrownBy(() -> decoder.onEntry(1, entry, 0))
-                .withMessageContaining("maxVersion=5, version=6");
+                .withMessageContaining("maxVersion=6, version=7");
     }
 
     private static RecordBuffer createTransaction(String value) {
