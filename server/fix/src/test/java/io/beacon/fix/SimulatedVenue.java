@@ -25,6 +25,7 @@ import io.beacon.journal.JournalSettings;
 import io.beacon.partition.PartitionNode;
 import io.beacon.partition.PartitionSettings;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.simulatedruntime.InMemoryEnsemble;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
@@ -48,10 +49,11 @@ import quickfix.SystemTimeSource;
 
 /** The production nodes of a small cluster in a simulated world, whose clock QuickFIX/J uses until close. */
 final class SimulatedVenue implements AutoCloseable {
+    private static final byte[] SECRET = "test cluster secret".getBytes(ISO_8859_1);
 
     final SimulatedWorld world;
     final Catalog catalog;
-    final ApiKeys apiKeys = new ApiKeys("test cluster secret".getBytes(ISO_8859_1));
+    final ApiKeys apiKeys = new ApiKeys(SECRET);
     final SimulatedProcess clientProcess;
     final Map<Member, GatewayShard> shards = new HashMap<>();
 
@@ -209,11 +211,13 @@ final class SimulatedVenue implements AutoCloseable {
             }
             default -> {
                 Gateway gateway = new Gateway(environment, catalog, member, GatewaySettings.createDefault());
-                GatewayShard shard = new GatewayShard(environment, catalog, gateway, apiKeys, 0);
+                ApiKeys gatewayKeys = new ApiKeys(
+                        new ClusterSecrets(SECRET), () -> gateway.getCatalog().keys());
+                GatewayShard shard = new GatewayShard(environment, catalog, gateway, gatewayKeys, 0);
                 shard.start();
                 shards.put(member, shard);
-                FixGateway fixGateway =
-                        new FixGateway(environment, new FixGateway.Context(gateway, () -> shard, apiKeys, settings), 0);
+                FixGateway fixGateway = new FixGateway(
+                        environment, new FixGateway.Context(gateway, () -> shard, gatewayKeys, settings), 0);
                 fixGateway.start();
                 fixGateways.add(fixGateway);
             }
