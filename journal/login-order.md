@@ -38,7 +38,7 @@ readable before the fence. Only the last of these was built:
 |---|---|
 | The session's log | Two more round trips for each logon, and 8 bytes in each transaction. A logon can lie between the read and the fence. |
 | The registry | One more commit for each logon, with the same race. |
-| **The writer's name in the journal's promise** | Chosen (`LogonOrder`). A takeover already meets that promise before it fences, so there is no new message, format or race. |
+| **The writer's name in the journal's promise** | Chosen (`LogonOrder`). A takeover [reads that promise](bugs/refused-fix-logon-ends-working-logon.md) before it fences, so there is no new message or format. |
 
 Two machines of a client have two clocks. At first, a replacement with a slower one was refused once, and its next `Logon` was accepted if it had the same age on the
 gateway's clock. That was a wrong guess: a path with a constant delay gives every abandoned `Logon` the same age, and a model-run check ended a working login with the second one.

@@ -29,6 +29,9 @@ public enum Feature {
     /** The part of a FIX OrderID that names its history, which release 0.4.0 would neither report nor accept. */
     FIX_SESSION_LOG_6(3),
 
+    /** The reliance on the time in the terms of a FIX session's log, which a gateway of release 0.4.0 does not advance. */
+    FIX_TIMED_TERMS(3),
+
     /** Version 2 of a journal replica's witness, which names its disk generation. */
     WITNESS_2(3),
 

@@ -2,6 +2,7 @@ package io.beacon.fix;
 
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.protocol.Epochs;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
 import quickfix.FieldNotFound;
@@ -10,6 +11,7 @@ import quickfix.field.SendingTime;
 /**
  * Keeps a Logon that the network has delayed from ending a later logon of its session. The writer of a session's log is named after the
  * SendingTime of its Logon. The journal keeps that name in its promise, and reports it to the next writer before that one fences.
+ * The name repeats after 12 days, so the writer's term is at least a coarse SendingTime, which tells the periods apart.
  */
 final class LogonOrder {
     /** Partitions have identifiers from 0. Releases before 0.4.0 named a writer -2 - gatewayIndex. */
@@ -24,6 +26,14 @@ final class LogonOrder {
 
     /** The resolution of a SendingTime without fractional digits. */
     private static final int COARSE_RESOLUTION_MILLIS = 1000;
+
+    private static final int MILLIS_PER_TERM = 4000;
+
+    /** A lower term has counted logons, as in releases up to 0.4.0. This one stands for a time in 1987. */
+    private static final int MIN_TIMED_TERM = 1 << 27;
+
+    /** Leaves room for further terms whatever the clock says. This one stands for a time in 2106. */
+    private static final int MAX_TIMED_TERM = 1 << 30;
 
     private long sendingTimeMillis;
     private int resolutionMillis;
@@ -42,8 +52,20 @@ final class LogonOrder {
         return MAX_WRITER_ID - Math.floorMod(sendingTimeMillis, PERIOD_MILLIS);
     }
 
-    /** Returns false if the current Logon must be refused, because it was sent before the one with otherWriterId. */
-    boolean canReplaceWriter(int otherWriterId) {
+    /** Returns the epoch that the current Logon's writer must exceed. */
+    long getMinimumEpoch() {
+        return Epochs.createEpoch((int) Math.min(sendingTimeMillis / MILLIS_PER_TERM, MAX_TIMED_TERM), 0);
+    }
+
+    /**
+     * Returns false if the current Logon must be refused, because it was sent before the one with otherEpoch and otherWriterId.
+     *
+     * @param termsTimed whether every gateway respects {@link #getMinimumEpoch}
+     */
+    boolean canReplaceWriter(long otherEpoch, int otherWriterId, boolean termsTimed) {
+        if (termsTimed && Epochs.getTerm(otherEpoch) >= MIN_TIMED_TERM && otherEpoch < getMinimumEpoch()) {
+            return true;
+        }
         int inversionMillis = Math.floorMod((long) MAX_WRITER_ID - otherWriterId - sendingTimeMillis, PERIOD_MILLIS);
         return otherWriterId > MAX_WRITER_ID
                 || inversionMillis < resolutionMillis

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.client.LogWriter;
 import io.beacon.replay.LogReader;
+import io.beacon.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedList;
@@ -31,8 +32,8 @@ final class SessionLog implements LogWriter.Listener {
         /** Every earlier entry can now be read. Records may be written after {@link SessionLog#readTail}. */
         void onTakeover();
 
-        /** The takeover fences the writer with otherWriterId next, unless this method closes the log's writer. */
-        void onConflict(int otherWriterId);
+        /** The takeover fences the writer with otherEpoch and otherWriterId next, unless this method closes the log's writer. */
+        void onConflict(long otherEpoch, int otherWriterId);
 
         void onFenced();
     }
@@ -64,6 +65,7 @@ final class SessionLog implements LogWriter.Listener {
 
     private RecordBuffer transaction = new RecordBuffer();
     private List<Runnable> transactionActions = new ArrayList<>();
+    private Environment.@Nullable Cancellable promiseRead;
     private @Nullable LogWriter writer;
     private @Nullable LogReader reader;
     private long writerEpoch;
@@ -85,11 +87,19 @@ final class SessionLog implements LogWriter.Listener {
         logId = FIRST_LOG_ID + sessionId;
     }
 
-    /** Fences every other writer. {@link Owner#onTakeover} follows. Requires that the previous writer is closed. */
-    void takeOver(int writerId, long incarnation) {
+    /**
+     * Fences every other writer, in an epoch above minimumEpoch. {@link Owner#onTakeover} follows. Requires that the previous writer is
+     * closed. The owner first learns a quorum's promise, because a fence on one lagging replica would already end the current writer.
+     */
+    void takeOver(int writerId, long minimumEpoch, long incarnation) {
         closed = false;
         checkpointEndSequence = 0;
-        writer = journal.takeOver(logId, 0, writerId, incarnation, this);
+        promiseRead = journal.readPromise(logId, writerId, incarnation, (otherEpoch, otherWriterId) -> {
+            onConflict(otherEpoch, otherWriterId);
+            if (!closed) {
+                writer = journal.takeOver(logId, Math.max(minimumEpoch, otherEpoch), writerId, incarnation, this);
+            }
+        });
     }
 
     /** Returns the buffer to which the caller writes the record's fields before any other call. */
@@ -240,6 +250,9 @@ final class SessionLog implements LogWriter.Listener {
     void closeWriter() {
         closed = true;
         discardWaitingActions();
+        if (promiseRead != null) {
+            promiseRead.cancel();
+        }
         if (writer != null) {
             writer.close();
         }
@@ -259,8 +272,8 @@ final class SessionLog implements LogWriter.Listener {
     }
 
     @Override
-    public void onConflict(int promisedPartitionId) {
-        owner.runGuarded(() -> owner.onConflict(promisedPartitionId));
+    public void onConflict(long promisedEpoch, int promisedPartitionId) {
+        owner.runGuarded(() -> owner.onConflict(promisedEpoch, promisedPartitionId));
     }
 
     @Override

@@ -84,7 +84,8 @@ final class StoredSession implements SessionLog.Owner {
         session = newSession;
         idleMillis = 0;
         log.closeWriter();
-        log.takeOver(logonOrder.startLogon(logon), incarnation);
+        int writerId = logonOrder.startLogon(logon);
+        log.takeOver(writerId, logonOrder.getMinimumEpoch(), incarnation);
         updateCharge();
     }
 
@@ -302,8 +303,10 @@ final class StoredSession implements SessionLog.Owner {
     }
 
     @Override
-    public void onConflict(int otherWriterId) {
-        if (session != null && !logonOrder.canReplaceWriter(otherWriterId)) {
+    public void onConflict(long otherEpoch, int otherWriterId) {
+        if (session != null
+                && !logonOrder.canReplaceWriter(
+                        otherEpoch, otherWriterId, session.isEnabled(Feature.FIX_TIMED_TERMS))) {
             log.closeWriter();
             session.getConnection()
                     .abortConnection("UNAVAILABLE retryable=true: the session has a Logon with a later SendingTime");

@@ -1,6 +1,9 @@
 package io.beacon.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -87,6 +90,42 @@ class LateLogonTest extends VenueTest {
 
         replacement.expectMessage("35=A");
         placeOrder(replacement, "bid", BUY + "|44=1|38=1");
+    }
+
+    @Test
+    void shouldKeepALogonThatOneReplicaHasMissed() {
+        String apiKey = venue.createKey(1, 1);
+        RawClient first = sendLogon(1, apiKey, 1, "|141=Y");
+        first.expectMessage("35=A");
+        first.disconnect();
+        venue.runForMillis(10_000);
+        venue.world.getNetwork().cut("gateway-1", "journal-0");
+        RawClient working = sendLogon(1, apiKey, 1, "|141=Y|8013=Y");
+        working.expectMessage("35=A");
+        placeOrder(working, "bid", BUY + "|44=1|38=1");
+
+        for (String replicaHost : List.of("journal-1", "journal-2")) { // The lagging replica responds first.
+            venue.world.getNetwork().setLinkDelayNanos("gateway-0", replicaHost, 5_000_000);
+        }
+        sendLogonWithAge(apiKey, 3).expectClose("SendingTime");
+        venue.world.getNetwork().healAll();
+        venue.runForMillis(3000);
+
+        working.sendMessage("F", "11=cancel|41=bid|" + BUY);
+        working.expectMessage("150=4|11=cancel");
+        venue.runForMillis(1000);
+        assertThat(working.isClosed()).isFalse();
+    }
+
+    @Test
+    void shouldAcceptALogonJustUnderOnePeriodAfterThePreviousOne() {
+        String apiKey = venue.createKey(1, 1);
+        RawClient previous = sendLogon(1, apiKey, 1, "|141=Y");
+        previous.expectMessage("35=A");
+        previous.disconnect();
+        venue.clockOffsetMillis = (1L << 30) - 180_000;
+
+        sendLogon(0, apiKey, previous.nextNumber, "").expectMessage("35=A");
     }
 
     @Test

@@ -112,6 +112,14 @@ public final class JournalClient implements EntrySource {
         return takeover;
     }
 
+    /** Passes the highest promise of a quorum to listener, so that the caller can decide whether to take the log over. */
+    public Environment.Cancellable readPromise(
+            int logId, int partitionId, long incarnation, PromiseReader.Listener listener) {
+        PromiseReader reader = new PromiseReader(writers, logId, partitionId, incarnation, listener);
+        reader.startRead();
+        return reader;
+    }
+
     /**
      * Continues a log after a SEAL, without a fence round. The listener receives onStart before this method returns. A
      * SEAL can be used once.

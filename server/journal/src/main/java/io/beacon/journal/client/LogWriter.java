@@ -26,7 +26,7 @@ public interface LogWriter {
         void onFenced(long higherEpoch, int ownerPartitionId);
 
         /** A takeover has met another writer's promise. It fences that writer next, unless this method closes the takeover. */
-        default void onConflict(int promisedPartitionId) {}
+        default void onConflict(long promisedEpoch, int promisedPartitionId) {}
 
         /** Returns the last entry that is known to have committed. A takeover adopts no shorter log. */
         default long getRequiredSequence() {

@@ -223,7 +223,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
 
     /** The first conflict only shows that minimumEpoch was old. Later ones suggest a competitor, hence the backoff. */
     private void retryAbove(long promisedEpoch, int promisedPartitionId) {
-        listener.onConflict(promisedPartitionId);
+        listener.onConflict(promisedEpoch, promisedPartitionId);
         if (closed) {
             return;
         }

@@ -242,6 +242,11 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         }
     }
 
+    /** Returns whether the replica has reported on its current connection that it votes. */
+    boolean isVoting(int replicaIndex) {
+        return voting[replicaIndex];
+    }
+
     boolean isQuorumReachable() {
         int connectedCount = 0;
         for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
