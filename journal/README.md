@@ -98,6 +98,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Shared links and the write budget](shared-links.md)
 - [A budget for accepted connections](connection-budget.md)
 - [Security: one secret, a handshake below the frames, and the JDK's TLS](security.md)
+- [Recorded limits of access control](security-limits.md)
 - [JVM options: ZGC, huge pages for direct memory, no avoidable safepoint](jvm-options.md)
 - [Keeping the warm-up's compiled code](warm-code.md)
 - [Many processes on one machine: scheduling groups and batch intervals](scheduling.md)

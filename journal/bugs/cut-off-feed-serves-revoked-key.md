@@ -11,5 +11,5 @@
 - **A fault of the first fix:** Any heartbeat of the leader counted as a confirmation. After a restore, the leader sends them before it has committed the suspension of logins,
   and a feed with an old disk then served a revoked key. An independent model-run check found that. A heartbeat now names the catalog version that it confirms, if any.
 - **Cost:** A subscription starts one journal round trip later. A feed serves no history while its pair has neither an owner nor a journal quorum.
-- **Limit:** A running subscription continues for up to 2.5 s. Ending it sooner would need a round trip per block, or a `key revoke` that waits for a dead feed.
+- **Limit:** A running subscription continues for up to 2.5 s, so [`key revoke` waits that long](revoked-key-reads-from-cut-off-feed.md) for a feed that it does not hear.
 - **Test:** `IsolatedFeedTest`.

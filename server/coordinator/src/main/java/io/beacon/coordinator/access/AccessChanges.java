@@ -1,5 +1,6 @@
 package io.beacon.coordinator.access;
 
+import io.beacon.cluster.AccessConfirmation;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Role;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -31,12 +33,20 @@ import org.jspecify.annotations.Nullable;
 public final class AccessChanges {
     private static final int NO_ACCOUNT = 0;
 
+    /** A feed that hears nobody serves its subscribers for the validity of its last confirmation. The rest allows for clock drift. */
+    private static final long FEED_TIMEOUT_MILLIS =
+            TimeUnit.NANOSECONDS.toMillis(AccessConfirmation.VALIDITY_NANOS) + 250;
+
+    /** A revocation that every pair and running gateway has applied since appliedNanos. */
+    private record FeedWait(Change change, long appliedNanos) {}
+
     private record Change(
             long revision,
             Set<Long> issuedRevisions,
             AtomicBoolean committed,
             int accountId,
             boolean denied,
+            boolean needsFeeds,
             CompletableFuture<Acknowledgement> result,
             String message) {}
 
@@ -44,6 +54,7 @@ public final class AccessChanges {
     private final CatalogKeeper catalogs;
     private final PendingRequests requests;
     private final List<Change> changes = new ArrayList<>();
+    private final List<FeedWait> feedWaits = new ArrayList<>();
 
     public AccessChanges(CoordinatorContext context, CatalogKeeper catalogs, PendingRequests requests) {
         this.context = context;
@@ -58,8 +69,9 @@ public final class AccessChanges {
         return unchanged ? next : next.withKeys(next.keys().withAccessRevision(next.version()));
     }
 
+    /** Also waits until no feed serves the keys. */
     public CompletableFuture<Acknowledgement> revokeKeys(Catalog changed, String message) {
-        return startChange(catalog -> changed.withVersion(catalog.version()), NO_ACCOUNT, true, message);
+        return startChange(catalog -> changed.withVersion(catalog.version()), NO_ACCOUNT, true, true, message);
     }
 
     /** An owner journals new matching rules before the revision, so the response shows that every pair follows them. */
@@ -68,6 +80,7 @@ public final class AccessChanges {
                 catalog -> catalog.withMinFeatureLevel(featureLevel),
                 NO_ACCOUNT,
                 true,
+                false,
                 "feature level " + featureLevel + " is in effect");
     }
 
@@ -76,6 +89,7 @@ public final class AccessChanges {
                 catalog -> CatalogAdditions.setAccountDisabled(catalog, accountId, disabled),
                 accountId,
                 disabled,
+                false,
                 "account " + accountId + (disabled ? " is disabled, and its orders are cancelled" : " is enabled"));
         // An owner may skip the revision of the opposite change.
         for (Change change : changes) {
@@ -98,8 +112,17 @@ public final class AccessChanges {
             if (!change.committed().get() || !isInEffect(change)) {
                 break;
             }
-            if (!change.result().isDone()) {
-                PendingRequests.acknowledgeRequest(change.result(), change.message());
+            changes.remove(change);
+            if (change.needsFeeds()) {
+                feedWaits.add(new FeedWait(change, context.clock.getNanos()));
+            } else {
+                acknowledgeChange(change);
+            }
+        }
+        for (FeedWait wait : List.copyOf(feedWaits)) {
+            if (hasReachedFeeds(wait)) {
+                feedWaits.remove(wait);
+                acknowledgeChange(wait.change());
             }
         }
         changes.removeIf(change -> change.result().isDone());
@@ -127,14 +150,14 @@ public final class AccessChanges {
     }
 
     private CompletableFuture<Acknowledgement> startChange(
-            UnaryOperator<Catalog> change, int accountId, boolean denied, String message) {
+            UnaryOperator<Catalog> change, int accountId, boolean denied, boolean needsFeeds, String message) {
         CompletableFuture<Acknowledgement> result = requests.addRequest("the journal, and the owner of every pair");
         AtomicBoolean committed = new AtomicBoolean();
         storeRevision(
                 denied ? null : new Command(CommandType.ENABLE_ACCOUNT, accountId), change, () -> committed.set(true));
         long revision = catalogs.getLatest().keys().accessRevision();
-        changes.add(
-                new Change(revision, new HashSet<>(Set.of(revision)), committed, accountId, denied, result, message));
+        changes.add(new Change(
+                revision, new HashSet<>(Set.of(revision)), committed, accountId, denied, needsFeeds, result, message));
         return result;
     }
 
@@ -159,6 +182,19 @@ public final class AccessChanges {
                         .filter(node -> node.member.role() == Role.GATEWAY && context.failures.isRunning(node))
                         .allMatch(node -> node.catalogVersion >= change.revision())
                 && streamTradingPairs().allMatch(pair -> PairRevision.ACCESS.isApplied(pair, change.issuedRevisions()));
+    }
+
+    private boolean hasReachedFeeds(FeedWait wait) {
+        return context.clock.hasElapsed(wait.appliedNanos(), FEED_TIMEOUT_MILLIS)
+                || context.view.nodes.stream()
+                        .filter(node -> node.member.role() == Role.FEED)
+                        .allMatch(node -> node.catalogVersion >= wait.change().revision());
+    }
+
+    private static void acknowledgeChange(Change change) {
+        if (!change.result().isDone()) {
+            PendingRequests.acknowledgeRequest(change.result(), change.message());
+        }
     }
 
     private Stream<PairView> streamTradingPairs() {

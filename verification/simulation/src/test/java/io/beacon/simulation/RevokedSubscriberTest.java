@@ -1,0 +1,82 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static io.beacon.simulation.Choices.SECOND;
+import static io.beacon.simulation.ScriptedRun.PAIR_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.client.ClientContext;
+import io.beacon.client.ClientSettings;
+import io.beacon.client.OutcomeSubscriber;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
+import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A privileged key reads a pair's outcomes from one feed while the operator revokes it. Times are simulated. */
+class RevokedSubscriberTest implements OutcomeSubscriber.Listener {
+    private final ScriptedRun run = new ScriptedRun(1);
+    private final Member feed = run.cluster.catalog.getFeeds(PAIR_ID).get(0);
+    private CreatedKey key;
+    private long outcomeCount;
+
+    @BeforeEach
+    void startSubscriber() {
+        key = waitForResult(
+                run.cluster.callAdmin(admin -> admin.createKey(new CreateKeyRequest(900, true, false, false))), SECOND);
+        run.world.startProcess("subscriber", environment -> new OutcomeSubscriber(
+                        new ClientContext(environment, ClientSettings.createDefault()),
+                        List.of(feed.getClientAddress()),
+                        key.key(),
+                        PAIR_ID,
+                        1,
+                        this)
+                .start());
+        run.simulation.workload.startSending(200);
+        run.world.runFor(SECOND);
+        assertThat(outcomeCount).isPositive();
+    }
+
+    @Test
+    void shouldDeliverNoOutcomeAfterTheRevocationSucceedsWhileTheFeedIsCutOff() {
+        List<Member> otherMembers = run.cluster.catalog.members().stream()
+                .filter(member -> member.role() != Role.JOURNAL && !member.equals(feed))
+                .toList();
+        run.injectFault(feed, NodeFault.CUT, 20 * SECOND, otherMembers);
+
+        waitForResult(run.cluster.callAdmin(admin -> admin.revokeKey(key.sessionId())), 4 * SECOND);
+        long confirmedCount = outcomeCount;
+        run.world.runFor(5 * SECOND);
+
+        assertThat(outcomeCount).isEqualTo(confirmedCount);
+    }
+
+    @Test
+    void shouldNotWaitForTheFeedsConfirmationToExpireWhileEveryFeedReports() {
+        waitForResult(run.cluster.callAdmin(admin -> admin.revokeKey(key.sessionId())), 300 * MILLISECOND);
+    }
+
+    @Override
+    public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
+        outcomeCount++;
+    }
+
+    @Override
+    public void onProtocolViolation(String description) {
+        throw new AssertionError(description);
+    }
+
+    @Override
+    public void onTerminated(DisconnectReason reason, String text) {}
+
+    private <T> T waitForResult(CompletableFuture<T> result, long timeoutNanos) {
+        assertThat(run.world.runUntil(result::isDone, timeoutNanos)).isTrue();
+        return result.join();
+    }
+}
