@@ -19,6 +19,7 @@ class RolledBackLogTest extends VenueTest {
 
     RolledBackLogTest() {
         super(SETTINGS, 2);
+        venue.keyStateCurrent = true;
     }
 
     @ParameterizedTest

@@ -57,6 +57,9 @@ final class SimulatedVenue implements AutoCloseable {
     final SimulatedProcess clientProcess;
     final Map<Member, GatewayShard> shards = new HashMap<>();
 
+    /** Whether the gateways authenticate with their catalog's key state. Otherwise only the access lists deny a key. */
+    boolean keyStateCurrent;
+
     /** Added to QuickFIX/J's wall clock. */
     long clockOffsetMillis;
 
@@ -212,7 +215,8 @@ final class SimulatedVenue implements AutoCloseable {
             default -> {
                 Gateway gateway = new Gateway(environment, catalog, member, GatewaySettings.createDefault());
                 ApiKeys gatewayKeys = new ApiKeys(
-                        new ClusterSecrets(SECRET), () -> gateway.getCatalog().keys());
+                        new ClusterSecrets(SECRET),
+                        () -> keyStateCurrent ? gateway.getCatalog().keys() : KeyState.EMPTY);
                 GatewayShard shard = new GatewayShard(environment, catalog, gateway, gatewayKeys, 0);
                 shard.start();
                 shards.put(member, shard);
