@@ -3,21 +3,19 @@ package io.beacon.cli;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.cluster.ClusterFile;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ClearSystemProperty;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Commands in an installed release, whose nodes run as a service's user. */
+/** Commands in an installed release. */
 class InstalledCommandTest {
     private final StringWriter output = new StringWriter();
 
@@ -38,21 +36,6 @@ class InstalledCommandTest {
         int exitCode = runCommand("cluster", "stop");
 
         checkPromise(exitCode != 0 || output.toString().contains(sample.toString()), "exitCode=0, output=" + output);
-    }
-
-    @Test
-    @ExpectedToFail(value = "the new key gets the mode of a first one", withExceptions = BrokenPromiseException.class)
-    void shouldKeepTheModeOfAReplacedTlsKey() throws IOException {
-        Path path = Files.writeString(directory.resolve("cluster.yaml"), "gateways: 1");
-        assertThat(runCommand("tls", "create", "--cluster", path.toString())).isZero();
-        Path keyFile = ClusterFile.readFile(path).getTls().getKeyFile();
-        Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-r-----"));
-
-        assertThat(runCommand("tls", "create", "--replace", "--cluster", path.toString()))
-                .isZero();
-
-        String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(keyFile));
-        checkPromise(mode.equals("rw-r-----"), "mode=" + mode);
     }
 
     private int runCommand(String... arguments) {

@@ -67,9 +67,6 @@ class RestoreRunbookIT {
 
     @Test
     @EnabledIfSystemProperty(named = "user.name", matches = "root")
-    @ExpectedToFail(
-            value = "the restored files belong to the calling user",
-            withExceptions = BrokenPromiseException.class)
     void shouldRestoreForTheOwnerOfTheDataDirectoryOrRefuse(@TempDir Path directory) throws IOException {
         try (TestCluster cluster = new TestCluster(CLUSTER.formatted(false), directory)) {
             UserPrincipal serviceUser =
