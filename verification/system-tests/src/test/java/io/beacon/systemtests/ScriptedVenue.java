@@ -2,6 +2,7 @@ package io.beacon.systemtests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.beacon.cluster.FundsRules;
@@ -30,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -52,6 +54,7 @@ final class ScriptedVenue implements AutoCloseable {
     final Set<Integer> migratingPairIds = new CopyOnWriteArraySet<>(Set.of(HOT_PAIR_ID));
     final Set<Integer> stoppedDelistedPairIds = new CopyOnWriteArraySet<>();
     volatile boolean catalogCommitted = true;
+    volatile Consumer<ObjectNode> overviewChange = overview -> {};
     volatile boolean idle;
     volatile boolean tokenRequired;
 
@@ -97,7 +100,8 @@ final class ScriptedVenue implements AutoCloseable {
         }
         HttpResult result = ConsoleFiles.findFile(path);
         if (result == null) {
-            Object body = path.equals("/v1/overview") ? createOverview() : createHistory(path.equals("/v1/traffic"));
+            Object body =
+                    path.equals("/v1/overview") ? createChangedOverview() : createHistory(path.equals("/v1/traffic"));
             boolean refused = tokenRequired && !exchange.getRequestHeaders().containsKey("Authorization");
             result = new HttpResult(
                     refused ? 401 : 200,
@@ -109,6 +113,12 @@ final class ScriptedVenue implements AutoCloseable {
             exchange.sendResponseHeaders(result.status(), result.body().length);
             exchange.getResponseBody().write(result.body());
         }
+    }
+
+    private ObjectNode createChangedOverview() {
+        ObjectNode overview = Json.parseJson(Json.formatJson(createOverview()), ObjectNode.class);
+        overviewChange.accept(overview);
+        return overview;
     }
 
     private Overview createOverview() {

@@ -55,10 +55,14 @@ const ACTIONS = {
 
 async function pollOverview() {
   const hadToken = api.hasToken();
+  let failureText = "No coordinator answers";
   try {
-    const model = createModel(await refreshOverview(), state.model);
+    const overview = await refreshOverview();
+    failureText = "This page cannot show the coordinator's answer";
+    const model = createModel(overview, state.model);
     model.problems = listProblems(model);
     const chartPairId = chooseChartPair(model);
+    failureText = "No coordinator answers";
     const [pair, venue] = await Promise.all([api.fetchTraffic(chartPairId), api.fetchTraffic(null)]);
     Object.assign(state, { model, chartPairId, histories: { pair, venue } });
     showConnectionError(null);
@@ -69,7 +73,7 @@ async function pollOverview() {
       showConnectionError("Sign in to see this cluster.");
     } else {
       const age = state.model ? ` This page shows the state at ${formatTime(state.model.nowMillis)} UTC.` : "";
-      showConnectionError(`No coordinator answers (${error.message}).${age} Retrying.`);
+      showConnectionError(`${failureText} (${error.message}).${age} Retrying.`);
     }
   }
   setTimeout(pollOverview, state.model?.activeMigrations.length ? MIGRATION_POLL_MILLIS : IDLE_POLL_MILLIS);
@@ -170,9 +174,13 @@ function openMigrateDialog(pairId) {
 }
 
 document.addEventListener("click", (event) => {
+  // The page changes between the clicks of a double click, so the second could reach another migration, or confirm a dialog.
+  if (event.detail > 1 && event.target.closest("[data-action=abort], [data-action=toggle-sign-in], dialog button")) {
+    event.preventDefault();
+    return;
+  }
   const control = event.target.closest("[data-action]");
-  // The page can move between the clicks of a double click, so the second could reach another migration.
-  if (control && !(control.dataset.action === "abort" && event.detail > 1)) {
+  if (control) {
     ACTIONS[control.dataset.action](Number(control.dataset.id));
     renderPage();
   }

@@ -59,9 +59,10 @@ function listPairStops(model) {
   const stoppedPairs = model.status.pairs.filter((pair) => !pair.available && pair.unavailable_reason !== "in cutover" && isListed(pair));
   return [...Map.groupBy(stoppedPairs, (pair) => pair.unavailable_reason)].map(([reason, pairs]) => {
     const { hasQuorum, replicas } = groups[pairs[0].journal_group];
+    const stoppedReplicas = replicas.filter((node) => !node.connected);
     return createStop(model, pairs, reason, hasQuorum
       ? PAIR_ACTIONS.find(([pattern]) => pattern.test(reason))[1]
-      : `${formatStartAction(replicas.filter((node) => !node.ready && !node.degraded))} with their data; see the runbook “Quorum loss”.`);
+      : `${stoppedReplicas.length === 0 ? "Check the replicas' problems below" : `${formatStartAction(stoppedReplicas)} with their data`}; see the runbook “Quorum loss”.`);
   });
 }
 

@@ -8,12 +8,12 @@ const MATCH_COUNT_PER_PAGE = 50;
 const TILE_PAIR_COUNT = 2;
 const HIGH_UTILIZATION = 0.7;
 
-/** Returns the pairs that match filter, which is a part of a symbol or a partition's name, in display order. */
+/** Returns the pairs that match filter, which is a part of a symbol, a partition's name or a trading status, in display order. */
 export function selectPairs(model, filter, pageCount) {
   const text = filter.trim().toLowerCase();
   const getRank = (pair) => (pair.hot ? 3 : !pair.available && pair.migration_id === 0 ? 2 : Number(isDegraded(pair)));
   const matches = model.tradingPairs
-    .filter((pair) => pair.symbol.toLowerCase().includes(text) || formatPartition(pair.owner_partition_id) === text)
+    .filter((pair) => pair.symbol.toLowerCase().includes(text) || [formatPartition(pair.owner_partition_id), formatConstant(pair.trading_status)].includes(text))
     .sort((first, second) => getRank(second) - getRank(first));
   const pairIds = matches.slice(0, text ? pageCount * MATCH_COUNT_PER_PAGE : LISTED_PAIR_COUNT).map((pair) => pair.pair_id);
   return { filter, pageCount, pairIds, matchCount: matches.length };
