@@ -6,7 +6,8 @@
 - **Cause:** A witness only reported to the coordinators. The replica voted, and only a leader stopped pairs.
 - **Fix:** A learner sends its witness's entry with each recovery answer, and looks up all three before it votes (`LossCheck`). If one is missing, it refuses
   fences, appends, commit probes, reads and backups until the loss is accepted. One current witness thus stops all three replicas. Three things remain:
-  - It votes for the catalog's log, because `accept-loss` needs a leader.
+  - It votes for the catalog's log, because `accept-loss` needs a leader. That leader refuses new keys and pairs, and now also enables, resumes and removals of
+    members, which no import would carry to the newer disks. A command that it had appended before the report arrived can still commit.
   - It serves its peers' copies, so that a replica can restart meanwhile.
   - It tells its log's end to a reader that is beyond it. Feeds and partitions therefore still report their own lost entries, which `accept-loss` prints.
 - **Tests:** `WitnessTest`, `WitnessedLossTest`, `OldJournalDisksIT`. The random cluster simulation now has witnesses, so a false stop fails its liveness check.

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SnapshotTest {
     private static final int PAIR_ID = 7;
@@ -170,6 +171,22 @@ class SnapshotTest {
 
         assertThatThrownBy(() -> loadedBook.removeOrder(loadedBook.getBestOrder(EntryRecord.BUY)))
                 .isInstanceOf(IndexOutOfBoundsException.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a second replay of the journal can show that memory was damaged before it was encoded",
+            withExceptions = AssertionError.class)
+    void shouldRejectAWrongLinkWithinThePageTable() {
+        PairState state = createState(0);
+        Journals.applyUntil(state, createSparseJournal(100), 50);
+        OrderBook book = state.getBook();
+        int orderIndex = book.getBestOrder(EntryRecord.BUY);
+        NativeMemory.putInt(book.getAddress(orderIndex) + OrderRecord.NEXT_IN_SEGMENT, orderIndex);
+        List<byte[]> chunks = Snapshots.encodeState(state);
+
+        assertThatThrownBy(() -> Snapshots.loadState(PAIR_ID, allocator, chunks))
+                .isInstanceOf(SnapshotException.class);
     }
 
     @Test

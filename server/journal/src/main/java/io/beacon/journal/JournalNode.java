@@ -54,8 +54,8 @@ public final class JournalNode {
     }
 
     /** Sets where the replica keeps its {@link CommitWitness}. Call it before {@link #start}. */
-    public void setWitnessDisk(Disk disk) {
-        witness = new CommitWitness(environment, disk);
+    public void setWitness(Disk disk, BootRecord record) {
+        witness = new CommitWitness(environment, disk, record);
     }
 
     /** Sets where the replica keeps its restart mark. Call it before {@link #start}. */

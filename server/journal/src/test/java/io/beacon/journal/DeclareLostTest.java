@@ -1,14 +1,17 @@
 package io.beacon.journal;
 
 import static io.beacon.journal.SimulatedGroup.SECOND;
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.journal.SimulatedGroup.MachineImage;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** journal-1 is declared lost without --accept-data-loss. */
 class DeclareLostTest {
@@ -53,7 +56,7 @@ class DeclareLostTest {
             group.getHost(0).losePower();
         }
         group.getDisk(0).restoreImage(disk);
-        group.getWitnessDisk(0).wipe();
+        group.removeWitness(0);
 
         startRemainingReplicas();
 
@@ -67,7 +70,7 @@ class DeclareLostTest {
         group.startReplica(0);
         group.waitUntilRedundant();
         commitWithoutThirdReplica();
-        group.getWitnessDisk(0).wipe();
+        group.removeWitness(0);
         image.restoreAndStart();
 
         startRemainingReplicas();
@@ -84,12 +87,27 @@ class DeclareLostTest {
         writer.commitEntries(20);
         writer.getClient().process.kill();
         group.killReplica(1);
-        group.getWitnessDisk(0).wipe();
+        group.removeWitness(0);
         image.restoreAndStart();
         group.world.getNetwork().healAll();
         group.world.runFor(SECOND);
 
         assertRefusedWithoutLoss();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the remaining replicas read what they read after a crash at the time of the image",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRefuseOnAMemoryImageOfAVoterThatOnlyTheLostPeerHasHeardSince() {
+        MachineImage image = group.new MachineImage(0);
+        commitWithoutThirdReplica();
+        group.removeWitness(0);
+        image.restoreAndStart();
+
+        startRemainingReplicas();
+
+        checkPromise(!group.declareLost(1, 0, false).accepted(), "journal-0 votes without acknowledged entries");
     }
 
     /** Afterwards no process runs. */

@@ -1,6 +1,7 @@
 package io.beacon.journal;
 
 import static io.beacon.journal.SimulatedGroup.SECOND;
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,10 +10,14 @@ import io.beacon.cluster.Feature;
 import io.beacon.journal.archive.ArchiveIndex;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.runtime.security.ClusterIdentity;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replaces one archive file by that of another cluster, whose logs have the same lengths. */
 class ForeignArchiveTest {
@@ -34,17 +39,52 @@ class ForeignArchiveTest {
                 .hasStackTraceContaining("clusterId=" + FOREIGN_ID + ", expectedClusterId=" + OWN_ID);
     }
 
-    @Test
-    void shouldKeepItsOwnUnnamedFilesAndRewriteAnotherUnnamedFile() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, true"})
+    void shouldKeepItsOwnUnnamedFilesAndRewriteAnotherUnnamedFile(boolean finalizedBefore, boolean finalizedAfter)
+            throws IOException {
         SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);
         ByteBuffer ownFile = openFiles(group).readWholeArchive(2);
-        restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
+        restartReplica(group, OWN_ID, finalizedBefore ? Feature.NEWEST_LEVEL : Feature.OLDEST_LEVEL);
 
         openFiles(group).writeVerifiedArchive(1, readForeignFile(ClusterIdentity.NONE));
-        restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
+        restartReplica(group, OWN_ID, finalizedAfter ? Feature.NEWEST_LEVEL : Feature.OLDEST_LEVEL);
 
         verifyLogOfReplica(group);
         assertThat(openFiles(group).readWholeArchive(2)).isEqualTo(ownFile);
+    }
+
+    /** A replica without a clusterId writes unnamed files, as release 0.3.0 does. */
+    @Test
+    void shouldKeepTheUnnamedFilesOfADowngradeBeforeTheFinalization() throws IOException {
+        SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);
+        restartReplica(group, OWN_ID, Feature.OLDEST_LEVEL);
+        restartReplica(group, ClusterIdentity.NONE, Feature.OLDEST_LEVEL);
+        new SimulatedClient(group, 0).takeOver(PAIR_ID).commitEntries(5000);
+        group.world.runFor(SECOND);
+        long newestId = openFiles(group).findNewestArchiveId(0);
+        ByteBuffer newestFile = openFiles(group).readWholeArchive(newestId);
+
+        restartReplica(group, OWN_ID, Feature.OLDEST_LEVEL);
+        restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
+
+        verifyLogOfReplica(group);
+        assertThat(openFiles(group).readWholeArchive(newestId)).isEqualTo(newestFile);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a comparison with the peers' entries can identify a file that was there before the upgrade",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRewriteAnUnnamedFileThatWasCopiedBeforeTheUpgrade() throws IOException {
+        SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);
+        ByteBuffer foreignFile = readForeignFile(ClusterIdentity.NONE);
+        openFiles(group).writeVerifiedArchive(1, foreignFile.duplicate());
+
+        restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
+        group.world.runFor(30 * SECOND);
+
+        checkPromise(!openFiles(group).readWholeArchive(1).equals(foreignFile), "the foreign file is still used");
     }
 
     @Test

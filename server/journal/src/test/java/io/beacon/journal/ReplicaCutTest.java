@@ -8,8 +8,10 @@ import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.journal.recovery.IncarnationVectors;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.JournalRecoverDecoder;
+import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
 import io.beacon.simulatedruntime.SimulatedNetwork;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +42,27 @@ class ReplicaCutTest {
         network.healAll();
         group.replaceWithHiddenEmptyReplica(0);
         group.verifyLog(41);
+    }
+
+    @Test
+    void shouldQueueOneAnswerPerRelayWhileTheDiskDoesNotRespond() {
+        AtomicInteger answerCount = new AtomicInteger();
+        network.addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (sender == group.getProcess(0)
+                    && Messages.getTemplateId(buffer, offset) == JournalRecoveryStateDecoder.TEMPLATE_ID) {
+                answerCount.incrementAndGet();
+            }
+        });
+        group.getDisk(0).setSyncLatencyNanos(20 * SECOND, 20 * SECOND + 1);
+        writer.commitEntries(1);
+        network.cut("journal-0", "journal-1");
+        group.restartReplica(1);
+        group.world.runFor(SECOND);
+        group.getDisk(0).setSyncLatencyNanos(MILLISECOND / 10, MILLISECOND);
+
+        group.waitUntilReady();
+
+        assertThat(answerCount.get()).isBetween(1, 20);
     }
 
     @Test

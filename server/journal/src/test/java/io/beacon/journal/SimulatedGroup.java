@@ -120,6 +120,16 @@ final class SimulatedGroup {
         return world.getHost("witness-" + replicaIndex).getDisk();
     }
 
+    /** Removes both records, as a reboot with an old witness disk does. */
+    void removeWitness(int replicaIndex) {
+        getWitnessDisk(replicaIndex).wipe();
+        getWitnessRecord(replicaIndex).writeContent(new byte[0]);
+    }
+
+    private BootRecord getWitnessRecord(int replicaIndex) {
+        return world.getHost("witness-" + replicaIndex).getBootRecord();
+    }
+
     SimulatedProcess getProcess(int replicaIndex) {
         return processes[replicaIndex];
     }
@@ -146,7 +156,7 @@ final class SimulatedGroup {
             }
             nodes[replicaIndex].setMarkRecord(markRecord);
             if (keepsWitnesses) {
-                nodes[replicaIndex].setWitnessDisk(getWitnessDisk(replicaIndex).openDisk());
+                nodes[replicaIndex].setWitness(getWitnessDisk(replicaIndex).openDisk(), getWitnessRecord(replicaIndex));
             }
             nodes[replicaIndex].start();
         });

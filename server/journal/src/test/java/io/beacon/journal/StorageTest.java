@@ -241,6 +241,23 @@ class StorageTest {
     }
 
     @Test
+    void shouldNoticeThatTheLastWrittenSegmentIsMissing() throws IOException {
+        commitAndSettle(2000);
+        group.killReplica(0);
+        group.killReplica(2);
+        List<Long> segmentIds = files.listSegmentIds();
+        files.disk().deleteFile(JournalFiles.getSegmentPath(segmentIds.get(segmentIds.size() - 2)));
+
+        assertThat(group.checkFiles(0).problems()).singleElement().asString().contains("segment is missing");
+        group.startReplica(0);
+        group.world.runFor(SECOND);
+        assertThat(group.declareLost(2, 0, false).detail()).contains("empty or damaged");
+        group.startReplica(2);
+        group.waitUntilRedundant();
+        assertThat(group.checkFiles(0).problems()).isEmpty();
+    }
+
+    @Test
     void shouldWaitForMissingArchiveDirectory() throws IOException {
         commitAndSettle(2000);
         group.killReplica(0);

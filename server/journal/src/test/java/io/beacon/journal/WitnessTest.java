@@ -1,6 +1,7 @@
 package io.beacon.journal;
 
 import static io.beacon.journal.SimulatedGroup.SECOND;
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
@@ -9,6 +10,7 @@ import io.beacon.journal.SimulatedClient.Reader;
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.storage.JournalFiles;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas start on old disks while no coordinator runs, so only their witnesses can show a loss. */
 class WitnessTest {
@@ -73,12 +76,37 @@ class WitnessTest {
     void shouldStopEveryReplicaIfOnlyOneWitnessIsCurrent() {
         List<SimulatedDisk.Image> images = copyImages();
         commitEntries(PAIR_ID, 5);
-        group.getWitnessDisk(0).wipe();
-        group.getWitnessDisk(1).wipe();
+        group.removeWitness(0);
+        group.removeWitness(1);
 
         restartOnImages(images);
 
         assertAllStopped();
+    }
+
+    @Test
+    void shouldStopAfterARollbackOfEveryDiskWithoutAReboot() {
+        List<SimulatedDisk.Image> images = copyImages();
+        commitEntries(PAIR_ID, 5);
+        IntStream.range(0, 3).forEach(index -> group.getWitnessDisk(index).wipe());
+
+        restartOnImages(images);
+
+        assertAllStopped();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "every replica reads what it reads after a power loss at the time of the copy",
+            withExceptions = BrokenPromiseException.class)
+    void shouldStopAfterARollbackOfEveryDiskAndARebootOfEveryMachine() {
+        List<SimulatedDisk.Image> images = copyImages();
+        commitEntries(PAIR_ID, 5);
+        IntStream.range(0, 3).forEach(index -> group.getHost(index).losePower());
+
+        rollBackWithWitnesses(images);
+
+        checkPromise(!group.isReady(0), "journal-0 votes without committed entries");
     }
 
     @Test
@@ -95,8 +123,8 @@ class WitnessTest {
 
     @Test
     void shouldKeepTheNewestEntryThroughARestartThatCommitsOlderOnes() {
-        commitEntries(INTACT_PAIR_ID, 1);
         commitEntries(PAIR_ID, 1);
+        commitEntries(INTACT_PAIR_ID, 1);
         List<SimulatedDisk.Image> images = copyImages();
         commitEntries(PAIR_ID, 5);
         restartOnImages(List.of());
@@ -156,6 +184,7 @@ class WitnessTest {
 
         group.killReplica(0);
         group.getDisk(0).restoreImage(returningImage);
+        group.removeWitness(0);
         group.getWitnessDisk(0).restoreImage(witness);
         group.startReplica(0);
         group.world.runFor(5 * SECOND);
@@ -186,7 +215,7 @@ class WitnessTest {
     }
 
     private void rollBackWithWitnesses(List<SimulatedDisk.Image> images) {
-        IntStream.range(0, 3).forEach(index -> group.getWitnessDisk(index).wipe());
+        IntStream.range(0, 3).forEach(index -> group.removeWitness(index));
         group.oracle.clearHistory();
         restartOnImages(images);
     }

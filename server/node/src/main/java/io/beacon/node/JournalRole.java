@@ -52,14 +52,19 @@ final class JournalRole implements NodeRole {
                 }
             }
         });
-        BootRecord markRecord = TmpfsRecord.openRecord(
-                Path.of("/dev/shm/beacon-" + System.getProperty("user.name")),
-                context.getCatalog().clusterId() + "-" + context.getMember().getName() + "-"
-                        + context.getMember().getInternalAddress());
+        Path recordDirectory = Path.of("/dev/shm/beacon-" + System.getProperty("user.name"));
+        String markName = context.getCatalog().clusterId() + "-"
+                + context.getMember().getName() + "-" + context.getMember().getInternalAddress();
+        BootRecord markRecord = TmpfsRecord.openRecord(recordDirectory, markName);
+        // A copy of the data in another directory, such as a rehearsal in its own network, has its own witness.
+        int directoryHash =
+                witnessDirectory.toAbsolutePath().normalize().toString().hashCode();
+        BootRecord witnessRecord =
+                TmpfsRecord.openRecord(recordDirectory, markName + "-witness-" + Integer.toHexString(directoryHash));
         context.startEnvironment("journal", environment -> {
             JournalNode node = new JournalNode(environment, context.getCatalog(), context.getMember(), journalSettings);
             node.setCatalogListener(context.getLiveCatalog().createWriter(environment));
-            node.setWitnessDisk(witnessDisk);
+            node.setWitness(witnessDisk, witnessRecord);
             node.setMarkRecord(markRecord);
             node.start();
         });

@@ -17,6 +17,7 @@ import io.beacon.partition.MigrationObserver;
 import io.beacon.partition.PartitionNode;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.disk.BootRecord;
 import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.simulatedruntime.InMemoryEnsemble;
 import io.beacon.simulatedruntime.SimulatedDisk;
@@ -267,7 +268,7 @@ final class SimulatedCluster {
                 journals.put(member, node);
                 node.setMarkRecord(world.getHost(member.host()).getBootRecord());
                 if (keepsWitnesses) {
-                    node.setWitnessDisk(getWitnessDisk(member).openDisk());
+                    node.setWitness(getWitnessDisk(member).openDisk(), BootRecord.NONE);
                 }
                 node.start();
             }

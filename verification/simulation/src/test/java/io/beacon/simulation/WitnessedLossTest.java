@@ -3,11 +3,11 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** The replicas' witnesses stay current while their disks return to old copies. */
@@ -21,25 +21,17 @@ class WitnessedLossTest extends JournalRollbackFixture {
     }
 
     @Test
-    void shouldCommitNoLoginOnOldDisksWithoutACoordinator() {
+    void shouldTradeAfterTheNewerDisksReturn() {
         run.world.runFor(3 * SECOND);
-        run.cluster
-                .catalog
-                .getMembers(Role.COORDINATOR)
-                .forEach(member -> run.injectFault(member, NodeFault.KILL, 20 * SECOND));
         oldImages = copyJournals();
         run.sendOrders(4);
         run.world.runFor(3 * SECOND);
         List<SimulatedDisk.Image> newerImages = copyJournals();
 
         restoreJournal(member -> member.role() != Role.JOURNAL);
-        run.world.runFor(3 * SECOND);
-        Trader trader = run.simulation.workload.startTrader(new ApiKeys.Identity(400, 400, false));
-        run.world.runFor(5 * SECOND);
 
-        assertThat(trader.canSend()).isFalse();
-        run.world.runFor(10 * SECOND);
         assertStopped();
+        assertThat(run.simulation.findClusterProblem()).contains("lacks a committed entry that a witness has");
         oldImages = newerImages;
         restoreJournal(member -> false);
         placeOrders(NEW_ORDER_ID, 4);
@@ -56,6 +48,22 @@ class WitnessedLossTest extends JournalRollbackFixture {
 
         placeOrders(NEW_ORDER_ID, 4);
         assertFeedServesOnlyNewOrders(4);
+    }
+
+    @Test
+    void shouldLiftNoRestrictionOnOldDisks() {
+        run.cluster.callAdmin(admin -> admin.setAccountDisabled(77, true));
+        run.world.runFor(SECOND);
+        oldImages = copyJournals();
+        placeOrders(LOST_ORDER_ID, 4);
+        restoreJournal(member -> false);
+        assertStopped();
+
+        CompletableFuture<?> enable = run.cluster.callAdmin(admin -> admin.setAccountDisabled(77, false));
+        CompletableFuture<?> disable = run.cluster.callAdmin(admin -> admin.setAccountDisabled(78, true));
+
+        assertThat(enable).as("the refused request").isNull();
+        assertThat(disable).isNotNull();
     }
 
     @Test

@@ -77,8 +77,7 @@ class LostEntriesIT {
                 Files.move(dataDirectory, directory.resolve(journal.getName() + ".lost"));
                 Files.move(directory.resolve(journal.getName() + ".copy"), dataDirectory);
             }
-            // The feed has to show the loss. OldJournalDisksIT keeps the witnesses.
-            Files.move(cluster.file.getDataDirectory().resolve("witnesses"), directory.resolve("witnesses.lost"));
+            removeWitnesses(cluster);
 
             TestCommands.CommandResult start = TestCommands.runCommand(cluster.file, "cluster", "start");
             assertThat(start.exitCode()).isEqualTo(1);
@@ -249,6 +248,19 @@ class LostEntriesIT {
         try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
                 Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+
+    /** Another node then has to show the loss. OldJournalDisksIT keeps the witnesses. */
+    private void removeWitnesses(TestCluster cluster) throws IOException {
+        Path dataDirectory = cluster.file.getDataDirectory();
+        Files.move(dataDirectory.resolve("witnesses"), directory.resolve("witnesses.lost"));
+        String clusterId = Files.readString(dataDirectory.resolve("cluster-id")).strip();
+        Path recordDirectory = Path.of("/dev/shm/beacon-" + System.getProperty("user.name"));
+        try (DirectoryStream<Path> records = Files.newDirectoryStream(recordDirectory, clusterId + "-*")) {
+            for (Path record : records) {
+                Files.delete(record);
             }
         }
     }

@@ -41,13 +41,17 @@ class OldJournalDisksIT {
     @TempDir
     Path directory;
 
-    @Test
-    void shouldStopThePairsIfNoOtherMemberHasSeenTheLostEntries() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldStopThePairsIfNoOtherMemberHasSeenTheLostEntries(boolean witnessFilesAreOld) throws Exception {
         try (TestCluster cluster = new TestCluster(CLUSTER, directory)) {
             tradeAfterCopyingDisks(cluster);
             cluster.processes.stop();
             for (Member member : cluster.file.getCatalog().members()) {
                 restoreCopy(cluster, member.getName());
+            }
+            if (witnessFilesAreOld) {
+                restoreCopy(cluster, "witnesses");
             }
 
             cluster.processes.startMembers(cluster.getMembers(Role.JOURNAL));
@@ -141,9 +145,8 @@ class OldJournalDisksIT {
                     Files.write(mark, oldMark);
                 }
                 cluster.processes.startMembers(List.of(replica));
+                // The replica gives this reason only once its sponsor has answered without confirming a mark.
                 waitUntilReasonContains(cluster, "waiting for journal-2", true);
-                Thread.sleep(1_500);
-                assertThat(cluster.admin.getNotReadyReason()).contains("waiting for journal-2");
             }
             cluster.start();
             assertThat(TestCommands.runCommand(cluster.file, "export", "book", "BTC-USD")

@@ -9,11 +9,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,12 +79,23 @@ public final class TmpfsRecord implements BootRecord {
         }
     }
 
+    /** A cleanup of tmpfs can remove the directory. The next process checks its owner before it reads the file. */
+    private FileChannel openFile() throws IOException {
+        try {
+            return FileChannel.open(path, CREATE, WRITE, NOFOLLOW_LINKS);
+        } catch (NoSuchFileException e) {
+            Files.createDirectories(
+                    Objects.requireNonNull(path.getParent()), PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+            return FileChannel.open(path, CREATE, WRITE, NOFOLLOW_LINKS);
+        }
+    }
+
     private boolean tryWriteFile(byte[] content) {
         ByteBuffer bytes = ByteBuffer.allocate(bootId.length + content.length)
                 .put(bootId)
                 .put(content)
                 .flip();
-        try (FileChannel file = FileChannel.open(path, CREATE, WRITE, NOFOLLOW_LINKS)) {
+        try (FileChannel file = openFile()) {
             return file.truncate(bytes.limit()).write(bytes, 0) == bytes.limit();
         } catch (IOException e) {
             if (!failureLogged) {

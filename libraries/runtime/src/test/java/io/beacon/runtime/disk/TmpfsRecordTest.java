@@ -37,6 +37,16 @@ class TmpfsRecordTest {
     }
 
     @Test
+    void shouldCreateItsDirectoryAgain() throws IOException {
+        BootRecord record = openRecord();
+        deleteDirectory();
+
+        record.writeContent(new byte[] {4});
+
+        assertThat(openRecord().readContent()).containsExactly(4);
+    }
+
+    @Test
     void shouldIgnoreTheContentOfAnotherBoot() throws IOException {
         byte[] bytes = Files.readAllBytes(directory.resolve(NAME));
         bytes[0] ^= 1;

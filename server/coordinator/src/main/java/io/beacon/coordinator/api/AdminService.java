@@ -202,7 +202,9 @@ public final class AdminService {
 
     public CompletableFuture<Acknowledgement> setTradingStatus(
             int pairId, TradingStatus status, @Nullable Long auctionEndEpochNanos) {
-        return new PairRequests(context, requireLeader()).setTradingStatus(pairId, status, auctionEndEpochNanos);
+        Leader leader =
+                status == TradingStatus.OPEN || status == TradingStatus.AUCTION ? requireIntactLog() : requireLeader();
+        return new PairRequests(context, leader).setTradingStatus(pairId, status, auctionEndEpochNanos);
     }
 
     public CompletableFuture<PairDefinition> changePairSettings(int pairId, PairSettings settings) {
@@ -226,7 +228,7 @@ public final class AdminService {
     }
 
     public CompletableFuture<Acknowledgement> removeMember(String name) {
-        return new MemberRequests(context, requireLeader()).removeMember(name);
+        return new MemberRequests(context, requireIntactLog()).removeMember(name);
     }
 
     public CompletableFuture<Acknowledgement> setDraining(int partitionId, boolean draining) {
@@ -289,11 +291,21 @@ public final class AdminService {
     }
 
     public CompletableFuture<Acknowledgement> setAccountDisabled(int accountId, boolean disabled) {
-        return new AccessRequests(requireLeader()).setAccountDisabled(accountId, disabled);
+        return new AccessRequests(disabled ? requireLeader() : requireIntactLog())
+                .setAccountDisabled(accountId, disabled);
     }
 
     static Runnable createAcknowledger(CompletableFuture<Acknowledgement> result, String message) {
         return () -> PendingRequests.acknowledgeRequest(result, message);
+    }
+
+    /** For a change that is not imported from the nodes' copies if the newer disks of the catalog's log are put back. */
+    private Leader requireIntactLog() {
+        Leader leader = requireLeader();
+        if (context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
+            throw createConflict("journal group 0, which holds the catalog, has lost committed entries");
+        }
+        return leader;
     }
 
     private Leader requireLeader() {

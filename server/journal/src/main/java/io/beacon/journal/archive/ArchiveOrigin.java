@@ -12,11 +12,14 @@ import java.nio.ByteBuffer;
 
 /**
  * Ties each archive file to its cluster. A file names the cluster in a label before its footer. The files of earlier releases have no
- * label, so the replica lists their footers' checksums once, and accepts no other unnamed file afterwards.
+ * label, so the replica lists their footers' checksums, and accepts no other unnamed file in their place.
  */
 public final class ArchiveOrigin {
     /** Has the int32 checksum of file segmentId at offset 4 * segmentId. It is empty while release 0.3.0 may still write files. */
-    private static final String LIST_PATH = JournalFiles.WAL_DIRECTORY + "/.unnamed-archives";
+    private static final String FINAL_LIST_PATH = JournalFiles.WAL_DIRECTORY + "/.unnamed-archives";
+
+    /** Has the same layout until then. It grows with the archive, and permits any later file, which release 0.3.0 may have written. */
+    private static final String OPEN_LIST_PATH = JournalFiles.WAL_DIRECTORY + "/.known-archives";
 
     /** The file was missing or unreadable when the list was written, for example on a volume that was not mounted. */
     private static final int UNKNOWN_CHECKSUM = 0;
@@ -56,39 +59,51 @@ public final class ArchiveOrigin {
         if (files.clusterId().equals(ClusterIdentity.NONE)) {
             return;
         }
-        try (DiskFile list = files.disk().openFile(LIST_PATH)) {
+        boolean isFinal = hasFinalList(files);
+        try (DiskFile list = files.disk().openFile(isFinal ? FINAL_LIST_PATH : OPEN_LIST_PATH)) {
             ByteBuffer listed = JournalFiles.readBytes(list, segmentId * Integer.BYTES, Integer.BYTES);
-            boolean isListed = listed.limit() == Integer.BYTES
-                    && (listed.getInt(0) == footerChecksum || listed.getInt(0) == UNKNOWN_CHECKSUM);
-            if (!isListed && list.getSize() > 0) {
+            boolean isOwn = listed.limit() == Integer.BYTES
+                    ? listed.getInt(0) == footerChecksum || listed.getInt(0) == UNKNOWN_CHECKSUM
+                    : !isFinal;
+            if (!isOwn) {
                 throw new DamageException(segmentId, "it names no cluster, and this replica did not write it");
             }
         }
     }
 
-    /** Returns a job that lists the files up to newestId, one directory per step, unless the list exists. */
-    public static BackgroundJobs.Job createListingJob(JournalFiles files, long newestId) {
+    /** Returns a job that adds the files up to newestId to the list, one directory per step, unless the final list exists. */
+    public static BackgroundJobs.Job createListingJob(JournalFiles files, long newestId, boolean isFinal) {
         ByteBuffer checksums = JournalFiles.allocateBuffer(Math.toIntExact((newestId + 1) * Integer.BYTES));
-        long[] firstId = {0};
+        long[] nextId = {-1};
         return stepBytes -> {
-            try (DiskFile list = files.disk().openFile(LIST_PATH)) {
-                if (list.getSize() > 0) {
-                    return true;
+            if (hasFinalList(files)) {
+                return true;
+            }
+            if (nextId[0] < 0) {
+                try (DiskFile list = files.disk().openFile(OPEN_LIST_PATH)) {
+                    ByteBuffer listed = JournalFiles.readBytes(list, 0, checksums.capacity());
+                    nextId[0] = checksums.clear().put(listed).position() / Integer.BYTES;
                 }
             }
-            if (firstId[0] > newestId) {
-                files.writeFile(LIST_PATH, checksums.clear());
+            if (nextId[0] > newestId) {
+                files.writeFile(isFinal ? FINAL_LIST_PATH : OPEN_LIST_PATH, checksums.clear());
                 files.syncDirectory(JournalFiles.WAL_DIRECTORY);
                 return true;
             }
-            for (long segmentId : files.listArchiveIds(firstId[0])) {
-                if (segmentId <= newestId) {
+            for (long segmentId : files.listArchiveIds(nextId[0])) {
+                if (segmentId >= nextId[0] && segmentId <= newestId) {
                     checksums.putInt((int) segmentId * Integer.BYTES, readFooterChecksum(files, segmentId));
                 }
             }
-            firstId[0] += JournalFiles.FILES_PER_DIRECTORY;
+            nextId[0] += JournalFiles.FILES_PER_DIRECTORY - nextId[0] % JournalFiles.FILES_PER_DIRECTORY;
             return false;
         };
+    }
+
+    private static boolean hasFinalList(JournalFiles files) throws IOException {
+        try (DiskFile list = files.disk().openFile(FINAL_LIST_PATH)) {
+            return list.getSize() > 0;
+        }
     }
 
     private static int readFooterChecksum(JournalFiles files, long segmentId) {

@@ -15,6 +15,7 @@ import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.JournalCommitNoticeEncoder;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -68,7 +69,11 @@ public final class ArchiveRepair {
     private @Nullable Download download;
 
     private boolean busy;
-    private boolean namedFilesRequired;
+
+    /** Stays set once the final list is started. */
+    private boolean listing;
+
+    private long listedId;
 
     /** onReplaced receives the segmentId of each rewritten file. */
     public ArchiveRepair(
@@ -118,15 +123,17 @@ public final class ArchiveRepair {
         return offloader.getFailureMessage();
     }
 
-    /** Makes later reads refuse a file that names no cluster, unless the replica has that file now. */
-    public void requireNamedFiles() {
-        if (!namedFilesRequired) {
-            namedFilesRequired = true;
+    /**
+     * Makes later reads refuse a file that names no cluster in place of one that the replica has now. With isFinal, they also refuse
+     * such a file with a higher identifier.
+     */
+    public void listOwnFiles(boolean isFinal) {
+        long newestId = storage.getArchiveRange().newestId();
+        if (!listing && (isFinal || (newestId > listedId && !files.clusterId().equals(ClusterIdentity.NONE)))) {
+            listing = true;
+            listedId = newestId;
             jobs.startJob(
-                    ArchiveOrigin.createListingJob(
-                            files, storage.getArchiveRange().newestId()),
-                    () -> false,
-                    () -> {});
+                    ArchiveOrigin.createListingJob(files, newestId, isFinal), () -> false, () -> listing = isFinal);
         }
     }
 

@@ -8,11 +8,13 @@ import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
+import io.beacon.runtime.disk.BootRecord;
 import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A replica's record of a recently committed entry, on a disk other than its own. An old copy of the replica's directory does not
- * replace it, so it shows a loss even if no other node has seen the entry. docs/formats/journal.md has the layout.
+ * A replica's record of a recently committed entry, on a disk other than its own and in its machine's memory. An old copy of the
+ * replica's directory replaces neither, so they show a loss even if no other node has seen the entry. docs/formats/journal.md has the layout.
  */
 public final class CommitWitness {
     private static final Logger LOG = LoggerFactory.getLogger(CommitWitness.class);
@@ -31,6 +33,7 @@ public final class CommitWitness {
     private static final int MAX_LENGTH = 44;
 
     private final Disk disk;
+    private final BootRecord bootRecord;
     private final Worker worker;
 
     /** The end at startup of each log whose last entry was not known to be committed. */
@@ -42,8 +45,9 @@ public final class CommitWitness {
     private boolean writing;
     private boolean failureLogged;
 
-    public CommitWitness(Environment environment, Disk disk) {
+    public CommitWitness(Environment environment, Disk disk, BootRecord bootRecord) {
         this.disk = disk;
+        this.bootRecord = bootRecord;
         worker = environment.createWorker("journal-witness");
     }
 
@@ -56,9 +60,16 @@ public final class CommitWitness {
         }
         try {
             if (loaded.incomplete() || loaded.restored()) {
-                clearFile();
+                clearRecords();
             } else {
-                unverifiedEntry = readFile();
+                unverifiedEntry = decodeEntry(bootRecord.readContent());
+                // Release 0.4.0 writes only the file. Either entry is committed, so a wrong clock only weakens the
+                // evidence.
+                WitnessedEntry stored = decodeEntry(readFile());
+                WitnessedEntry remembered = unverifiedEntry;
+                if (stored != null && (remembered == null || stored.timestampNanos() > remembered.timestampNanos())) {
+                    unverifiedEntry = stored;
+                }
             }
         } catch (IOException e) {
             LOG.warn("cannot read the record of the last commit: cause={}", e.toString());
@@ -78,7 +89,7 @@ public final class CommitWitness {
     /** Removes an entry whose loss is accepted, so that the next start needs no coordinator. */
     void discardEntry() {
         releaseEntry();
-        worker.submit(this::clearFile, this::logFailure);
+        worker.submit(this::clearRecords, this::logFailure);
     }
 
     /**
@@ -94,31 +105,60 @@ public final class CommitWitness {
         }
         long sequence = log.getCommittedSequence();
         RecordQueue entries = log.getMemoryEntries();
-        ByteBuffer content = ByteBuffer.allocate(MAX_LENGTH)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(withGeneration ? NEWEST_VERSION : VERSION_WITHOUT_GENERATION)
-                .putInt(log.getPairId())
-                .putLong(sequence)
-                .putLong(log.getEpochHistory().getEpoch(sequence))
-                .putLong(EntryMark.readTimestampNanos(entries.getBuffer(sequence), entries.getOffset(sequence)));
-        if (withGeneration) {
-            content.putLong(state.getDiskGenerations().getMaxGeneration());
-        }
-        content.putInt(JournalFiles.computeChecksum(content, 0, content.position()))
-                .flip();
+        WitnessedEntry entry = new WitnessedEntry(
+                log.getPairId(),
+                sequence,
+                log.getEpochHistory().getEpoch(sequence),
+                EntryMark.readTimestampNanos(entries.getBuffer(sequence), entries.getOffset(sequence)),
+                state.getDiskGenerations().getMaxGeneration());
         writing = true;
-        worker.submit(() -> writeFile(content), failure -> {
+        worker.submit(() -> writeRecords(entry, withGeneration), failure -> {
             writing = false;
             logFailure(failure);
         });
     }
 
-    private @Nullable WitnessedEntry readFile() throws IOException {
-        ByteBuffer content = ByteBuffer.allocate(MAX_LENGTH).order(ByteOrder.LITTLE_ENDIAN);
+    private byte[] readFile() throws IOException {
         try (DiskFile file = disk.openFile(FILE_NAME)) {
-            file.read(content.limit((int) Math.min(MAX_LENGTH, file.getSize())), 0);
+            ByteBuffer content = ByteBuffer.allocate((int) Math.min(MAX_LENGTH, file.getSize()));
+            file.read(content, 0);
+            return content.array();
         }
-        int version = content.clear().getInt();
+    }
+
+    private void writeRecords(WitnessedEntry entry, boolean fileHasGeneration) throws IOException {
+        bootRecord.writeContent(encodeEntry(entry, NEWEST_VERSION).array());
+        try (DiskFile file = disk.openFile(FILE_NAME)) {
+            file.write(encodeEntry(entry, fileHasGeneration ? NEWEST_VERSION : VERSION_WITHOUT_GENERATION), 0);
+        }
+    }
+
+    private void clearRecords() throws IOException {
+        bootRecord.writeContent(new byte[0]);
+        try (DiskFile file = disk.openFile(FILE_NAME)) {
+            file.truncate(0);
+            file.sync();
+        }
+    }
+
+    private static ByteBuffer encodeEntry(WitnessedEntry entry, int version) {
+        ByteBuffer content = ByteBuffer.allocate(MAX_LENGTH)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(version)
+                .putInt(entry.pairId())
+                .putLong(entry.sequence())
+                .putLong(entry.epoch())
+                .putLong(entry.timestampNanos());
+        if (version == NEWEST_VERSION) {
+            content.putLong(entry.diskGeneration());
+        }
+        return content.putInt(JournalFiles.computeChecksum(content, 0, content.position()))
+                .flip();
+    }
+
+    private static @Nullable WitnessedEntry decodeEntry(byte[] bytes) {
+        ByteBuffer content = ByteBuffer.wrap(Arrays.copyOf(bytes, MAX_LENGTH)).order(ByteOrder.LITTLE_ENDIAN);
+        int version = content.getInt();
         WitnessedEntry entry = new WitnessedEntry(
                 content.getInt(),
                 content.getLong(),
@@ -129,19 +169,6 @@ public final class CommitWitness {
         return (version == VERSION_WITHOUT_GENERATION || version == NEWEST_VERSION) && content.getInt() == checksum
                 ? entry
                 : null;
-    }
-
-    private void writeFile(ByteBuffer content) throws IOException {
-        try (DiskFile file = disk.openFile(FILE_NAME)) {
-            file.write(content, 0);
-        }
-    }
-
-    private void clearFile() throws IOException {
-        try (DiskFile file = disk.openFile(FILE_NAME)) {
-            file.truncate(0);
-            file.sync();
-        }
     }
 
     private void logFailure(@Nullable IOException failure) {

@@ -14,10 +14,13 @@ import io.beacon.journal.replica.PeerRoutes;
 import io.beacon.journal.storage.JournalStorage;
 import io.beacon.journal.storage.PairLog;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.JournalRecoverDecoder;
 import io.beacon.protocol.codec.JournalRecoveryStateDecoder;
 import io.beacon.runtime.Connection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +49,8 @@ public final class Recovery {
         SUPERSEDED
     }
 
+    private record AnswerRoute(Connection connection, int originIndex) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
     private static final int SKIP_RETRY_TICKS = 20;
@@ -71,6 +76,7 @@ public final class Recovery {
     private final RestartMark mark;
     private final ProofCheck proof;
     private final LogAdoption adoption;
+    private final Set<AnswerRoute> waitingRelayedAnswers = new HashSet<>();
     private int sponsoredTickCount;
     private Phase phase = Phase.QUERYING;
     private long incarnation;
@@ -156,6 +162,9 @@ public final class Recovery {
             return "learner: copying old entries, because a peer's archive is not intact either";
         }
         List<String> awaitedNames = peers.listAwaitedNames();
+        if (!awaitedNames.isEmpty() && proof.isConfirmed(peers)) {
+            return "learner: its sponsor has confirmed its restart mark";
+        }
         return awaitedNames.isEmpty()
                 ? "learner: copying " + adoption.getCopyCount() + " logs from the peers"
                 : "learner: waiting for " + String.join(" and ", awaitedNames)
@@ -253,7 +262,12 @@ public final class Recovery {
 
     /** Answers a peer's request, whose vector and generations the caller has merged. */
     public void answerPeer(Connection connection, JournalRecoverDecoder request, boolean archiveIntact) {
-        long learnerWriteNumber = mark.getPeerWriteNumber(PeerRelay.getOriginIndex(request.requestId()));
+        AnswerRoute route = new AnswerRoute(connection, PeerRelay.getOriginIndex(request.requestId()));
+        // The learner repeats a relayed request at each tick, also while this replica's disk does not respond.
+        if (request.relayed() == BooleanType.TRUE && !waitingRelayedAnswers.add(route)) {
+            return;
+        }
+        long learnerWriteNumber = mark.getPeerWriteNumber(route.originIndex());
         RecoveryPage.encodePage(
                 message,
                 request,
@@ -264,6 +278,7 @@ public final class Recovery {
                 commits.getOwnEntry(),
                 pageLogCount);
         replies.sendWhenDurable(connection, message);
+        replies.runWhenDurable(() -> waitingRelayedAnswers.remove(route));
     }
 
     /** Returns the index of the peer whose outstanding request has requestId, or -1. */

@@ -232,10 +232,11 @@ public final class Replica {
         repair.onTimer();
         comparison.onTimer();
         backups.onTimer();
-        if (group.catalogSource().get().isEnabled(Feature.NAMED_SEGMENTS)) {
+        boolean namesRequired = group.catalogSource().get().isEnabled(Feature.NAMED_SEGMENTS);
+        if (namesRequired) {
             storage.requireNamedSegments();
-            repair.requireNamedFiles();
         }
+        repair.listOwnFiles(namesRequired);
     }
 
     private void onDamagedArchive(long segmentId) {

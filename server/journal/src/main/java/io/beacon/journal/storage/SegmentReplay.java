@@ -12,6 +12,7 @@ final class SegmentReplay {
     private final ReplicaState state;
     private final boolean readErrorIsDamage;
     private long previousId;
+    private long unusedId;
     private boolean previousClosed = true;
 
     /** Unless readErrorIsDamage is set, a read error is thrown. */
@@ -28,15 +29,21 @@ final class SegmentReplay {
             throw new IOException(scan.damage());
         }
         if (scan.batches().isEmpty() && scan.damage() == null) {
-            return new Result(false, null);
+            long expectedId = Math.max(previousId, unusedId) + 1;
+            unusedId = segmentId;
+            return segmentId == expectedId ? new Result(false, null) : createGapResult(segmentId);
         }
         if (!previousClosed || segmentId != previousId + 1) {
-            return new Result(
-                    false, JournalFiles.getSegmentPath(segmentId) + ": the preceding segment is missing or incomplete");
+            return createGapResult(segmentId);
         }
         scan.batches().forEach(batch -> StateRecords.applyRecords(batch, state));
         previousId = segmentId;
         previousClosed = scan.closed();
         return new Result(true, scan.damage());
+    }
+
+    private static Result createGapResult(long segmentId) {
+        return new Result(
+                false, JournalFiles.getSegmentPath(segmentId) + ": the preceding segment is missing or incomplete");
     }
 }

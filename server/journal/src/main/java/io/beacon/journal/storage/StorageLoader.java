@@ -91,6 +91,7 @@ public final class StorageLoader {
             markIncomplete();
         }
 
+        ArrayDeque<String> unusedPaths = new ArrayDeque<>();
         SegmentReplay replay = new SegmentReplay(files, state, archiveId, readErrorIsDamage);
         for (long segmentId : segmentIds) {
             if (segmentId <= archiveId) {
@@ -110,8 +111,13 @@ public final class StorageLoader {
                 files.disk().renameFile(path, path + damagedSuffix);
             } else if (segmentId != segmentIds.get(0) || segmentId != archiveId + 1) {
                 // An unused segment stays if it is the only one left, because no segment at all means a lost disk.
-                files.disk().deleteFile(path);
+                unusedPaths.push(path);
             }
+        }
+        // In descending order, because an unused segment without its predecessor means that a written one is missing.
+        for (String path : unusedPaths) {
+            files.syncDirectory(JournalFiles.WAL_DIRECTORY);
+            files.disk().deleteFile(path);
         }
         files.syncDirectory(JournalFiles.WAL_DIRECTORY);
         newestArchiveId = archiveId + unwrittenContents.size();
