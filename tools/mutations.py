@@ -25,7 +25,7 @@ MUTATIONS = [
         # Keeps the generation and forgets the counter, in the owner and in every replay alike.
         "long storedSequence = createRequestSequence(getGeneration(SessionTable.getRequestSequence(session)), 0);",
     ),
-    Mutation("voting-learner", "journal/Acceptor", "isRecovered.getAsBoolean() &&", ""),
+    Mutation("voting-learner", "journal/Acceptor", "recovery.isVoting(log.getPairId()) &&", ""),
     Mutation("no-log-sync", "journal/Segment", "JournalFiles.syncFile(target);", ""),
     Mutation(
         "ack-before-sync",
