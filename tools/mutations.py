@@ -74,7 +74,10 @@ MUTATIONS = [
     Mutation("released-pair-leaks-pages", "partition/MatchedPair", "state.close();", ""),
     Mutation("gateway-loss-not-detected", "partition/Ingress", "gatewayLossDetector.checkGateways();", ""),
     Mutation(
-        "access-change-confirmed-early", "coordinator/AccessChanges", "change.revision() <= appliedRevision", "true"
+        "access-change-confirmed-early",
+        "coordinator/AccessChanges",
+        "PairRevision.ACCESS.isApplied(pair, change.issuedRevisions())",
+        "true",
     ),
     Mutation("no-resend-after-route-change", "gateway/PairChannel", "firstUnsent = window.peekFirst();", ""),
     Mutation(
