@@ -189,7 +189,7 @@ final class AccountScans {
         cancellationHash = fields.getLong();
     }
 
-    private boolean isEmptyingBook() {
+    boolean isEmptyingBook() {
         return (isDelisted() || controls.hasUnfundedOrders()) && book.getOrderCount() > 0;
     }
 

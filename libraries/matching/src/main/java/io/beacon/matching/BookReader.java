@@ -41,10 +41,15 @@ public final class BookReader {
         state.getUncross().setLimitPriceListener(listener);
     }
 
+    /** Returns whether the book has orders, and a delisting or the start of the funds check has cancelled all of them. */
+    public boolean isBookCancelled() {
+        return state.getScans().isEmptyingBook();
+    }
+
     /**
      * Visits the next maxOrderCount orders: the bids and then the asks, in priority order. Returns false once it has
-     * visited them all. It skips the orders that an account's scan has yet to report as cancelled, but not those of a delisted
-     * pair. No entry may be applied between the first call and the last.
+     * visited them all. It skips the orders that an account's scan has yet to report as cancelled, but not those of a cancelled
+     * book. No entry may be applied between the first call and the last.
      */
     public boolean visitNextOrders(int maxOrderCount, OrderVisitor visitor) {
         state.requireOpen();

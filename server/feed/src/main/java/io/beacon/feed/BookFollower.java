@@ -15,7 +15,6 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.Side;
-import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.replay.CheckpointReplay;
 import io.beacon.replay.JournalReplayer;
 import io.beacon.replay.OutcomeSink;
@@ -52,7 +51,7 @@ public final class BookFollower {
     private @Nullable Replay replay;
     private boolean scanned;
 
-    /** A delisted pair's orders have been removed, so its later outcomes change nothing. */
+    /** The orders of a cancelled book have been removed, so outcomes change nothing until the pair accepts a new order. */
     private boolean emptied;
 
     // The entry of the last head outcome.
@@ -83,12 +82,16 @@ public final class BookFollower {
             return false;
         }
         if (!scanned) {
-            emptied = replay.isDelisted();
+            emptied = replay.reader.isBookCancelled();
             scanned = emptied || !replay.reader.visitNextOrders(SCAN_SLICE_ORDER_COUNT, replay::addLoadedOrder);
             return true;
         }
-        if (replay.isDelisted() && !emptied) {
-            emptied = !replay.delistingReader.visitNextOrders(SCAN_SLICE_ORDER_COUNT, this::reportRemoval);
+        if (replay.reader.isBookCancelled() && !emptied) {
+            emptied = !replay.removalReader.visitNextOrders(SCAN_SLICE_ORDER_COUNT, this::reportRemoval);
+            if (emptied) {
+                replay.removalReader = new BookReader(replay.state);
+                replay.cancellations.clearSelections();
+            }
             return true;
         }
         if (!replay.cancellations.isEmpty() && isBetweenEntries()) {
@@ -144,7 +147,7 @@ public final class BookFollower {
 
     /** Returns whether an entry that cancels several orders is partly reported. The book is then that of no sequence. */
     public boolean isCancelling() {
-        return replay != null && (!replay.cancellations.isEmpty() || (replay.isDelisted() && !emptied));
+        return replay != null && (!replay.cancellations.isEmpty() || (replay.reader.isBookCancelled() && !emptied));
     }
 
     /** Returns the sequence of the last outcome whose effects have been reported. Requires isLoaded(). */
@@ -249,6 +252,10 @@ public final class BookFollower {
     private void applyAck(PendingCancellations cancellations, boolean resting) {
         recordHead();
         ackSessionId = outcome.sessionId();
+        if (emptied && outcome.entryType() == EntryType.NEW_ORDER) {
+            emptied = false;
+            cancellations.clearOrderCounts();
+        }
         if (outcome.entryType() == EntryType.REPLACE) {
             reportChange(replacedPrice, -replacedQuantity);
             countOrder(cancellations, ackSessionId, -1);
@@ -275,7 +282,7 @@ public final class BookFollower {
     private final class Replay implements OutcomeSink, JournalReplayer.SliceLimiter, BookReader.OrderVisitor {
         private final PairState state;
         private final BookReader reader;
-        private final BookReader delistingReader;
+        private BookReader removalReader;
         private final PendingCancellations cancellations;
         private final JournalReplayer replayer;
 
@@ -283,15 +290,11 @@ public final class BookFollower {
             this.replayer = replayer;
             state = replayer.getState();
             reader = new BookReader(state);
-            delistingReader = new BookReader(state);
+            removalReader = new BookReader(state);
             cancellations = new PendingCancellations(reader, BookFollower.this::reportRemoval);
             reader.setCancellationListener(cancellations);
             reader.setAuctionFillListener(auctionLimitPrices::addLong);
             recordHistoryId(state, state.getOutcomeSequence());
-        }
-
-        boolean isDelisted() {
-            return state.getTradingStatus() == TradingStatus.DELISTED;
         }
 
         void addLoadedOrder(boolean buy, long price, long remainingQuantity) {

@@ -2,6 +2,7 @@ package io.beacon.feed;
 
 import io.beacon.matching.BookReader;
 import java.util.LinkedHashMap;
+import java.util.List;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.IntHashSet;
 
@@ -68,6 +69,13 @@ final class PendingCancellations implements BookReader.CancellationListener {
     void changeOrderCount(int accountId, int sessionId, boolean buy, int countChange) {
         getCounts(buy).byAccountId.addAndGet(accountId, countChange);
         getCounts(buy).bySessionId.addAndGet(sessionId, countChange);
+    }
+
+    void clearOrderCounts() {
+        for (OrderCounts counts : List.of(bidCounts, askCounts)) {
+            counts.byAccountId.clear();
+            counts.bySessionId.clear();
+        }
     }
 
     void clearSelections() {

@@ -8,6 +8,7 @@ import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.FundsRulesEntryEncoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
@@ -109,6 +110,47 @@ class BookFollowerTest {
             new BookReader(fixture.partition.getState()).visitNextOrders(Integer.MAX_VALUE, expected::onQuantityChange);
             verifyLevels(expected.totals());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void shouldRemoveUnfundedOrdersAtOnceAndFollowTheFundedOnes(long seed) {
+        random = new SplittableRandom(seed);
+        fixture.addEntries(1);
+        startFollower();
+        applyEntries(6000, entry -> encodeCommand(entry, EntryType.NEW_ORDER, 1));
+        applyEntries(1, entry -> new FundsRulesEntryEncoder()
+                .wrap(entry.buffer(), entry.offset())
+                .entryType(EntryType.FUNDS_RULES)
+                .fundsCheck(BooleanType.TRUE));
+        verifyLevels(Map.of());
+        fixture.storeCheckpoint();
+        startFollower();
+        verifyLevels(Map.of());
+
+        for (int number = 1; number <= 2; number++) {
+            int accountId = number;
+            applyEntries(1, entry -> entry.entryType(EntryType.GRANT_FUNDS)
+                    .gatewayId(1)
+                    .sessionId(9)
+                    .accountId(9)
+                    .requestSequence(RequestSequences.createRequestSequence(1, accountId))
+                    .clientOrderId(accountId)
+                    .relatedId(accountId)
+                    .quantity(1L << 40)
+                    .price(1L << 40));
+        }
+        applyEntries(10, entry -> entry.entryType(EntryType.CONTINUE_SCANS));
+        for (int round = 0; round < 3; round++) {
+            applyEntries(1, entry -> encodeCommand(entry, EntryType.MASS_CANCEL, 1));
+            applyEntries(6000, entry -> encodeCommand(entry, EntryType.NEW_ORDER, 1));
+            Levels expected = new Levels(new HashMap<>());
+            new BookReader(fixture.partition.getState()).visitNextOrders(Integer.MAX_VALUE, expected::onQuantityChange);
+            assertThat(expected.totals()).isNotEmpty();
+            verifyLevels(expected.totals());
+        }
+        applyStatus(TradingStatus.DELISTED);
+        verifyLevels(Map.of());
     }
 
     private void applyStatus(TradingStatus status) {

@@ -7,7 +7,6 @@ import io.beacon.matching.PairState;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.Side;
-import io.beacon.protocol.codec.TradingStatus;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -82,12 +81,12 @@ record BookQuery(PairDefinition pair, long entrySequence, RowWriter rows) implem
 
     @Override
     public void visitFinalState(PairState state) {
-        if (state.getTradingStatus() == TradingStatus.DELISTED) {
+        BookReader book = new BookReader(state);
+        if (book.isBookCancelled()) {
             return;
         }
         DecimalUnit tick = new DecimalUnit(pair.tickSize());
         DecimalUnit lot = new DecimalUnit(pair.lotSize());
-        BookReader book = new BookReader(state);
         book.visitNextOrders(
                 Integer.MAX_VALUE,
                 (buy, price, remainingQuantity) -> rows.writeRow(

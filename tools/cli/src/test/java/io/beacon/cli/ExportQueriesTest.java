@@ -7,9 +7,11 @@ import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.FundsRulesEntryEncoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.Side;
@@ -36,10 +38,14 @@ class ExportQueriesTest {
 
     @BeforeEach
     void configurePair() {
+        applyConfiguration((short) 2);
+    }
+
+    private void applyConfiguration(short rulesVersion) {
         EntryEncoder entry = createEntry(EntryType.PAIR_CONFIGURATION);
         new ConfigurationEntryEncoder()
                 .wrap(entry.buffer(), 0)
-                .rulesVersion((short) 2)
+                .rulesVersion(rulesVersion)
                 .maxPrice(1000)
                 .minQuantity(1)
                 .maxQuantity(1000)
@@ -61,6 +67,20 @@ class ExportQueriesTest {
         EntryEncoder delisting = createEntry(EntryType.TRADING_STATUS);
         new StatusEntryEncoder().wrap(delisting.buffer(), 0).tradingStatus(TradingStatus.DELISTED);
         applyEntry(delisting);
+        assertThat(runQuery(rows -> new BookQuery(PAIR, Long.MAX_VALUE, rows))).isEmpty();
+    }
+
+    @Test
+    void shouldOmitTheOrdersThatTheFundsCheckHasCancelled() {
+        applyConfiguration(Records.RULES_VERSION);
+        for (int index = 0; index < 3000; index++) {
+            placeOrder(1, Side.SELL);
+        }
+        assertThat(runQuery(rows -> new BookQuery(PAIR, Long.MAX_VALUE, rows))).hasSize(3000);
+
+        EntryEncoder rules = createEntry(EntryType.FUNDS_RULES);
+        new FundsRulesEntryEncoder().wrap(rules.buffer(), 0).fundsCheck(BooleanType.TRUE);
+        applyEntry(rules);
         assertThat(runQuery(rows -> new BookQuery(PAIR, Long.MAX_VALUE, rows))).isEmpty();
     }
 
