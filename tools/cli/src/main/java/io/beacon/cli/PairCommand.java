@@ -47,7 +47,7 @@ final class PairCommand {
         @Override
         public Long convert(String text) {
             try {
-                return Instant.EPOCH.until(new Timestamps().convert(text), ChronoUnit.NANOS);
+                return Instant.EPOCH.until(Timestamps.parseTimeWithOffset(text), ChronoUnit.NANOS);
             } catch (ArithmeticException e) {
                 throw new TypeConversionException("expected a future time before the year 2262: " + text);
             }
@@ -162,7 +162,7 @@ final class PairCommand {
                             names = "--until",
                             paramLabel = "TIME",
                             converter = EndTimeConverter.class,
-                            description = "When the pair opens, such as 2027-01-31T09:30:00Z.")
+                            description = "When the pair opens, with an offset or Z, such as 2027-01-31T09:30:00Z.")
                     @Nullable
                     Long endEpochNanos) {
         return options.runRequest(

@@ -3,6 +3,8 @@ package io.beacon.cli;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -13,16 +15,16 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Reads and prints ISO 8601 times. A time without an offset is in UTC. */
 final class Timestamps implements ITypeConverter<Instant> {
-    private static final DateTimeFormatter INPUT_FORMAT = new DateTimeFormatterBuilder()
+    private static final DateTimeFormatter OFFSET_INPUT_FORMAT = new DateTimeFormatterBuilder()
             .parseCaseInsensitive()
             .append(DateTimeFormatter.ISO_LOCAL_DATE)
             .appendPattern("['T'][' ']")
             .appendOptional(DateTimeFormatter.ISO_LOCAL_TIME)
             .appendPattern("[XXX][X]")
             .parseDefaulting(ChronoField.HOUR_OF_DAY, 0)
-            .parseDefaulting(ChronoField.OFFSET_SECONDS, 0)
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
+    private static final DateTimeFormatter INPUT_FORMAT = OFFSET_INPUT_FORMAT.withZone(ZoneOffset.UTC);
     private static final DateTimeFormatter OUTPUT_FORMAT =
             new DateTimeFormatterBuilder().appendInstant(9).toFormatter(Locale.ROOT);
 
@@ -30,10 +32,20 @@ final class Timestamps implements ITypeConverter<Instant> {
         return OUTPUT_FORMAT.format(Instant.ofEpochSecond(0, epochNanos));
     }
 
+    /** For a time whose misreading would have an effect on trading. */
+    static Instant parseTimeWithOffset(String text) {
+        try {
+            return OffsetDateTime.parse(text, OFFSET_INPUT_FORMAT).toInstant();
+        } catch (DateTimeException e) {
+            throw new TypeConversionException("'" + text
+                    + "' is not a time with an offset, such as 2027-01-31T09:30Z for UTC or 2027-01-31T09:30-05:00");
+        }
+    }
+
     @Override
     public Instant convert(String text) {
         try {
-            return OffsetDateTime.parse(text, INPUT_FORMAT).toInstant();
+            return ZonedDateTime.parse(text, INPUT_FORMAT).toInstant();
         } catch (DateTimeException e) {
             throw new TypeConversionException(
                     "'" + text + "' is not a time such as 2027-01-31, 2027-01-31T09:30 or 2027-01-31T09:30:00.5+01:00");

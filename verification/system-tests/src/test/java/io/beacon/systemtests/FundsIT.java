@@ -131,8 +131,9 @@ class FundsIT {
                     .join();
             assertThat(buyer.queryFunds(pair).join()).isEqualTo(new Allowance(4, 0, 0, 8_450, 1_550, 0, 0));
 
-            assertThat(runCommand("pair auction DOT-USD --until 2020-01-01", 2)).contains("must be in the future");
-            runCommand("pair auction DOT-USD --until 2200-01-01", 0);
+            assertThat(runCommand("pair auction DOT-USD --until 2020-01-01T00:00Z", 2))
+                    .contains("must be in the future");
+            runCommand("pair auction DOT-USD --until 2200-01-01T00:00Z", 0);
             runCommand("pair resume DOT-USD", 0);
             assertThat(buyer.queryFunds(pair).join()).isEqualTo(new Allowance(4, 10, 0, 8_500, 500, 0, 0));
 

@@ -88,7 +88,7 @@ final class StoredFeatures {
             placeOrder(seller, AUCTION_SYMBOL, Order.createLimitOrder(1, Side.SELL, 90, 4));
         }
         List<String> remainingOrders = StoredDataFixture.readOpenOrders(cluster, apiKeys, AUCTION_SYMBOL);
-        runCommand("pair auction " + AUCTION_SYMBOL + " --until 2200-01-01");
+        runCommand("pair auction " + AUCTION_SYMBOL + " --until 2200-01-01T00:00Z");
         try (BeaconClient buyer = connectClient(apiKeys.get(0));
                 BeaconClient seller = connectClient(apiKeys.get(1))) {
             placeOrder(buyer, AUCTION_SYMBOL, Order.createLimitOrder(2, Side.BUY, 105, 10));
