@@ -14,7 +14,7 @@ ENTRY_NAMES = (None, "new_order", "cancel", "replace", "mass_cancel", "list_orde
 COMMAND_NAMES = [ENTRY_NAMES[entry_type] for entry_type in p.COMMAND_TEMPLATE_IDS]
 OUTCOME_TYPES = dict(accepted=p.ACCEPTED, rejected=p.REJECTED, fill=p.FILL, cancelled=p.CANCELLED, rested=p.RESTED,
                      replaced=p.REPLACED, open_order=p.OPEN_ORDER)
-RELATED_ID_NAMES = ("counter_order_id", "new_client_order_id", "previous_client_order_id")
+RELATED_ID_NAMES = ("counter_order_id", "new_client_order_id", "previous_client_order_id", "pair_count")
 
 
 def compute_request_sequence(generation, request_id):

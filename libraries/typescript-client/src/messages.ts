@@ -69,6 +69,7 @@ export interface Outcome {
   resting?: boolean;
   reason?: string;
   order_count?: number;
+  pair_count?: number;
   /** A fill's fee: in the base asset for a buy, and in the quote asset for a sell. Absent if it is 0. */
   fee?: string;
   timeout_millis?: number;

@@ -110,7 +110,8 @@ public enum Field {
     FUNDS_CHECK,
     MAKER_FEE_PPM,
     TAKER_FEE_PPM,
-    MIN_NOTIONAL;
+    MIN_NOTIONAL,
+    STATISTICS_SEQUENCE;
 
     public final String label = name().toLowerCase(Locale.ROOT);
 

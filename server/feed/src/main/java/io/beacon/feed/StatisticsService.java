@@ -117,7 +117,7 @@ final class StatisticsService {
         long previousCursor = reader.getCursor();
         StatisticsReader.Progress progress = reader.runStep(mayLoad);
         hasUnstoredChanges |= reader.getCursor() != previousCursor;
-        shared.setStatistics(reader.stream.getPair().pairId(), reader.findCurrentStatistics());
+        shared.setStatistics(reader.stream.getPair().pairId(), reader.findCurrentStatistics(), reader.getCursor());
         return progress;
     }
 

@@ -3,17 +3,19 @@ package io.beacon.websocket;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.JsonOutput;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The trade statistics of all pairs of the feed. It has no bids and offers, for which the feed would have to match every pair's commands. */
 final class AllTickersTopic extends Topic {
     private static final int PAGE_PAIR_COUNT = 100;
 
-    /** Only every tenth sample is taken, which makes one per second. */
-    private static final int SAMPLE_DIVISOR = 10;
-
     private final MarketDataServer server;
+    /** A pair that has left the feed stays here as unavailable, because a subscriber keeps a pair's last state. */
+    private final Map<String, TickerStatistics> samplesBySymbol = new LinkedHashMap<>();
+
     private List<TickerStatistics> published = List.of();
     private long callCount;
 
@@ -28,10 +30,12 @@ final class AllTickersTopic extends Topic {
             callCount = 0;
             return false;
         }
-        if (callCount++ % SAMPLE_DIVISOR == 0) {
-            List<TickerStatistics> samples = server.listServedPairs().stream()
-                    .map((DecimalPair pair) -> TickerStatistics.sampleStatistics(server, pair))
-                    .toList();
+        if (callCount++ % SAMPLES_PER_SECOND == 0) {
+            samplesBySymbol.replaceAll((symbol, sample) -> new TickerStatistics(sample.pair(), null, 0));
+            for (DecimalPair served : server.listServedPairs()) {
+                samplesBySymbol.put(served.getSymbol(), TickerStatistics.sampleStatistics(server, served));
+            }
+            List<TickerStatistics> samples = List.copyOf(samplesBySymbol.values());
             for (int pageIndex = 0; pageIndex * PAGE_PAIR_COUNT < samples.size(); pageIndex++) {
                 publishPage(pageIndex, samples);
             }

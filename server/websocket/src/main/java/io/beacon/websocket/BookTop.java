@@ -14,6 +14,10 @@ record BookTop(long sequence, long timestampNanos, List<Level> bids, List<Level>
         return other != null && bids.equals(other.bids) && asks.equals(other.asks);
     }
 
+    boolean hasSameSequence(@Nullable BookTop other) {
+        return other != null && sequence == other.sequence;
+    }
+
     void writePosition(JsonOutput output) {
         output.writeInteger(Field.SEQUENCE, sequence).writeIdentifier(Field.TIMESTAMP_NANOS, timestampNanos);
     }

@@ -25,7 +25,7 @@ final class DepthTopic extends Topic {
     @Override
     boolean sampleState() {
         BookTop top = book.readTop(key.depth());
-        if (top != null && !top.hasSameLevels(published)) {
+        if (top != null && pollPublicationDue(!top.hasSameLevels(published), !top.hasSameSequence(published))) {
             published = top;
             pages.get(0).publishState(() -> encodeLevels(top));
         }

@@ -111,6 +111,11 @@ public final class MarketDataServer {
                 : null;
     }
 
+    /** See {@link SharedStatistics#getSequence}. */
+    long getStatisticsSequence(DecimalPair pair) {
+        return statistics.getSequence(pair.getPairId());
+    }
+
     /** See {@link SharedStatistics#getDiscardCount}. */
     int getDiscardCount(DecimalPair pair) {
         return statistics.getDiscardCount(pair.getPairId());

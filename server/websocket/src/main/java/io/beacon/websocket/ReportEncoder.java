@@ -95,7 +95,11 @@ public final class ReportEncoder {
         output.writeOptionalIdentifier(Field.CLIENT_ORDER_ID, outcome.clientOrderId());
         if (ack && outcome.orderTypeRaw() == OrderType.QUOTE_MARKET.value()) {
             output.writeString(Field.QUOTE_AMOUNT, pair.createQuoteUnit().formatCount(outcome.relatedId()));
-        } else {
+        } else if (ack
+                && outcome.relatedId() != 0
+                && (outcome.entryType() == EntryType.MASS_CANCEL || outcome.entryType() == EntryType.LIST_ORDERS)) {
+            output.writeInteger(Field.PAIR_COUNT, outcome.relatedId());
+        } else if (!ack || outcome.entryType() == EntryType.REPLACE) {
             output.writeOptionalIdentifier(Field.getRelatedIdField(type), outcome.relatedId());
         }
         if (outcome.sideRaw() != 0) {
@@ -126,7 +130,9 @@ public final class ReportEncoder {
     }
 
     private void writeRejection(OutcomeReason reason) {
-        Field newIdField = outcome.relatedId() == 0 ? Field.CLIENT_ORDER_ID : Field.NEW_CLIENT_ORDER_ID;
+        Field newIdField = outcome.entryType() == EntryType.REPLACE && outcome.relatedId() != 0
+                ? Field.NEW_CLIENT_ORDER_ID
+                : Field.CLIENT_ORDER_ID;
         switch (reason) {
             case PAIR_NOT_CONFIGURED -> writeError(Field.SYMBOL, "is not open for trading yet");
             case PAIR_HALTED -> writeError(Field.SYMBOL, "is halted");

@@ -11,6 +11,7 @@ final class TickerTopic extends Topic {
     private final PublishedBook book;
     private @Nullable BookTop publishedTop;
     private @Nullable TickerStatistics publishedStatistics;
+    private long publishedStatisticsSequence;
 
     TickerTopic(Key key, MarketDataServer server, PublishedBook book) {
         super(key, book.pair);
@@ -25,22 +26,26 @@ final class TickerTopic extends Topic {
 
     @Override
     boolean sampleState() {
+        long statisticsSequence = server.getStatisticsSequence(book.pair);
         TickerStatistics sample = TickerStatistics.sampleStatistics(server, book.pair);
         BookTop top = book.readTop(1);
         if (top == null || sample.statistics() == null) {
             return false;
         }
-        if (!top.hasSameLevels(publishedTop) || !sample.equals(publishedStatistics)) {
+        if (pollPublicationDue(
+                !top.hasSameLevels(publishedTop) || !sample.equals(publishedStatistics),
+                !top.hasSameSequence(publishedTop) || statisticsSequence != publishedStatisticsSequence)) {
+            publishedStatisticsSequence = statisticsSequence;
             publishedTop = top;
             publishedStatistics = sample;
-            pages.get(0).publishState(() -> encodeTicker(sample, top));
+            pages.get(0).publishState(() -> encodeTicker(sample, statisticsSequence, top));
         }
         return true;
     }
 
-    private byte[] encodeTicker(TickerStatistics sample, BookTop top) {
+    private byte[] encodeTicker(TickerStatistics sample, long statisticsSequence, BookTop top) {
         JsonOutput output = sample.writeFields(server.output.beginMessage("ticker"));
-        top.writePosition(output);
+        top.writePosition(output.writeInteger(Field.STATISTICS_SEQUENCE, statisticsSequence));
         writeBestLevel(Field.BID, top.bids());
         writeBestLevel(Field.ASK, top.asks());
         return output.copyMessage();

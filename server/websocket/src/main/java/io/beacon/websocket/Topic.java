@@ -62,6 +62,9 @@ abstract class Topic {
         }
     }
 
+    /** How many samples make one second. */
+    static final int SAMPLES_PER_SECOND = 10;
+
     final Key key;
     final @Nullable DecimalPair pair;
     final List<Page> pages = new ArrayList<>(List.of(new Page()));
@@ -73,6 +76,8 @@ abstract class Topic {
     /** When the subscriptions end unless a sample succeeds. */
     long deadlineNanos;
 
+    private long unchangedSampleCount;
+
     Topic(Key key, @Nullable DecimalPair pair) {
         this.key = key;
         this.pair = pair;
@@ -80,6 +85,15 @@ abstract class Topic {
 
     /** Publishes the pages that have changed. Returns false if the state is not known to be current. */
     abstract boolean sampleState();
+
+    /** Call it once for each sample. A state in which only a sequence has advanced is due once a second. */
+    final boolean pollPublicationDue(boolean contentChanged, boolean sequenceChanged) {
+        boolean due = contentChanged || (++unchangedSampleCount >= SAMPLES_PER_SECOND && sequenceChanged);
+        if (due) {
+            unchangedSampleCount = 0;
+        }
+        return due;
+    }
 
     /** Returns the book that the topic reads, or null. */
     @Nullable

@@ -12,6 +12,7 @@ public final class SharedStatistics {
     private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Map<Integer, TradeStatistics> statisticsByPairId = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> sequencesByPairId = new ConcurrentHashMap<>();
     private final Set<Integer> requestedPairIds = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Integer> discardCountsByPairId = new ConcurrentHashMap<>();
     private volatile long heartbeatNanos;
@@ -25,14 +26,21 @@ public final class SharedStatistics {
         return monotonicNanos - heartbeatNanos <= MAX_SILENCE_NANOS ? statistics : null;
     }
 
-    /** statistics is null if the pair's statistics are not current. */
-    public void setStatistics(int pairId, @Nullable TradeStatistics statistics) {
+    /** Returns an outcome sequence up to which the result of a later {@link #requestStatistics} has every trade. */
+    public long getSequence(int pairId) {
+        return sequencesByPairId.getOrDefault(pairId, 0L);
+    }
+
+    /** statistics has the trades up to the outcome sequence, or is null if the pair's statistics are not current. */
+    public void setStatistics(int pairId, @Nullable TradeStatistics statistics, long sequence) {
         statisticsByPairId.compute(pairId, (key, previous) -> statistics);
+        sequencesByPairId.put(pairId, sequence);
     }
 
     /** Withdraws statistics that include trades of a lost history. */
     public void discardStatistics(int pairId) {
         statisticsByPairId.remove(pairId);
+        sequencesByPairId.remove(pairId);
         discardCountsByPairId.merge(pairId, 1, Integer::sum);
     }
 
