@@ -49,8 +49,10 @@ public final class PositionWatch {
             @Override
             public void onDisconnectMessage(DisconnectReason reason, boolean retryable, String text) {
                 if (!retryable) {
+                    // A pair that has had an outcome disappears only with its history.
                     confirmation.completeExceptionally(new ClientException(
-                            "the feed refused the position: reason=" + reason + ": " + text, reason));
+                            "the feed refused the position: reason=" + reason + ": " + text,
+                            reason == DisconnectReason.UNKNOWN_PAIR ? DisconnectReason.UNAVAILABLE : reason));
                 }
                 onConnectionLost(text);
             }

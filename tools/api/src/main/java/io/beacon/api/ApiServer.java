@@ -37,7 +37,7 @@ public final class ApiServer {
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
         try (FeedClient client = feeds.createClient()) {
             HistoryVerifier verifier = new HistoryVerifier(client);
-            PairDirectory pairs = new PairDirectory(client);
+            PairDirectory pairs = new PairDirectory(client::listPairs, System::nanoTime);
             MarketStates states = new MarketStates(feeds);
             AccessControl access = new AccessControl(client, settings);
             var unused = timer.scheduleAtFixedRate(
@@ -52,11 +52,11 @@ public final class ApiServer {
             try (HistoryDatabase history = new HistoryDatabase(database, verifier);
                     StreamServices services = new StreamServices(feeds, access, pairs, history)) {
                 WebSocketUpgradeHandler handler = createStreamHandler(server, services);
-                handler.setHandler(new RestHandler(
+                handler.setHandler(new RequestLimiter(new RestHandler(
                         access,
                         new MarketEndpoints(pairs, states),
                         new TradeEndpoints(pairs, history),
-                        new AccountEndpoints(pairs, history)));
+                        new AccountEndpoints(pairs, history))));
                 server.setHandler(handler);
                 server.addConnector(createConnector(server, settings));
                 server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server));

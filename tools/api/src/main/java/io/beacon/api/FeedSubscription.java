@@ -3,6 +3,8 @@ package io.beacon.api;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.beacon.runtime.network.HttpUris;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
@@ -25,14 +27,22 @@ final class FeedSubscription implements WebSocket.Listener {
     private final StringBuilder text = new StringBuilder();
     private @Nullable WebSocket socket;
     private boolean closed;
-    private long receivedNanos = System.nanoTime();
+    private final long createdNanos = System.nanoTime();
+    private long receivedNanos = createdNanos;
     private long usedNanos = receivedNanos;
 
     static FeedSubscription openSubscription(HttpClient client, URI feed, String request) {
         FeedSubscription subscription = new FeedSubscription();
+        URI resolvedFeed;
+        try {
+            resolvedFeed = HttpUris.createUri(feed.toString());
+        } catch (IOException e) {
+            subscription.close();
+            return subscription;
+        }
         var unused = client.newWebSocketBuilder()
                 .connectTimeout(Duration.ofNanos(MAX_SILENCE_NANOS))
-                .buildAsync(feed, subscription)
+                .buildAsync(resolvedFeed, subscription)
                 .thenCompose(opened -> opened.sendText(request, true))
                 .whenComplete((opened, failure) -> {
                     if (failure != null) {
@@ -40,6 +50,10 @@ final class FeedSubscription implements WebSocket.Listener {
                     }
                 });
         return subscription;
+    }
+
+    long getAgeNanos() {
+        return System.nanoTime() - createdNanos;
     }
 
     synchronized @Nullable JsonNode findState(String symbol) {

@@ -46,6 +46,8 @@ final class HistoryDatabase implements AutoCloseable {
         properties.setProperty("ApplicationName", "beacon api");
         pool.setJdbcUrl(database.getJdbcUrl());
         pool.setDataSourceProperties(properties);
+        // Otherwise each request would try to start the pool, one at a time, and outside the connection timeout.
+        pool.setInitializationFailTimeout(-1);
         pool.setAutoCommit(false);
         pool.setReadOnly(true);
         pool.setTransactionIsolation("TRANSACTION_REPEATABLE_READ");

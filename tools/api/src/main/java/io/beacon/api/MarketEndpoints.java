@@ -8,6 +8,7 @@ import io.beacon.client.Pair;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.websocketprotocol.Labels;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -43,19 +44,19 @@ final class MarketEndpoints {
                     .put("fundsCheck", pair.funds().fundsCheck())
                     .put("maker", formatFeeRate(pair, pair.funds().makerFeePpm()))
                     .put("taker", formatFeeRate(pair, pair.funds().takerFeePpm()));
-            String priceIncrement = pair.convertToPrice(pair.priceIncrement()).toPlainString();
+            BigDecimal priceIncrement = pair.convertToPrice(pair.priceIncrement());
+            BigDecimal quantityIncrement = pair.convertToQuantity(pair.quantityIncrement());
             market.putObject("precision")
-                    .put("price", priceIncrement)
-                    .put(
-                            "amount",
-                            pair.convertToQuantity(pair.quantityIncrement()).toPlainString());
+                    .put("price", priceIncrement.toPlainString())
+                    .put("amount", quantityIncrement.toPlainString());
             ObjectNode limits = market.putObject("limits");
-            limits.putObject("amount")
-                    .put("min", pair.convertToQuantity(pair.minQuantity()).toPlainString())
-                    .put("max", pair.convertToQuantity(pair.maxQuantity()).toPlainString());
-            limits.putObject("price")
-                    .put("min", priceIncrement)
-                    .put("max", pair.convertToPrice(pair.maxPrice()).toPlainString());
+            writeLimits(
+                    limits.putObject("amount"),
+                    pair.convertToQuantity(pair.minQuantity()),
+                    pair.convertToQuantity(pair.maxQuantity()),
+                    quantityIncrement);
+            writeLimits(
+                    limits.putObject("price"), priceIncrement, pair.convertToPrice(pair.maxPrice()), priceIncrement);
             limits.putObject("cost")
                     .put(
                             "min",
@@ -83,8 +84,7 @@ final class MarketEndpoints {
                 continue;
             }
             JsonNode position = state.has("sequence") ? state : state.path("last_trade");
-            response.withObjectProperty("sequences")
-                    .put(symbol, position.path("sequence").asLong());
+            response.withObjectProperty("sequences").put(symbol, computeTickerSequence(state));
             tickers.addObject()
                     .put("symbol", symbol)
                     .put("timestamp", findEpochMillis(position))
@@ -119,6 +119,27 @@ final class MarketEndpoints {
                     .addAll(state.path(side).valueStream().limit(depth).toList());
         }
         return response;
+    }
+
+    /** The levels and the statistics advance independently. The tickers of all pairs, and those of release 0.4.0, prove only their last trade. */
+    static long computeTickerSequence(JsonNode ticker) {
+        long statisticsSequence = ticker.path("statistics_sequence")
+                .asLong(ticker.at("/last_trade/sequence").asLong());
+        return Math.min(statisticsSequence, ticker.path("sequence").asLong(Long.MAX_VALUE));
+    }
+
+    /** The limits are valid values, and so multiples of increment. */
+    private static void writeLimits(ObjectNode limits, BigDecimal min, BigDecimal max, BigDecimal increment) {
+        limits.put(
+                        "min",
+                        min.divide(increment, 0, RoundingMode.CEILING)
+                                .multiply(increment)
+                                .toPlainString())
+                .put(
+                        "max",
+                        max.divide(increment, 0, RoundingMode.FLOOR)
+                                .multiply(increment)
+                                .toPlainString());
     }
 
     private static ObjectNode createResponse() {

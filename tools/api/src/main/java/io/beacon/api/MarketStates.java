@@ -47,7 +47,7 @@ final class MarketStates {
                         .toString());
     }
 
-    /** Omits a symbol for which no feed has current statistics. */
+    /** Omits a symbol for which no feed has current statistics. It waits for one only while a subscription is new. */
     Map<String, JsonNode> getTickers(List<String> symbols) {
         String request = createRequest("ticker").toString();
         List<FeedSubscription> sources = feeds.stream()
@@ -57,7 +57,10 @@ final class MarketStates {
         waitUntil(System.nanoTime() + ALL_TICKERS_TIMEOUT_NANOS, () -> {
             sources.forEach(
                     source -> symbols.forEach(symbol -> tickersBySymbol.computeIfAbsent(symbol, source::findState)));
-            return tickersBySymbol.size() == symbols.size() || sources.stream().allMatch(FeedSubscription::pollClosed);
+            return tickersBySymbol.size() == symbols.size()
+                    || sources.stream()
+                            .allMatch(
+                                    source -> source.pollClosed() || source.getAgeNanos() > ALL_TICKERS_TIMEOUT_NANOS);
         });
         return tickersBySymbol;
     }

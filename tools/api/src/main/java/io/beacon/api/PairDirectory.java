@@ -1,36 +1,47 @@
 package io.beacon.api;
 
-import io.beacon.client.FeedClient;
 import io.beacon.client.Pair;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The cluster's pairs, as a feed last listed them. Thread safe. */
 final class PairDirectory {
     private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private final FeedClient client;
-    private volatile Map<String, Pair> pairsBySymbol = Map.of();
-    private CompletableFuture<List<Pair>> lastRequest = CompletableFuture.completedFuture(List.of());
-    private long lastRequestNanos = System.nanoTime() - MAX_AGE_NANOS - 1;
+    /** A symbol gets another identifier only by a restore, which takes longer than this. */
+    private static final long MAX_IDENTIFIER_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    PairDirectory(FeedClient client) {
-        this.client = client;
+    private record Listing(Map<String, Pair> pairsBySymbol, long requestNanos) {}
+
+    private final Supplier<CompletableFuture<List<Pair>>> pairSource;
+    private final LongSupplier nanoClock;
+    private volatile Listing listing = new Listing(Map.of(), 0);
+    private CompletableFuture<List<Pair>> lastRequest = CompletableFuture.completedFuture(List.of());
+    private long lastRequestNanos;
+
+    PairDirectory(Supplier<CompletableFuture<List<Pair>>> pairSource, LongSupplier nanoClock) {
+        this.pairSource = pairSource;
+        this.nanoClock = nanoClock;
+        lastRequestNanos = nanoClock.getAsLong() - MAX_AGE_NANOS - 1;
     }
 
     List<Pair> listPairs() {
-        return readPairs(System.nanoTime() - MAX_AGE_NANOS);
+        return readPairs(nanoClock.getAsLong() - MAX_AGE_NANOS);
     }
 
     /** Only a list that was requested after this call can show that symbol is unknown. */
     Pair getPair(String symbol) {
-        if (!pairsBySymbol.containsKey(symbol)) {
-            readPairs(System.nanoTime());
+        if (!listing.pairsBySymbol.containsKey(symbol)) {
+            readPairs(nanoClock.getAsLong());
+        } else if (nanoClock.getAsLong() - listing.requestNanos > MAX_IDENTIFIER_AGE_NANOS) {
+            listPairs();
         }
-        Pair pair = pairsBySymbol.get(symbol);
+        Pair pair = listing.pairsBySymbol.get(symbol);
         if (pair == null) {
             throw new ApiException(404, "unknown_pair", "symbol is not a known pair");
         }
@@ -43,10 +54,12 @@ final class PairDirectory {
             boolean isRecent;
             synchronized (this) {
                 if (lastRequest.isDone() && lastRequestNanos - minRequestNanos < 0) {
-                    lastRequestNanos = System.nanoTime();
-                    lastRequest = client.listPairs()
+                    long requestNanos = nanoClock.getAsLong();
+                    lastRequestNanos = requestNanos;
+                    lastRequest = pairSource
+                            .get()
                             .orTimeout(ApiException.TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                            .thenApply(this::storePairs);
+                            .thenApply(listed -> storePairs(listed, requestNanos));
                 }
                 request = lastRequest;
                 isRecent = lastRequestNanos - minRequestNanos >= 0;
@@ -58,8 +71,8 @@ final class PairDirectory {
         }
     }
 
-    private List<Pair> storePairs(List<Pair> pairs) {
-        pairsBySymbol = pairs.stream().collect(Collectors.toMap(Pair::symbol, pair -> pair));
+    private List<Pair> storePairs(List<Pair> pairs, long requestNanos) {
+        listing = new Listing(pairs.stream().collect(Collectors.toMap(Pair::symbol, pair -> pair)), requestNanos);
         return pairs;
     }
 }

@@ -14,6 +14,9 @@ final class Parameters {
     /** The end of the year 9999. */
     private static final long MAX_EPOCH_MILLIS = 253_402_300_799_999L;
 
+    /** Today's times have this many digits in seconds. In milliseconds, they are in early 1970. */
+    private static final int EPOCH_SECONDS_DIGIT_COUNT = 10;
+
     private final Fields fields;
 
     Parameters(Fields fields, List<String> allowedNames) {
@@ -47,8 +50,7 @@ final class Parameters {
         if (text == null) {
             return null;
         }
-        // A value from 2^63 becomes negative.
-        long value = text.matches("[0-9]{1,19}") ? Long.parseUnsignedLong(text) : -1;
+        long value = parseInteger(text);
         if (value < minValue || value > maxValue) {
             throw ApiException.createInvalidField(name + " must be an integer from " + minValue + " to " + maxValue);
         }
@@ -57,8 +59,16 @@ final class Parameters {
 
     @Nullable
     OffsetDateTime findTime(String name) {
-        Long epochMillis = findInteger(name, 0, MAX_EPOCH_MILLIS);
-        return epochMillis == null ? null : Instant.ofEpochMilli(epochMillis).atOffset(ZoneOffset.UTC);
+        String text = findText(name);
+        if (text == null) {
+            return null;
+        }
+        long epochMillis = parseInteger(text);
+        if (epochMillis < 0 || epochMillis > MAX_EPOCH_MILLIS || text.length() == EPOCH_SECONDS_DIGIT_COUNT) {
+            throw ApiException.createInvalidField(
+                    name + " must be a time in milliseconds since 1970, such as 1799222400000");
+        }
+        return Instant.ofEpochMilli(epochMillis).atOffset(ZoneOffset.UTC);
     }
 
     int getLimit() {
@@ -68,5 +78,10 @@ final class Parameters {
     int getLimit(int maxLimit) {
         return Objects.requireNonNullElse(findInteger("limit", 1, maxLimit), 100L)
                 .intValue();
+    }
+
+    /** Returns a negative value unless text is an integer from 0 to 2^63 - 1. */
+    private static long parseInteger(String text) {
+        return text.matches("[0-9]{1,19}") ? Long.parseUnsignedLong(text) : -1;
     }
 }

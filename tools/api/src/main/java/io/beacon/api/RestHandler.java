@@ -40,11 +40,7 @@ final class RestHandler extends Handler.Abstract {
 
     @Override
     public boolean handle(Request request, Response response, Callback callback) {
-        // Any page may call the API, because a key is never sent implicitly, as a cookie would be.
-        response.getHeaders()
-                .put("Access-Control-Allow-Origin", "*")
-                .put("Cache-Control", "no-store")
-                .put("X-Content-Type-Options", "nosniff");
+        addCommonHeaders(response);
         try {
             access.admitRequest(request);
             if (request.getMethod().equals("OPTIONS")) {
@@ -66,6 +62,14 @@ final class RestHandler extends Handler.Abstract {
             sendError(response, e, callback);
         }
         return true;
+    }
+
+    static void addCommonHeaders(Response response) {
+        // Any page may call the API, because a key is never sent implicitly, as a cookie would be.
+        response.getHeaders()
+                .put("Access-Control-Allow-Origin", "*")
+                .put("Cache-Control", "no-store")
+                .put("X-Content-Type-Options", "nosniff");
     }
 
     static void sendError(Response response, ApiException error, Callback callback) {

@@ -1,6 +1,7 @@
 package io.beacon.sink;
 
 import io.beacon.client.Report;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Placement;
 import java.util.Objects;
@@ -91,6 +92,9 @@ final class BatchBuffer implements AutoCloseable {
         private void addOutcome(Report outcome) {
             if (outcome.outcomeType() == OutcomeType.CONTROL || outcome.accountId() == 0) {
                 return;
+            }
+            if (outcome.outcomeType() == OutcomeType.CANCELLED && outcome.reason() == OutcomeReason.REQUESTED) {
+                return; // It repeats the ack of a cancel, for the session that placed the order.
             }
             AccountActivity activity = activityByAccountId.get(outcome.accountId());
             if (activity == null) {

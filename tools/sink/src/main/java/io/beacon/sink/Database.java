@@ -18,8 +18,15 @@ import org.postgresql.Driver;
 
 /** Opens connections to the sink's database, and migrates its schema. Thread safe. */
 public final class Database {
-    /** Connection exception, transaction rollback, insufficient resources and operator intervention. */
-    private static final String[] TRANSIENT_STATE_CLASSES = {"08", "40", "53", "57"};
+    static final String LOCK_TIMEOUT_STATE = "55P03";
+
+    /**
+     * The classes connection exception, transaction rollback, insufficient resources, operator intervention and system error, and the states
+     * of a standby's read-only transaction, the idle timeout and the lock timeout.
+     */
+    private static final String[] TRANSIENT_STATE_PREFIXES = {
+        "08", "40", "53", "57", "58", "25006", "25P03", LOCK_TIMEOUT_STATE
+    };
 
     /** The variables of libpq that decide how a connection is authenticated and protected, with the driver's properties. */
     private static final Map<String, String> PROPERTIES_BY_VARIABLE = Map.of(
@@ -60,14 +67,40 @@ public final class Database {
 
     /** The connection does not commit automatically. */
     public Connection openConnection() throws SQLException {
-        Connection connection = Objects.requireNonNull(new Driver().connect(jdbcUrl, properties));
+        return openConnection(properties);
+    }
+
+    /** As {@link #openConnection}, but skips the standbys among the URL's hosts. */
+    Connection openPrimaryConnection() throws SQLException {
+        Properties primaryProperties = copyProperties();
+        primaryProperties.setProperty("targetServerType", "primary");
+        return openConnection(primaryProperties);
+    }
+
+    /**
+     * Ends the connections of sinks that have locked a cursor and then sent no complete statement for 10 s. PostgreSQL's idle timeout
+     * does not apply in the middle of a statement, so a lost machine would keep its locks for hours.
+     */
+    static void terminateStalledSinks(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("""
+                    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+                    WHERE datname = current_database() AND usename = session_user AND application_name = current_setting('application_name')
+                        AND wait_event = 'ClientRead' AND state_change < now() - interval '10 s'
+                        AND pid IN (SELECT pid FROM pg_locks WHERE relation = 'beacon.pairs'::regclass AND mode = 'RowExclusiveLock')
+                    """);
+        }
+    }
+
+    private Connection openConnection(Properties connectionProperties) throws SQLException {
+        Connection connection = Objects.requireNonNull(new Driver().connect(jdbcUrl, connectionProperties));
         connection.setAutoCommit(false);
         return connection;
     }
 
     /** Applies the missing files of migrations/ in one transaction. */
     void migrateSchema() throws SQLException {
-        try (Connection connection = openConnection();
+        try (Connection connection = openPrimaryConnection();
                 Statement statement = connection.createStatement()) {
             statement.execute("""
                     SELECT pg_advisory_xact_lock(hashtext('beacon.schema_versions'));
@@ -91,7 +124,7 @@ public final class Database {
     }
 
     static boolean isTransient(SQLException failure) {
-        return Stream.of(TRANSIENT_STATE_CLASSES).anyMatch(String.valueOf(failure.getSQLState())::startsWith);
+        return Stream.of(TRANSIENT_STATE_PREFIXES).anyMatch(String.valueOf(failure.getSQLState())::startsWith);
     }
 
     private static @Nullable String readMigration(int version) {

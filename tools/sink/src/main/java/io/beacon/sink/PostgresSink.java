@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** Copies the outcome streams into PostgreSQL exactly once (docs/postgres.md). */
@@ -25,11 +26,8 @@ public final class PostgresSink {
             }
         }
 
-        private List<Pair> selectPairs(List<Pair> pairs, int workerIndex) {
-            return pairs.stream()
-                    .filter(pair -> pair.pairId() % shardCount == shardIndex
-                            && pair.pairId() / shardCount % connectionCount == workerIndex)
-                    .toList();
+        private IntPredicate createPairIdFilter(int workerIndex) {
+            return pairId -> pairId % shardCount == shardIndex && pairId / shardCount % connectionCount == workerIndex;
         }
     }
 
@@ -49,15 +47,18 @@ public final class PostgresSink {
         try (FeedClient client = feedClientFactory.get()) {
             List<SinkWorker> workers = new ArrayList<>();
             for (int index = 0; index < settings.connectionCount(); index++) {
-                workers.add(new SinkWorker(database, feedClientFactory, settings.keepsUnfilledOrders(), termination));
+                workers.add(new SinkWorker(
+                        database,
+                        feedClientFactory,
+                        settings.createPairIdFilter(index),
+                        settings.keepsUnfilledOrders(),
+                        termination));
                 new Thread(workers.get(index)::runWithRetries, "sink-" + index).start();
             }
             while (true) {
                 CompletableFuture<List<Pair>> pairs = client.listPairs();
                 CompletableFuture.anyOf(termination, pairs).join();
-                for (int index = 0; index < workers.size(); index++) {
-                    workers.get(index).setPairs(settings.selectPairs(pairs.join(), index));
-                }
+                workers.forEach(worker -> worker.setPairs(pairs.join()));
                 Thread.sleep(PAIR_LIST_INTERVAL_MILLIS);
             }
         } finally {

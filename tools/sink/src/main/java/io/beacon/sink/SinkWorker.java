@@ -2,14 +2,24 @@ package io.beacon.sink;
 
 import io.beacon.client.FeedClient;
 import io.beacon.client.Pair;
+import io.beacon.client.PositionWatch;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
+import java.sql.Statement;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,27 +28,36 @@ final class SinkWorker {
     private static final Logger LOG = LoggerFactory.getLogger(SinkWorker.class);
     private static final long RETRY_DELAY_MILLIS = 1000;
     private static final long MIN_BATCH_INTERVAL_MILLIS = 50;
+    private static final long CURSOR_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Database database;
     private final Supplier<FeedClient> feedClientFactory;
+    private final IntPredicate pairIdFilter;
     private final boolean keepsUnfilledOrders;
     private final CompletableFuture<Void> termination;
-    private volatile List<Pair> pairs = List.of();
+    /** Null until a feed has listed the pairs. */
+    private volatile @Nullable List<Pair> pairs;
+
+    private boolean lockTimedOut;
 
     /** The worker fails termination at a permanent error, and stops once it is done. */
     SinkWorker(
             Database database,
             Supplier<FeedClient> feedClientFactory,
+            IntPredicate pairIdFilter,
             boolean keepsUnfilledOrders,
             CompletableFuture<Void> termination) {
         this.database = database;
         this.feedClientFactory = feedClientFactory;
+        this.pairIdFilter = pairIdFilter;
         this.keepsUnfilledOrders = keepsUnfilledOrders;
         this.termination = termination;
     }
 
-    void setPairs(List<Pair> newPairs) {
-        pairs = newPairs;
+    void setPairs(List<Pair> allPairs) {
+        pairs = allPairs.stream()
+                .filter(pair -> pairIdFilter.test(pair.pairId()))
+                .toList();
     }
 
     void runWithRetries() {
@@ -51,6 +70,7 @@ final class SinkWorker {
                         throw new IllegalStateException("the database refused a statement: " + e.getMessage(), e);
                     }
                     LOG.warn("retrying after a database failure: sqlState={}: {}", e.getSQLState(), e.getMessage());
+                    lockTimedOut = Database.LOCK_TIMEOUT_STATE.equals(e.getSQLState());
                     Thread.sleep(RETRY_DELAY_MILLIS);
                 }
             }
@@ -60,34 +80,92 @@ final class SinkWorker {
     }
 
     private void copyOutcomes() throws SQLException, InterruptedException {
-        try (Connection connection = database.openConnection();
+        try (Connection connection = database.openPrimaryConnection();
                 FeedClient client = feedClientFactory.get();
                 BatchBuffer buffer = new BatchBuffer(keepsUnfilledOrders)) {
-            BitSet subscribedPairIds = new BitSet();
+            prepareSession(connection);
+            Map<Integer, Long> storedSequencesByPairId = new HashMap<>();
+            BitSet watchedPairIds = new BitSet();
+            long lastCheckNanos = System.nanoTime();
             while (!termination.isDone()) {
                 long startNanos = System.nanoTime();
-                for (Pair pair : pairs) {
-                    if (!subscribedPairIds.get(pair.pairId())) {
-                        subscribedPairIds.set(pair.pairId());
-                        subscribeToPair(client, buffer, pair, loadCursor(connection, pair));
+                List<Pair> listedPairs = pairs;
+                for (Pair pair : listedPairs == null ? List.<Pair>of() : listedPairs) {
+                    if (!storedSequencesByPairId.containsKey(pair.pairId())) {
+                        Cursor cursor = loadCursor(connection, pair);
+                        storedSequencesByPairId.put(pair.pairId(), cursor.sequence());
+                        subscribeToPair(client, buffer, pair, cursor);
                     }
                 }
-                BatchWriter.writeBatch(connection, buffer.takeBatch());
+                if (listedPairs != null && startNanos - lastCheckNanos > CURSOR_CHECK_INTERVAL_NANOS) {
+                    lastCheckNanos = startNanos;
+                    verifyCursors(connection, client, storedSequencesByPairId, watchedPairIds);
+                }
+                Batch batch = buffer.takeBatch();
+                BatchWriter.writeBatch(connection, batch);
+                batch.cursorsByPairId
+                        .values()
+                        .forEach(change -> storedSequencesByPairId.put(
+                                change.pairId(), change.cursor().sequence()));
                 Thread.sleep(Math.max(0, MIN_BATCH_INTERVAL_MILLIS - (System.nanoTime() - startNanos) / 1_000_000));
             }
         }
     }
 
+    private void prepareSession(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET lock_timeout = '5s'");
+        }
+        if (lockTimedOut) {
+            Database.terminateStalledSinks(connection);
+        }
+    }
+
+    /**
+     * Fails if the database has lost a commit, which no batch would reveal while the pair is idle. A feed must confirm each stored pair that
+     * is not listed, because a restore may have discarded it.
+     */
+    private void verifyCursors(
+            Connection connection, FeedClient client, Map<Integer, Long> storedSequencesByPairId, BitSet watchedPairIds)
+            throws SQLException {
+        Map<Integer, Long> missingSequencesByPairId = new HashMap<>(storedSequencesByPairId);
+        try (Statement statement = connection.createStatement();
+                ResultSet row = statement.executeQuery(
+                        "SELECT pair_id, symbol, last_sequence, last_timestamp_nanos FROM beacon.pairs")) {
+            while (row.next()) {
+                int pairId = row.getInt("pair_id");
+                long sequence = row.getLong("last_sequence");
+                if (storedSequencesByPairId.containsKey(pairId)) {
+                    missingSequencesByPairId.computeIfPresent(
+                            pairId, (key, expected) -> sequence < expected ? expected : null);
+                } else if (sequence > 0 && pairIdFilter.test(pairId) && !watchedPairIds.get(pairId)) {
+                    watchedPairIds.set(pairId);
+                    PositionWatch watch = client.watchPosition(pairId, sequence, row.getLong("last_timestamp_nanos"));
+                    terminateOnFailure(watch.getConfirmation().thenRun(watch::close), row.getString("symbol"));
+                }
+            }
+        }
+        if (!missingSequencesByPairId.isEmpty()) {
+            throw new SQLTransactionRollbackException(
+                    "the database has lost stored outcomes: pairIds=" + missingSequencesByPairId.keySet(), "40001");
+        }
+    }
+
     private void subscribeToPair(FeedClient client, BatchBuffer buffer, Pair pair, Cursor cursor) {
-        var unused = client.subscribeToOutcomes(
-                        pair.pairId(), cursor.sequence() + 1, cursor.timestampNanos(), buffer.createListener(cursor))
-                .exceptionally(failure -> {
-                    termination.completeExceptionally(new IllegalStateException(
-                            "cannot continue " + pair.symbol() + " (see docs/postgres.md#failures): "
-                                    + failure.getMessage(),
-                            failure));
-                    return null;
-                });
+        terminateOnFailure(
+                client.subscribeToOutcomes(
+                        pair.pairId(), cursor.sequence() + 1, cursor.timestampNanos(), buffer.createListener(cursor)),
+                pair.symbol());
+    }
+
+    private void terminateOnFailure(CompletableFuture<Void> feedRequest, String symbol) {
+        var unused = feedRequest.exceptionally(failure -> {
+            Throwable cause =
+                    failure instanceof CompletionException ? Objects.requireNonNull(failure.getCause()) : failure;
+            termination.completeExceptionally(new IllegalStateException(
+                    "cannot continue " + symbol + " (see docs/postgres.md#failures): " + cause.getMessage(), cause));
+            return null;
+        });
     }
 
     /** Adds the pair's row if it is missing. */

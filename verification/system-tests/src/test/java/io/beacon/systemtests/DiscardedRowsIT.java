@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.beacon.cli.Main;
 import io.beacon.client.BeaconClient;
 import io.beacon.client.Order;
 import io.beacon.client.Report;
@@ -93,9 +92,6 @@ class DiscardedRowsIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the API never refreshes a symbol that it knows",
-            withExceptions = BrokenPromiseException.class)
     void shouldServeAPairThatWasAddedAgain() throws Exception {
         storeOrder(ADDED_SYMBOL);
 
@@ -127,9 +123,6 @@ class DiscardedRowsIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the sink checks only the pairs that the venue lists",
-            withExceptions = BrokenPromiseException.class)
     void shouldStopTheSinkIfTheDatabaseHasADiscardedPair() throws Exception {
         storeOrder("BTC-USD");
         assertThat(database.queryRows("""
@@ -140,7 +133,7 @@ class DiscardedRowsIT {
         Process sink = startSink();
         boolean exited;
         try {
-            exited = !waitUntilStored(sink, placeOrder("BTC-USD")) || sink.waitFor(3, SECONDS);
+            exited = !waitUntilStored(sink, placeOrder("BTC-USD")) || sink.waitFor(120, SECONDS);
         } finally {
             sink.destroyForcibly().waitFor();
             database.queryRows("DELETE FROM beacon.pairs WHERE symbol = 'LOST-USD' RETURNING 1");
@@ -207,15 +200,9 @@ class DiscardedRowsIT {
     }
 
     private Process startProcess(Redirect errorOutput, String... arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
-        command.addAll(List.of(arguments));
-        command.addAll(List.of("--url=" + database.url, "--cluster=" + cluster.file.getPath()));
-        Process process = new ProcessBuilder(command).redirectError(errorOutput).start();
+        Process process = database.createReaderProcess(cluster.file, arguments)
+                .redirectError(errorOutput)
+                .start();
         processes.add(process);
         return process;
     }

@@ -3,6 +3,8 @@ package io.beacon.systemtests;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cli.Main;
+import io.beacon.cluster.ClusterFile;
 import io.beacon.runtime.network.FreePorts;
 import io.beacon.sink.Database;
 import java.io.File;
@@ -69,6 +71,19 @@ final class PostgresServer implements AutoCloseable {
             connection.commit();
             return rows;
         }
+    }
+
+    /** Prepares the beacon command with arguments, such as those of a sink, for this database and the cluster. */
+    ProcessBuilder createReaderProcess(ClusterFile cluster, String... arguments) {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName()));
+        command.addAll(List.of(arguments));
+        command.addAll(List.of("--url=" + url, "--cluster=" + cluster.getPath()));
+        return new ProcessBuilder(command);
     }
 
     @Override

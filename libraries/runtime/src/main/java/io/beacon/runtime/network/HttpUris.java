@@ -14,7 +14,7 @@ public final class HttpUris {
         if (uri.getHost() != null) {
             return uri;
         }
-        String host = uri.toURL().getHost();
+        String host = uri.getAuthority().replaceFirst(":[0-9]+$", "");
         return URI.create(
                 url.replace("//" + host, "//" + InetAddress.getByName(host).getHostAddress()));
     }

@@ -1,0 +1,36 @@
+package io.beacon.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.client.Pair;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class PairDirectoryTest {
+    private int pairId = 3;
+    private long nowNanos;
+    private int requestCount;
+
+    @Test
+    void shouldNoticeThatASymbolHasAnotherIdentifierAfterARestore() {
+        PairDirectory directory = new PairDirectory(this::listPairs, () -> nowNanos);
+        assertThat(directory.getPair("A-B").pairId()).isEqualTo(3);
+        nowNanos += TimeUnit.SECONDS.toNanos(1);
+        assertThat(directory.getPair("A-B").pairId()).isEqualTo(3);
+        assertThat(requestCount).isEqualTo(1);
+
+        pairId = 4;
+        nowNanos += TimeUnit.SECONDS.toNanos(5);
+
+        assertThat(directory.getPair("A-B").pairId()).isEqualTo(4);
+    }
+
+    private CompletableFuture<List<Pair>> listPairs() {
+        requestCount++;
+        return CompletableFuture.completedFuture(
+                List.of(new Pair(pairId, "A-B", BigDecimal.ONE, BigDecimal.ONE, 100, 1, 100)));
+    }
+}

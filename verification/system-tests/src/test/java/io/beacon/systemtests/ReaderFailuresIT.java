@@ -1,0 +1,351 @@
+package io.beacon.systemtests;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.beacon.client.BeaconClient;
+import io.beacon.client.Order;
+import io.beacon.client.Report;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.network.FreePorts;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.sink.Database;
+import io.beacon.systemtests.ApiClient.AccountStream;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.agrona.CloseHelper;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The sink and the API after failures of the database and the feeds. Each test has its own pairs, processes and schema. */
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ReaderFailuresIT {
+    private static final int CONDITION_TIMEOUT_SECONDS = 120;
+
+    private final List<Process> processes = new ArrayList<>();
+    private final ExecutorService executor = Executors.newCachedThreadPool();
+    private PostgresServer database;
+    private TestCluster cluster;
+    private Path sinkLog;
+    private int lastAccountId;
+
+    @BeforeAll
+    @Timeout(300)
+    void startVenue(@TempDir Path clusterDirectory, @TempDir Path databaseDirectory) throws Exception {
+        database = new PostgresServer(databaseDirectory);
+        sinkLog = clusterDirectory.resolve("sink.log");
+        cluster = new TestCluster("""
+                {gateways: 1, partitions: 1, spares: 0, journals: 3, feeds: 2, coordinators: 1, zookeepers: 1, feed_copy_count: 1,
+                 pairs: [{symbol: FIRST}, {symbol: SECOND}, {symbol: LOST}, {symbol: LOCKED}, {symbol: PAGED}],
+                 settings: {partition: {warm_up_millis: 0}}}
+                """, clusterDirectory);
+        cluster.start();
+    }
+
+    @AfterEach
+    void resetReaders() throws Exception {
+        killProcesses();
+        executeSql("DROP SCHEMA IF EXISTS beacon CASCADE");
+        Files.deleteIfExists(sinkLog);
+    }
+
+    @AfterAll
+    void stopVenue() {
+        executor.shutdownNow();
+        CloseHelper.closeAll(cluster, database);
+    }
+
+    @Test
+    void shouldCopyAgainWhatTheDatabaseHasLostOfAnIdlePair() throws Exception {
+        startSink();
+        executeTrades("LOST", 2);
+        waitForTrades("LOST", 2);
+
+        executeSql("""
+                WITH lost AS (
+                    UPDATE beacon.pairs SET last_sequence = 0, last_timestamp_nanos = 0 WHERE symbol = 'LOST' RETURNING pair_id
+                ), trades AS (DELETE FROM beacon.trades WHERE pair_id IN (TABLE lost)),
+                    orders AS (DELETE FROM beacon.orders WHERE pair_id IN (TABLE lost)),
+                    candles AS (DELETE FROM beacon.candles WHERE pair_id IN (TABLE lost))
+                DELETE FROM beacon.account_pairs WHERE pair_id IN (TABLE lost)
+                """);
+
+        waitForTrades("LOST", 2);
+    }
+
+    /** PostgreSQL has no timeout for a connection that stops in the middle of a statement. */
+    @Test
+    void shouldReplaceASinkThatHoldsItsLocksWithoutATimeout() throws Exception {
+        startSink();
+        executeTrades("LOCKED", 1);
+        waitForTrades("LOCKED", 1);
+        killProcesses();
+        try (Connection lostSink = new Database(database.url, Map.of()).openConnection();
+                Statement statement = lostSink.createStatement()) {
+            statement.execute("SET idle_in_transaction_session_timeout = 0");
+            statement.execute("UPDATE beacon.pairs SET last_sequence = last_sequence + 1 WHERE symbol = 'LOCKED'");
+
+            startSink();
+            executeTrades("LOCKED", 1);
+
+            waitForTrades("LOCKED", 2);
+        }
+    }
+
+    @Test
+    void shouldRefuseAStoredPairThatARestoreHasDiscarded() throws Exception {
+        Process sink = startSink();
+        int accountId = ++lastAccountId;
+
+        executeSql("""
+                INSERT INTO beacon.pairs (pair_id, symbol, tick_size, lot_size, last_sequence, last_timestamp_nanos)
+                VALUES (99, 'DISCARDED', 1, 1, 5, 1);
+                INSERT INTO beacon.account_pairs VALUES (%d, 99, 0, 0, 0, 0)
+                """.formatted(accountId));
+
+        assertThat(sink.waitFor(CONDITION_TIMEOUT_SECONDS, TimeUnit.SECONDS)).isTrue();
+        assertThat(sink.exitValue()).isEqualTo(1);
+        assertThat(sinkLog).content().contains("beacon: cannot continue DISCARDED");
+        ApiClient api = startApi();
+        String key = cluster.admin.createKey(accountId, false).key();
+        waitUntil(() -> api.sendRequest("fills", key).body().contains("the database has a discarded history"));
+    }
+
+    /** If each request tried to start the pool, one would fail per second. */
+    @Test
+    void shouldFailConcurrentRequestsIfTheDatabaseStopsBeforeTheFirstQuery() throws Exception {
+        ApiClient api = startApi();
+        database.killServer();
+        try {
+            Callable<HttpResponse<String>> request = () -> api.sendRequest("trades?symbol=FIRST", null);
+            for (Future<HttpResponse<String>> response : executor.invokeAll(
+                    Collections.nCopies(140, request), CONDITION_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                assertThat(response.get().statusCode()).isEqualTo(503);
+            }
+        } finally {
+            database.startServer();
+        }
+    }
+
+    /** The last trade gets the time that an owner with a slower clock would have given it. */
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldPageATradeThatHasAnEarlierTimeThanTheCursor() throws Exception {
+        startSink();
+        ApiClient api = startApi();
+        executeTrades("PAGED", 3);
+        waitForTrades("PAGED", 3);
+        String path = "trades?symbol=PAGED&since=0&limit=2";
+        String secondPagePath =
+                path + "&cursor=" + api.getJson(path, null).required("cursor").textValue();
+        executeTrades("PAGED", 1);
+        waitForTrades("PAGED", 4);
+        assertThat(api.getJson(secondPagePath, null).required("data")).hasSize(2);
+
+        executeSql("""
+                UPDATE beacon.trades SET time = time - interval '1 hour', timestamp_nanos = timestamp_nanos - 3600000000000
+                WHERE (pair_id, sequence) IN (SELECT pair_id, max(sequence) FROM beacon.trades GROUP BY 1)
+                """);
+
+        JsonNode page = api.getJson(secondPagePath, null);
+        checkPromise(page.required("data").size() == 2, "the last page lacks the fourth trade: page=" + page);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldCopyOrReportAPairThatOnlyAnAddedFeedStores() throws Exception {
+        startSink();
+        runCommand("member add feed 127.0.0.1:" + FreePorts.findRange(Member.PORT_COUNT));
+        runCommand("cluster start");
+        List<String> symbols = List.of("ADDED-1", "ADDED-2", "ADDED-3"); // One for each feed.
+        for (String symbol : symbols) {
+            runCommand("pair add " + symbol);
+            executeTrades(symbol, 1);
+        }
+
+        boolean copiedOrReported = pollUntil(
+                15,
+                () -> countTrades("ADDED-_") == symbols.size()
+                        || Files.readString(sinkLog).contains("ADDED-"));
+
+        killProcesses();
+        startSink();
+        waitForTrades("ADDED-_", symbols.size());
+        checkPromise(copiedOrReported, "until its restart, the sink neither copied nor named a pair of the added feed");
+    }
+
+    /** The 200 logins that need the stopped feed take over 2 minutes if only 8 of them can wait at a time. */
+    @Test
+    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
+    void shouldAcceptAStreamWhileOtherAccountsWaitForAnUnavailablePair() throws Exception {
+        startSink();
+        String blockedKey = createReadOnlyKey(executeTrades("FIRST", 1));
+        String otherKey = createReadOnlyKey(executeTrades("SECOND", 1));
+        waitForTrades("FIRST", 1);
+        waitForTrades("SECOND", 1);
+        killProcesses();
+        List<Member> blockedFeeds = cluster.file.getCatalog().getFeeds(1);
+        assertThat(blockedFeeds).containsExactly(cluster.file.getMember("feed-1"));
+        cluster.processes.killMember(blockedFeeds.get(0));
+        List<AccountStream> streams = new ArrayList<>();
+        try {
+            ApiClient api = startApi();
+            Callable<Boolean> logInOtherAccount = () -> {
+                try (AccountStream stream = api.openStream(ApiClient.createLogin(otherKey))) {
+                    return stream.readMessage().required("type").asText().equals("login_accepted");
+                }
+            };
+            waitUntil(logInOtherAccount);
+            while (streams.size() < 200) {
+                streams.add(api.openStream(ApiClient.createLogin(blockedKey)));
+            }
+            assertThat(streams.get(0).readMessage().required("code").asText()).isEqualTo("unavailable");
+
+            checkPromise(
+                    succeedsWithin(10, logInOtherAccount), "the other account's login was not accepted within 10 s");
+        } finally {
+            CloseHelper.closeAll(streams);
+            cluster.start();
+        }
+    }
+
+    /** Returns the seller's account, which uses no other pair. */
+    private int executeTrades(String symbol, int tradeCount) throws Exception {
+        try (BeaconClient buyer = connectClient();
+                BeaconClient seller = connectClient()) {
+            for (int orderId = 1; orderId <= tradeCount; orderId++) {
+                placeOrder(seller, symbol, Order.createLimitOrder(orderId, Side.SELL, 100, 1));
+                placeOrder(buyer, symbol, Order.createLimitOrder(orderId, Side.BUY, 100, 1));
+            }
+        }
+        return lastAccountId;
+    }
+
+    /** Repeats a refused order. */
+    private static void placeOrder(BeaconClient client, String symbol, Order order) throws Exception {
+        waitUntil(() -> client.placeOrder(client.getPair(symbol), order)
+                .thenApply(Report::isAccepted)
+                .exceptionally(refusal -> false)
+                .join());
+    }
+
+    private BeaconClient connectClient() {
+        return BeaconClient.connect(
+                cluster.getClientAddresses(Role.GATEWAY),
+                cluster.admin.createKey(++lastAccountId, false).key(),
+                report -> {});
+    }
+
+    private String createReadOnlyKey(int accountId) {
+        return runCommand("key create " + accountId + " --read-only")
+                .lines()
+                .filter(line -> line.startsWith("bk1."))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private int countTrades(String symbolPattern) throws SQLException {
+        return database.queryRows("SELECT 1 FROM beacon.trades JOIN beacon.pairs USING (pair_id) WHERE symbol LIKE '"
+                        + symbolPattern + "'")
+                .size();
+    }
+
+    private void waitForTrades(String symbolPattern, int tradeCount) throws Exception {
+        waitUntil(() -> countTrades(symbolPattern) == tradeCount);
+    }
+
+    private void executeSql(String sql) throws SQLException {
+        try (Connection connection = new Database(database.url, Map.of()).openConnection();
+                Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+            connection.commit();
+        }
+    }
+
+    private boolean succeedsWithin(int timeoutSeconds, Callable<Boolean> action) throws Exception {
+        Future<Boolean> result = executor.submit(action);
+        try {
+            return result.get(timeoutSeconds, TimeUnit.SECONDS);
+        } catch (TimeoutException e) {
+            result.cancel(true);
+            return false;
+        }
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) throws Exception {
+        assertThat(pollUntil(CONDITION_TIMEOUT_SECONDS, condition))
+                .as("condition within its timeout")
+                .isTrue();
+    }
+
+    private static boolean pollUntil(int timeoutSeconds, Callable<Boolean> condition) throws Exception {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
+        while (!condition.call()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                return false;
+            }
+            Thread.sleep(50);
+        }
+        return true;
+    }
+
+    private String runCommand(String command) {
+        TestCommands.CommandResult result = TestCommands.runCommand(cluster.file, command.split(" ", -1));
+        assertThat(result.exitCode()).as(result.output()).isZero();
+        return result.output();
+    }
+
+    /** Returns once the schema exists. */
+    private Process startSink() throws Exception {
+        Process sink = startProcess(ProcessBuilder.Redirect.appendTo(sinkLog.toFile()), "sink", "postgres");
+        waitUntil(() -> database.queryRows("SELECT to_regclass('beacon.pairs') IS NOT NULL")
+                .equals(List.of("t")));
+        return sink;
+    }
+
+    private ApiClient startApi() throws Exception {
+        String address = "127.0.0.1:" + FreePorts.findRange(1);
+        Process api = startProcess(
+                ProcessBuilder.Redirect.INHERIT, "api", "--listen=" + address, "--max-requests-per-second=100000");
+        assertThat(api.inputReader().readLine()).startsWith("Serving");
+        return new ApiClient(address);
+    }
+
+    private Process startProcess(ProcessBuilder.Redirect errorOutput, String... arguments) throws IOException {
+        Process process = database.createReaderProcess(cluster.file, arguments)
+                .redirectError(errorOutput)
+                .start();
+        processes.add(process);
+        return process;
+    }
+
+    private void killProcesses() {
+        processes.forEach(process -> process.destroyForcibly().onExit().join());
+        processes.clear();
+    }
+}
