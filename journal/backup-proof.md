@@ -39,4 +39,9 @@ These are seeds 1 to 200, with parts of the fix removed:
 | The proof, and the test for a voter | 6 |
 | The proof, and the test for a higher file identifier | 1 |
 | All three of those, but not the proof | 0 |
-| Nothing | 0 |
+| Nothing | 0, and 0 of seeds 1,000 to 3,999 |
+
+## On real processes
+
+Four backups of two groups took 3 to 5 s each at 64,000 commands per second, two of them with one replica of each group stopped. With the trigger of the first bug, the command
+refused a source of 0.4.0. It succeeded once the source alone was upgraded, and 0.4.0 restored all 9,252 orders from that backup.
