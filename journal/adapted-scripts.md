@@ -14,3 +14,6 @@ so the script ends with an error before its trigger. A copy that cancels 400,000
 can lead, so it [needs that key](cluster-identity.md#why-the-hash-was-removed) in the file.
 
 The other 123 cases hold unchanged. review/migration_history_exhausts_zookeeper_heap needs 47 migrations per second, and ends with an error on an overloaded machine.
+
+**`status` is not ready while a pair is unreconciled.** operator/restore_skips_reconciliation_in_added_group requires a ready cluster before it repeats the transfer, and so ends with an error. It held unchanged before
+`status` named such pairs. A copy ignores the exit code of that `status --wait-seconds`, and has the same checks.

@@ -45,6 +45,10 @@ of two restores usually refuses the disks of the earlier one, and not the revers
 A disk of the first of two restores of one backup is told from the second's, but which of them continues follows the clocks. With a clock that was set back, the returning disk stops the
 group until an operator removes it. No node has other evidence of the order, because the second restore deleted all that the first had written.
 
+Two decisions still compare numbers that come from clocks. An acceptance covers the nodes' evidence [by its timestamps](bugs/old-disks-widen-acceptance.md). And while no leader is elected, the acting
+coordinator permits takeovers up to the highest generation that any partition has confirmed for any group. By the code, a restore whose clock is behind that generation passes this limit, if a coordinator
+runs through the restore. Both need a generation for each group in further messages and files.
+
 Two cases were examined again, and have no evidence:
 
 - **A backup from before the first use of funds**, with no surviving `.catalog` and no `funds_check` in the cluster file. The runbook moves every data directory away, so the nodes have the backup and the

@@ -7,3 +7,4 @@
 - **Fix:** ZooKeeper has a copy of the lowered bound. Within one log, the higher sequence is the newer entry.
 - **Test:** `HistoryIdentityTest.shouldNotCoverASecondLossByTheFirstAcceptanceIfTheOwnersClockIsBehind`.
 - **Limit:** If ZooKeeper's data is lost together with those disks, a feed's evidence is still taken as accepted. Only stored outcomes and checkpoints that name their history generation would remove that comparison of clocks.
+  `shouldReportThatSecondLossWithoutZooKeepersRecords` shows it, and is expected to fail.

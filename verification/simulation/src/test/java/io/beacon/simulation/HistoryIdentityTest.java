@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.HistoryFixture.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,10 +11,13 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every restore or accepted loss starts a new history, whatever the clocks say, and whatever outlives the old one notices. */
 class HistoryIdentityTest {
@@ -62,19 +66,26 @@ class HistoryIdentityTest {
     @Test
     void shouldNotCoverASecondLossByTheFirstAcceptanceIfTheOwnersClockIsBehind() {
         HistoryFixture fixture = new HistoryFixture(1, 0);
-        for (int lossIndex = 0; lossIndex < 2; lossIndex++) {
-            var images = fixture.copyDisks(0);
-            fixture.setClockSkew(Role.PARTITION, -lossIndex * HOUR);
-            fixture.sendCommand(TRADER, ScriptedRun.createRestingOrder(1));
 
-            fixture.exchangeDisks(images);
-            fixture.run.world.runFor(10 * SECOND);
+        loseEntriesTwiceWithASlowClock(fixture);
+        fixture.run.world.runFor(10 * SECOND);
 
-            assertThat(fixture.run.simulation.findClusterProblem()).contains("has lost committed entries");
-            fixture.acceptLoss();
-            fixture.confirmAccess();
-            fixture.waitUntilOwned();
-        }
+        assertThat(fixture.run.simulation.findClusterProblem()).contains("has lost committed entries");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a feed's evidence names no history generation",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReportThatSecondLossWithoutZooKeepersRecords() {
+        HistoryFixture fixture = new HistoryFixture(1, 0);
+
+        loseEntriesTwiceWithASlowClock(fixture);
+        fixture.run.cluster.ensemble.restoreRecords(Map.of());
+        fixture.run.world.runFor(10 * SECOND);
+
+        String problems = String.valueOf(fixture.run.simulation.findClusterProblem());
+        checkPromise(problems.contains("has lost committed entries"), "problems=" + problems);
     }
 
     @ParameterizedTest
@@ -163,6 +174,21 @@ class HistoryIdentityTest {
         run.injectFault(leader, NodeFault.KILL, SECOND);
         run.world.runFor(15 * SECOND);
         assertThat(areLoginsSuspended(fixture)).isFalse();
+    }
+
+    /** Accepts only the first loss. */
+    private static void loseEntriesTwiceWithASlowClock(HistoryFixture fixture) {
+        var images = fixture.copyDisks(0);
+        fixture.sendCommand(TRADER, ScriptedRun.createRestingOrder(1));
+        fixture.exchangeDisks(images);
+        fixture.acceptLoss();
+        fixture.confirmAccess();
+        fixture.waitUntilOwned();
+
+        images = fixture.copyDisks(0);
+        fixture.setClockSkew(Role.PARTITION, -HOUR);
+        fixture.sendCommand(TRADER, ScriptedRun.createRestingOrder(1));
+        fixture.exchangeDisks(images);
     }
 
     private static boolean areLoginsSuspended(HistoryFixture fixture) {
