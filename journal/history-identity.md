@@ -47,7 +47,7 @@ group until an operator removes it. No node has other evidence of the order, bec
 
 Two decisions still compare numbers that come from clocks. An acceptance covers the nodes' evidence [by its timestamps](bugs/old-disks-widen-acceptance.md). And while no leader is elected, the acting
 coordinator permits takeovers up to the highest generation that any partition has confirmed for any group. By the code, a restore whose clock is behind that generation passes this limit, if a coordinator
-runs through the restore. Both need a generation for each group in further messages and files.
+runs through the restore. Two simulated attempts did not reproduce that, one with an earlier restore and one with a loss in another group. Both decisions need a generation for each group in further messages and files.
 
 Two cases were examined again, and have no evidence:
 
@@ -61,3 +61,13 @@ Two cases were examined again, and have no evidence:
 
 `HistorySimulationTest` draws 12 events per seed: backups, restores of any earlier backup, old disks with `accept-loss`, declared losses, clock steps of up to 2 h on the coordinators, replicas or partitions, a funds
 check, a funded pair in an unused group, and a leader's failure. CI runs 12 seeds, and `-DhistorySeedCount` more. It has no FIX sessions or resuming clients, and no faults during an event.
+
+Seeds 1 to 100 pass. Seed 55 had found [one further bug](bugs/old-disks-widen-acceptance.md). With one fix removed at a time:
+
+| Removed | Failing seeds of the first 12 |
+|---|---|
+| The leader's polls | 9 |
+| The reconciliation of a check that is turned on later | 9 |
+| The new history of an unused group | 5 |
+| The disks' generation in an acceptance | 0, and 7 of the first 100; `HistoryIdentityTest` has that case |
+| The random bits | 0; `DiscardedHistoryTest` fails |
