@@ -17,3 +17,7 @@ The other 123 cases hold unchanged. review/migration_history_exhausts_zookeeper_
 
 **`status` is not ready while a pair is unreconciled.** operator/restore_skips_reconciliation_in_added_group requires a ready cluster before it repeats the transfer, and so ends with an error. It held unchanged before
 `status` named such pairs. A copy ignores the exit code of that `status --wait-seconds`, and has the same checks.
+
+**A replica keeps records in `/dev/shm`.** libraries/restart_mark_not_kept_after_directory_removal expects that directory to be empty, and so ends with an error. A copy removes it with its files.
+suspicions/late_catalog_copy_revokes_newer_key puts the original directories back with their witness files. The witnesses' copies in memory then report the restored run's entries as lost, so the script
+ends with an error before its trigger. A copy also deletes that cluster's records in `/dev/shm`, as a reboot does, and has the same checks.
