@@ -18,6 +18,10 @@ Only the chosen option was built.
 
 The same fields say whether the open orders still have to be restated, so an interrupted restatement is repeated on any gateway.
 
+At first they held only the group's history generation. A test with old disks that only a surviving copy of the catalog revealed then showed that the generation can stay
+the same, although the coordinator records a restore and suspends logins. The fields therefore also have the catalog's number of restores. The generation is still needed, because
+it comes from the replicas, and the gateway's catalog may be outdated. A late copy of the catalog that adds an earlier restore costs each client one further reset.
+
 ## Logs that name no history
 
 A log that is empty, or that an earlier release wrote last, matters only if the group has had a loss. Refusing all of those would force a reset in an ordinary upgrade

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.KeyState;
 import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.cluster.PairIndex;
 import io.beacon.fixprotocol.CustomTags;
@@ -197,17 +196,20 @@ public final class FixGateway {
         }
 
         @Override
-        public int countRestores(int sessionId) throws LogonException {
-            GatewayShard node = getOrStartBackend().node();
-            KeyState keys = node.getCatalog().keys();
-            AccessLists access = node.findConfirmedAccessLists();
-            // Each restore denies a range of sessions.
-            if (access == null || !keys.listDeniedRanges().containsAll(access.revokedRanges())) {
-                throw new LogonException("UNAVAILABLE retryable=true: the gateway's catalog is outdated", false);
-            }
-            return (int) keys.lostRanges().stream()
+        public int countRestores(int sessionId) {
+            return (int) getOrStartBackend().node().getCatalog().keys().lostRanges().stream()
                     .filter(range -> sessionId < range.sessionIds().limit())
                     .count();
+        }
+
+        /** Each restore denies a range of sessions. */
+        @Override
+        public void requireCurrentRestores() throws LogonException {
+            GatewayShard node = getOrStartBackend().node();
+            AccessLists access = node.findConfirmedAccessLists();
+            if (access == null || !node.getCatalog().keys().listDeniedRanges().containsAll(access.revokedRanges())) {
+                throw new LogonException("UNAVAILABLE retryable=true: the gateway's catalog is outdated", false);
+            }
         }
 
         @Override

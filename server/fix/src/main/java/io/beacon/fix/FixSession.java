@@ -56,6 +56,7 @@ final class FixSession {
     private final HeartbeatTimer heartbeats;
     private final MessageInput input;
     private final LogoutDelay logoutDelay;
+    private final HistoryCheck historyCheck;
 
     /** The log entry whose commit the next message of a memory-limited session awaits, or 0 until it is chosen. */
     private long awaitedSequence;
@@ -80,9 +81,6 @@ final class FixSession {
 
     private long drainIdleMillis;
 
-    /** The end of a log that names no history, while the Logon waits for the stored state and a current catalog. */
-    private @Nullable LogTail uncheckedTail;
-
     FixSession(FixAcceptor acceptor, FixConnection connection, int sessionId, InboundMessage logon) {
         this.connection = connection;
         this.sessionId = sessionId;
@@ -92,7 +90,7 @@ final class FixSession {
         logonNanos = acceptor.getMonotonicNanos();
         journal = logonHandler.getJournal();
         journal.probeWriterLinks();
-        stored = acceptor.sessionCache.openSession(journal, sessionId);
+        stored = acceptor.sessionCache.openSession(journal, sessionId, logonHandler.countRestores(sessionId));
         log = stored.log;
         store = stored.store;
         output = new MessageOutput(connection, log, store, this::createResend, this::hasSequenceGap);
@@ -109,6 +107,7 @@ final class FixSession {
                 unusedId -> store);
         input = new MessageInput(this, protocol, store);
         logoutDelay = new LogoutDelay(stored.state, application);
+        historyCheck = new HistoryCheck(stored, logonHandler, logon);
         heartbeats = new HeartbeatTimer(protocol, acceptor::getMonotonicNanos);
         stored.attachSession(this, logon, acceptor.incarnation);
     }
@@ -273,9 +272,7 @@ final class FixSession {
         if (keyChecked && !keyConfirmed) {
             return false;
         }
-        if (uncheckedTail != null && keyConfirmed && stored.isLoaded()) {
-            inferHistory(uncheckedTail);
-        }
+        pollHistoryCheck();
         if (!logonAnswered) {
             return false;
         }
@@ -386,27 +383,19 @@ final class FixSession {
 
     /** The sequence numbers are current. */
     void onLogTail(LogTail tail) {
-        if (!HistoryCheck.isConclusive(tail, log.getHistoryGeneration())) {
-            uncheckedTail = tail;
-            return;
-        }
-        try {
-            answerLogon(HistoryCheck.selectHistory(tail, log.getHistoryGeneration(), logon));
-        } catch (LogonHandler.LogonException e) {
-            connection.refuseLogon(sessionId, e);
-        }
+        historyCheck.startCheck(tail);
+        pollHistoryCheck();
     }
 
-    private void inferHistory(LogTail tail) {
-        uncheckedTail = null;
+    private void pollHistoryCheck() {
         try {
-            answerLogon(HistoryCheck.inferHistory(
-                    tail,
-                    log.getHistoryGeneration(),
-                    logon,
-                    stored.state.getGeneration(),
-                    logonHandler.countRestores(sessionId)));
-            onStateLoad();
+            LogHistory history = historyCheck.pollResult(keyConfirmed);
+            if (history != null) {
+                answerLogon(history);
+                if (stored.isLoaded()) {
+                    onStateLoad();
+                }
+            }
         } catch (LogonHandler.LogonException e) {
             connection.refuseLogon(sessionId, e);
         }

@@ -3,6 +3,7 @@ package io.beacon.fix;
 import io.beacon.fix.LogonHandler.LogonException;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.protocol.RequestSequences;
+import org.jspecify.annotations.Nullable;
 import quickfix.field.ResetSeqNumFlag;
 
 /**
@@ -10,45 +11,59 @@ import quickfix.field.ResetSeqNumFlag;
  * the log, so the standard recovery would execute its old requests again, and skip new reports.
  */
 final class HistoryCheck {
-    static final String REFUSAL_TEXT =
+    private static final String REFUSAL_TEXT =
             "JOURNAL_LOSS retryable=false: a restore or an accepted loss may have removed messages"
                     + " of this session; log on with ResetSeqNumFlag (141) Y, and do not resend earlier requests";
 
-    private HistoryCheck() {}
+    private final StoredSession stored;
+    private final LogonHandler logonHandler;
+    private final InboundMessage logon;
 
-    /** Returns whether the end of the log suffices for {@link #selectHistory}. Otherwise use {@link #inferHistory}. */
-    static boolean isConclusive(LogTail tail, long generation) {
-        return tail.findHistory() != null || generation == 0;
+    /** The end of the log, from its read until the check has a result. */
+    private @Nullable LogTail tail;
+
+    HistoryCheck(StoredSession stored, LogonHandler logonHandler, InboundMessage logon) {
+        this.stored = stored;
+        this.logonHandler = logonHandler;
+        this.logon = logon;
     }
 
-    /** Returns the history in which logon continues the log. generation is the group's current one. */
-    static LogHistory selectHistory(LogTail tail, long generation, InboundMessage logon) throws LogonException {
-        LogHistory stored = tail.findHistory();
-        if (stored == null) {
-            return LogHistory.createIntact(generation);
+    void startCheck(LogTail logTail) {
+        tail = logTail;
+    }
+
+    /** Returns the history in which the Logon continues the log, once. Returns null until that is known. */
+    @Nullable
+    LogHistory pollResult(boolean keyConfirmed) throws LogonException {
+        LogTail checked = tail;
+        if (checked == null) {
+            return null;
         }
-        return stored.generation() == generation ? stored : requireReset(tail, generation, logon);
-    }
-
-    /**
-     * As {@link #selectHistory}, for a log that is empty or ends with a transaction of release 0.4.0 or earlier. The generation of its
-     * last login has the number of restores that preceded that login.
-     *
-     * @param restoreCount the restores and accepted losses of group 0 since the creation of the session's key
-     */
-    static LogHistory inferHistory(
-            LogTail tail, long generation, InboundMessage logon, int loginGeneration, int restoreCount)
-            throws LogonException {
-        return loginGeneration / RequestSequences.RESTORE_GENERATION_COUNT >= restoreCount
-                ? LogHistory.createIntact(generation)
-                : requireReset(tail, generation, logon);
-    }
-
-    /** A client's first message also starts a new numbering if the log has no earlier one. */
-    private static LogHistory requireReset(LogTail tail, long generation, InboundMessage logon) throws LogonException {
+        LogHistory current = LogHistory.createIntact(
+                stored.log.getHistoryGeneration(), logonHandler.countRestores(stored.sessionId));
+        LogHistory logged = checked.findHistory();
+        boolean intact;
+        if (logged != null) {
+            // This gateway's catalog may be older than that of the last logon.
+            intact = logged.generation() == current.generation() && logged.restoreCount() >= current.restoreCount();
+        } else if (current.generation() == 0 && current.restoreCount() == 0) {
+            intact = true;
+        } else if (keyConfirmed && stored.isLoaded()) {
+            // The log is empty, or an earlier release wrote it last. Its login's generation counts the restores before
+            // that login.
+            logonHandler.requireCurrentRestores();
+            intact = stored.state.getGeneration() / RequestSequences.RESTORE_GENERATION_COUNT >= current.restoreCount();
+        } else {
+            return null;
+        }
+        tail = null;
+        if (intact) {
+            return logged != null ? logged : current;
+        }
+        // A client's first message also starts a new numbering if the log has no earlier one.
         if (logon.getValue(ResetSeqNumFlag.FIELD).equals("Y")
-                || (!tail.isComplete() && logon.getSequenceNumber() == 1)) {
-            return LogHistory.createRolledBack(generation);
+                || (!checked.isComplete() && logon.getSequenceNumber() == 1)) {
+            return current.withRollback();
         }
         throw new LogonException(REFUSAL_TEXT, true);
     }

@@ -5,10 +5,12 @@ package io.beacon.fix;
  * the sequence numbers. Releases up to 0.4.0 neither write nor read it.
  *
  * @param generation the group's history generation, which is only compared for equality
+ * @param restoreCount the losses that the catalog has recorded since the creation of the session's key. Old disks that only a
+ *     copy of the catalog reveals keep their generation.
  * @param rolledBack whether the log may have lost requests at any time
  * @param restatementDue whether the client has not been sent its open orders since then
  */
-record LogHistory(long generation, boolean rolledBack, boolean restatementDue) {
+record LogHistory(long generation, int restoreCount, boolean rolledBack, boolean restatementDue) {
     static final int ENCODED_LENGTH = Long.BYTES + Integer.BYTES;
 
     /** Distinguishes the flags from the record length that precedes the sequence numbers of an earlier release. */
@@ -16,13 +18,10 @@ record LogHistory(long generation, boolean rolledBack, boolean restatementDue) {
 
     private static final int ROLLED_BACK_FLAG = 1;
     private static final int RESTATEMENT_DUE_FLAG = 2;
+    private static final int RESTORE_COUNT_SHIFT = 2;
 
-    static LogHistory createIntact(long generation) {
-        return new LogHistory(generation, false, false);
-    }
-
-    static LogHistory createRolledBack(long generation) {
-        return new LogHistory(generation, true, true);
+    static LogHistory createIntact(long generation, int restoreCount) {
+        return new LogHistory(generation, restoreCount, false, false);
     }
 
     /** flags is the int32 before the sequence numbers. */
@@ -31,17 +30,26 @@ record LogHistory(long generation, boolean rolledBack, boolean restatementDue) {
     }
 
     static LogHistory decodeHistory(long generation, int flags) {
-        return new LogHistory(generation, (flags & ROLLED_BACK_FLAG) != 0, (flags & RESTATEMENT_DUE_FLAG) != 0);
+        return new LogHistory(
+                generation,
+                (flags & ~PRESENT_FLAG) >>> RESTORE_COUNT_SHIFT,
+                (flags & ROLLED_BACK_FLAG) != 0,
+                (flags & RESTATEMENT_DUE_FLAG) != 0);
     }
 
     void encodeHistory(RecordBuffer record) {
         record.writeLong(generation)
                 .writeInt(PRESENT_FLAG
+                        | restoreCount << RESTORE_COUNT_SHIFT
                         | (rolledBack ? ROLLED_BACK_FLAG : 0)
                         | (restatementDue ? RESTATEMENT_DUE_FLAG : 0));
     }
 
+    LogHistory withRollback() {
+        return new LogHistory(generation, restoreCount, true, true);
+    }
+
     LogHistory withRestatementSent() {
-        return new LogHistory(generation, rolledBack, false);
+        return new LogHistory(generation, restoreCount, rolledBack, false);
     }
 }

@@ -25,7 +25,7 @@ final class LogMessageStore implements MessageStore {
 
     private final MessageIndex index = new MessageIndex();
 
-    private LogHistory history = LogHistory.createIntact(0);
+    private LogHistory history = LogHistory.createIntact(0, 0);
     private int nextSenderNumber = 1;
     private int nextTargetNumber = 1;
     private int currentMessageNumber;

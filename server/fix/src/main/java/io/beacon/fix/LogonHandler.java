@@ -45,10 +45,13 @@ interface LogonHandler {
         return true;
     }
 
-    /** Returns the restores and accepted losses of group 0 since the creation of the session's key. Requires a confirmed key. */
-    default int countRestores(int sessionId) throws LogonException {
+    /** Returns the restores and accepted losses of group 0 since the creation of the session's key. */
+    default int countRestores(int sessionId) {
         return 0;
     }
+
+    /** Throws LogonException if {@link #countRestores} may miss a restore. Requires a confirmed key. */
+    default void requireCurrentRestores() throws LogonException {}
 
     JournalClient getJournal();
 

@@ -57,6 +57,6 @@ final class ReportIds {
     private String formatSessionScopedId(String prefix, String position) {
         LogHistory history = session.getHistory();
         return prefix + session.getSessionId() + "-" + position
-                + formatSuffix(history.rolledBack() ? history.generation() : 0);
+                + formatSuffix(history.rolledBack() ? history.generation() + history.restoreCount() : 0);
     }
 }

@@ -50,16 +50,17 @@ final class SessionCache {
         this.settings = settings;
     }
 
-    /** Requires that the session has no connection. */
-    StoredSession openSession(JournalClient journal, int sessionId) {
+    /** Requires that the session has no connection. restoreCount is that of {@link LogHistory}. */
+    StoredSession openSession(JournalClient journal, int sessionId, int restoreCount) {
         StoredSession session = sessionsById.get(sessionId);
-        if (session != null && !session.isReusable()) {
+        if (session != null && (!session.isReusable() || session.restoreCount != restoreCount)) {
             session.discardState("");
         }
         session = sessionsById.remove(sessionId);
         if (session == null) {
             session = new StoredSession(this, journal, sessionId, settings);
         }
+        session.restoreCount = restoreCount;
         sessionsById.put(sessionId, session);
         return session;
     }

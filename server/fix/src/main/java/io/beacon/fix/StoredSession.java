@@ -37,6 +37,9 @@ final class StoredSession implements SessionLog.Owner {
     final LogMessageStore store;
     final TradingState state;
 
+    /** The restores that the catalog had recorded at the last Logon. */
+    int restoreCount;
+
     private final SessionCache cache;
     private final LogonOrder logonOrder = new LogonOrder();
     private @Nullable FixSession session;

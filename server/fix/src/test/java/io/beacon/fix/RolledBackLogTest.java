@@ -224,7 +224,7 @@ class RolledBackLogTest extends VenueTest {
         SimulatedBackup backup = new SimulatedBackup(venue, 2);
         placeOrder(client, "lost", BUY + "|44=1|38=1");
         client.disconnect();
-        backup.restoreGroupsWithoutGatewayRestart();
+        backup.restoreGroupsWithoutGatewayRestart(true);
         client = sendLogon(1, apiKey, 1, "|141=Y");
         client.expectMessage("35=A");
         client.expectMessage(RESTATEMENT_END + 0);
@@ -233,11 +233,28 @@ class RolledBackLogTest extends VenueTest {
         }
         client.disconnect();
 
-        sendLogon(0, apiKey, client.nextNumber, "").expectClose("discarded history");
         client = sendLogon(0, apiKey, client.nextNumber, "");
         client.expectMessage("35=A");
         client.sendMessage("AF", "584=all|585=7");
         client.expectMessage("911=3|11=new-0");
+    }
+
+    @Test
+    void shouldRequireAResetAfterOldDisksThatOnlyTheCatalogReveals() {
+        RawClient client = logOn(1);
+        placeOrder(client, "first", BUY + "|44=1|38=1");
+        SimulatedBackup backup = new SimulatedBackup(venue, 2);
+        placeOrder(client, "lost", BUY + "|44=1|38=1");
+        venue.waitUntil(venue.callAdmin(admin -> admin.createKey(9, false))::isDone);
+        venue.runForMillis(5000);
+        backup.restoreGroupsWithoutGatewayRestart(false);
+
+        assertThat(client.isClosed()).isTrue();
+        sendLogon(1, apiKey, client.nextNumber, "").expectMessage(REFUSAL);
+        client = sendLogon(1, apiKey, 1, "|141=Y");
+        client.expectMessage("35=A");
+        client.expectMessage("11=first|150=D");
+        client.expectMessage(RESTATEMENT_END + 1);
     }
 
     @Test

@@ -34,19 +34,25 @@ final class SimulatedBackup {
     }
 
     void restoreGroups() {
-        restoreGroups(venue.catalog.members());
+        restoreGroups(venue.catalog.members(), true);
     }
 
-    void restoreGroupsWithoutGatewayRestart() {
-        restoreGroups(venue.catalog.members().stream()
-                .filter(member -> member.role() != Role.GATEWAY)
-                .toList());
+    /** Without marked, the disks return as copies that `journal restore` has not written. */
+    void restoreGroupsWithoutGatewayRestart(boolean marked) {
+        restoreGroups(
+                venue.catalog.members().stream()
+                        .filter(member -> member.role() != Role.GATEWAY)
+                        .toList(),
+                marked);
     }
 
-    private void restoreGroups(List<Member> restartedMembers) {
+    private void restoreGroups(List<Member> restartedMembers, boolean marked) {
         restartedMembers.forEach(member -> venue.getProcess(member).kill());
         images.forEach((member, image) -> {
             getDisk(member).restoreImage(image);
+            if (!marked) {
+                return;
+            }
             try {
                 getDisk(member)
                         .openDisk()

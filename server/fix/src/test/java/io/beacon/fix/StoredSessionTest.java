@@ -15,7 +15,7 @@ class StoredSessionTest extends VenueTest {
     StoredSessionTest() {
         venue.clientProcess.execute(() -> {
             journal = new JournalClient(venue.clientProcess.getEnvironment(), venue.catalog, 0);
-            session = cache.openSession(journal, 1);
+            session = cache.openSession(journal, 1, 0);
         });
     }
 
@@ -64,6 +64,6 @@ class StoredSessionTest extends VenueTest {
             cache.requestLoad(session);
             cache.expireSessions(60_000);
         });
-        assertThat(cache.openSession(journal, 1)).isNotSameAs(session);
+        assertThat(cache.openSession(journal, 1, 0)).isNotSameAs(session);
     }
 }
