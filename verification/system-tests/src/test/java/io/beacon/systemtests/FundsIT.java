@@ -48,7 +48,7 @@ class FundsIT {
 
     @Test
     void shouldKeepFundsAcrossAMigrationACrashAndARestore(@TempDir Path databaseDirectory) throws Exception {
-        try (TestCluster started = new TestCluster(CLUSTER, directory)) {
+        try (TestCluster started = new TestCluster(StallTolerantSettings.applyToCluster(CLUSTER), directory)) {
             cluster = started;
             cluster.start();
             verifyTradeAndTransfers();

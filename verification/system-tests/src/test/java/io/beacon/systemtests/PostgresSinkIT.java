@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.beacon.cli.Main;
 import io.beacon.client.BeaconClient;
 import io.beacon.client.Order;
 import io.beacon.client.Pair;
@@ -281,16 +280,7 @@ class PostgresSinkIT {
     }
 
     private void startSink() throws IOException {
-        sinks.add(new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Main.class.getName(),
-                        "sink",
-                        "postgres",
-                        "--url=" + database.url,
-                        "--cluster=" + cluster.file.getPath())
+        sinks.add(database.createReaderProcess(cluster.file, "sink", "postgres")
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
                         directory.resolve("sink.log").toFile()))

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.beacon.cli.Main;
 import io.beacon.client.BeaconClient;
 import io.beacon.client.Order;
 import io.beacon.client.Pair;
@@ -446,15 +445,7 @@ class RestApiIT {
     }
 
     private Process startProcess(String... arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName()));
-        command.addAll(List.of(arguments));
-        command.addAll(List.of("--url=" + database.url, "--cluster=" + cluster.file.getPath()));
-        Process process = new ProcessBuilder(command)
+        Process process = database.createReaderProcess(cluster.file, arguments)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
         processes.add(process);
