@@ -47,3 +47,9 @@ No setting prevents the last row: a pause of the target's whole process for abou
 
 `CrashIT` required its nine faults and their recoveries to end within 50 s of wall-clock time. It now requires each to recover. `HandoffFaultTest` allows 2.6 s of simulated time for each phase,
 participant and fault, and `RecoveryCheck` 9 s for the rest. The upgrade check's grace period and drain timeout, both 30 s, were time bounds too, and are now 60 s and 120 s.
+
+## An expected failure that depended on one seed in 3,000
+
+`CutoverLatencyTest.shouldMeetBoundOnASourceThatStaysSaturatedWithACpuQuota` searched 3,000 seeds for a miss with pauses of 20 ms. After unrelated changes of the schedule, one seed missed on one commit
+and none on another, which failed the build after 22 minutes. The bug is a wait for two pauses, and with 20 ms that reaches 50 ms only rarely. The test now has pauses of 24 ms, with which seed 5 had a p99 of 55 ms.
+The pauses of 20 ms stay in `shouldRarelyMissBoundOnASaturatedSourceWithACpuQuota`, which now permits 3 misses in 200 seeds instead of 12.

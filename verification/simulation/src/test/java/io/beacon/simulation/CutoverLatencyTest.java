@@ -33,13 +33,13 @@ class CutoverLatencyTest {
         verifyCutoverBound(CutoverLatencyTest::limitSourceCpuTime, CommandFlow.UNFILLED_ORDER, 60, 450, 100);
     }
 
-    /** About one seed in 400 misses the bound. */
+    /** With these pauses, every wait for two of them misses the bound. The search ends at the first such seed. */
     @Test
     @ExpectedToFail(
             value = "a command can wait for two pauses of the source",
             withExceptions = BrokenPromiseException.class)
     void shouldMeetBoundOnASourceThatStaysSaturatedWithACpuQuota() {
-        verifyCutoverBound(CutoverLatencyTest::limitSourceCpuTime, CommandFlow.UNFILLED_ORDER, 60, 1500, 3000);
+        verifyCutoverBound(run -> limitSourceCpuTime(run, 24), CommandFlow.UNFILLED_ORDER, 60, 1500, 3000);
     }
 
     @Test
@@ -54,7 +54,7 @@ class CutoverLatencyTest {
             }
         }
 
-        assertThat(missesMillis).hasSizeLessThanOrEqualTo(12).allMatch(p99Millis -> p99Millis < 75);
+        assertThat(missesMillis).hasSizeLessThanOrEqualTo(3).allMatch(p99Millis -> p99Millis < 75);
     }
 
     @Test
@@ -96,8 +96,13 @@ class CutoverLatencyTest {
     }
 
     private static void limitSourceCpuTime(ScriptedRun run) {
+        limitSourceCpuTime(run, 20);
+    }
+
+    /** The source runs for 5 ms after each pause. */
+    private static void limitSourceCpuTime(ScriptedRun run, int pauseMillis) {
         limitSourceRate(run);
-        run.pausePeriodically(run.source, 20 * MILLISECOND, 25 * MILLISECOND);
+        run.pausePeriodically(run.source, pauseMillis * MILLISECOND, (pauseMillis + 5) * MILLISECOND);
     }
 
     private static void verifyCutoverBound(
