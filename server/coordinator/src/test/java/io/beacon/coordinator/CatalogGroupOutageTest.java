@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.PeerStatus;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ class CatalogGroupOutageTest {
         ScriptedCluster.startCluster(cluster);
         listCatalogReplicas()
                 .forEach(replica -> cluster.getProcess(replica.getName()).kill());
-        reportGroupStatus(PeerStatus.UNREACHABLE);
+        cluster.reportGroupStatus(0, PeerStatus.UNREACHABLE);
         cluster.runMillis(1_000);
     }
 
@@ -55,7 +54,7 @@ class CatalogGroupOutageTest {
         cluster.restartMembers(Role.COORDINATOR);
         listCatalogReplicas().forEach(cluster::startMember);
         cluster.restartMembers(Role.PARTITION);
-        reportGroupStatus(PeerStatus.RESPONSIVE);
+        cluster.reportGroupStatus(0, PeerStatus.RESPONSIVE);
         cluster.waitUntilReady();
         assertThat(cluster.getStatus().findPair(PAIR_ID).homePartitionId()).isOne();
 
@@ -76,14 +75,5 @@ class CatalogGroupOutageTest {
 
     private List<Member> listCatalogReplicas() {
         return cluster.fileCatalog.getMembers(Role.JOURNAL).subList(0, 3);
-    }
-
-    private void reportGroupStatus(PeerStatus status) {
-        PeerStatuses statuses = new PeerStatuses();
-        statuses.setStatus(Role.JOURNAL, 0, status);
-        for (Member partition : cluster.fileCatalog.getMembers(Role.PARTITION)) {
-            cluster.getProcess(partition.getName())
-                    .execute(() -> statuses.broadcastReport(cluster.getPartition(partition.index()).client::broadcast));
-        }
     }
 }

@@ -9,6 +9,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.admin.ClusterStatus;
@@ -17,6 +18,7 @@ import io.beacon.coordinator.api.AdminService;
 import io.beacon.journal.JournalNode;
 import io.beacon.journal.JournalSettings;
 import io.beacon.protocol.codec.PairRole;
+import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.simulatedruntime.InMemoryEnsemble;
 import io.beacon.simulatedruntime.SimulatedProcess;
@@ -149,6 +151,16 @@ public final class ScriptedCluster {
         for (Member member : fileCatalog.getMembers(role)) {
             getProcess(member.getName()).kill();
             startMember(member);
+        }
+    }
+
+    /** Makes every partition report that status for the journal group. */
+    void reportGroupStatus(int journalGroupId, PeerStatus status) {
+        PeerStatuses statuses = new PeerStatuses();
+        statuses.setStatus(Role.JOURNAL, journalGroupId, status);
+        for (Member partition : fileCatalog.getMembers(Role.PARTITION)) {
+            getProcess(partition.getName())
+                    .execute(() -> statuses.broadcastReport(getPartition(partition.index()).client::broadcast));
         }
     }
 
