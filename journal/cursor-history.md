@@ -38,7 +38,7 @@ the new history. The coordinator's order carries the acceptance, because a takeo
 - Restore an old backup, trade, and then restore a newer backup of the original history. The second restore's disks hold no trace of the history in between, so its cursors
   without a timestamp pass below the newer backup's end. A surviving feed or ZooKeeper reports that history as lost, which sets the bound to 1.
   An independent model-run check showed this on market data, which now resumes no cursor without `history_id` after any restore. For sessions and streams a refusal
-  ends the client, and would also hit the valid cursors of a complete backup, which arrive as the same bytes. Release 0.5.0 [refuses both](bugs/cursor-of-intermediate-history.md).
+  ends the client, and would also hit the valid cursors of a complete backup, which arrive as the same bytes. Refusing both [was tried and undone](bugs/cursor-of-intermediate-history.md).
 - A restore under 0.3.0 wrote no mark. The bound is then the pair's first epoch after the upgrade.
 - Order identifiers and FIX `ExecID`s are still reused. They are not positions, and `export order` prints the time and account of what it finds.
 

@@ -168,8 +168,7 @@
     </enum>
     <!-- RESTING: the order was in the book at this event, or this event put it there. -->
     <!-- Whether a pair's journal group may have discarded entries before an EPOCH_START. After RESTORE they followed the end
-         that the log had at its first such entry. After ACCEPTED_LOSS they can have been anywhere. Only release 0.4.0
-         wrote RESTORE; later ones write ACCEPTED_LOSS after a restore too. -->
+         that the log had at its first such entry. After ACCEPTED_LOSS they can have been anywhere. -->
     <enum name="HistoryBreak" encodingType="uint8">
       <validValue name="NONE">0</validValue>
       <validValue name="RESTORE">1</validValue>

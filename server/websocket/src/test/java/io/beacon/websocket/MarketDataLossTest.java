@@ -83,7 +83,7 @@ class MarketDataLossTest {
     }
 
     @Test
-    void shouldNeedAnIdentifierAfterARestore() throws IOException {
+    void shouldNeedAnIdentifierAfterARestoreExceptForASessionsOlderCursor() throws IOException {
         SimulatedVenue venue = new SimulatedVenue(1);
         JsonNode earlierAck = placeBid(venue, 1, "100.00");
         for (Member journal : venue.catalog.getMembers(Role.JOURNAL)) {
@@ -104,14 +104,7 @@ class MarketDataLossTest {
         JsonNode laterAck = placeBid(venue, 2, "200.00");
         MarketView view = placeLaterBids(venue);
 
-        // An older backup may have been restored and continued before this one.
-        resumeSession(venue, 1, earlierAck, 0).expectDisconnect("protocol_error", false);
-        resumeSession(
-                        venue,
-                        1,
-                        earlierAck,
-                        earlierAck.required("timestamp_nanos").asLong())
-                .expectMessage("{'type':'login_accepted'}");
+        resumeSession(venue, 1, earlierAck, 0).expectMessage("{'type':'login_accepted'}");
         resumeSession(venue, 2, laterAck, 0).expectDisconnect("protocol_error", false);
         assertThat(isResumed(venue, "trades", earlierAck.required("sequence").asLong()))
                 .isFalse();

@@ -136,11 +136,14 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         listener.onStart(promise.epoch(), epochStartSequence, entry, 0);
     }
 
-    /** A restore counts as a loss anywhere in the log: an older backup may have been restored and continued since this one. */
     private HistoryBreak selectHistoryBreak() {
-        return pairId < JournalClient.CATALOG_LOG_ID && (diskGeneration != 0 || channel.lossAccepted)
-                ? HistoryBreak.ACCEPTED_LOSS
-                : HistoryBreak.NONE;
+        if (pairId >= JournalClient.CATALOG_LOG_ID) {
+            return HistoryBreak.NONE;
+        }
+        if (channel.lossAccepted) {
+            return HistoryBreak.ACCEPTED_LOSS;
+        }
+        return diskGeneration == 0 ? HistoryBreak.NONE : HistoryBreak.RESTORE;
     }
 
     @Override
