@@ -23,11 +23,15 @@ import io.beacon.runtime.Address;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -119,6 +123,33 @@ class StateAfterRestoreTest {
                 .isRevoked(sessionId);
         checkPromise(
                 revoked || countOrdersInGroup1(run) == 1, "the key is valid, but its order in journal group 1 is gone");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an orderId is an entry sequence, which a restore reuses",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotReuseTheIdentifierOfALostOrder() throws IOException {
+        ScriptedRun run = new ScriptedRun(1);
+        List<SimulatedDisk.Image> backup = copyDisks(run);
+        Set<Long> lostOrderIds = placeOrders(run, 900);
+        restoreBackup(run, backup, member -> false);
+        run.confirmRestore();
+        run.simulation.waitUntilReady();
+
+        checkPromise(Collections.disjoint(lostOrderIds, placeOrders(run, 901)), "an orderId names two orders");
+    }
+
+    /** Returns the orderIds. */
+    private static Set<Long> placeOrders(ScriptedRun run, int accountId) {
+        Trader trader = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(accountId, accountId, false));
+        Set<Long> orderIds = new HashSet<>();
+        trader.setAckListener(ack -> orderIds.add(ack.orderId()));
+        run.simulation.waitUntil("a login", () -> trader.canSend() ? null : "it is pending");
+        LongStream.rangeClosed(1, 50).mapToObj(ScriptedRun::createRestingOrder).forEach(trader::sendCommand);
+        run.world.runFor(3 * SECOND);
+        assertThat(orderIds).hasSize(50);
+        return orderIds;
     }
 
     private static long countOrdersInGroup1(ScriptedRun run) {
