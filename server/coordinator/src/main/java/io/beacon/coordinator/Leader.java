@@ -87,7 +87,7 @@ public final class Leader {
     }
 
     void reconcileCluster() {
-        catalogs.synchronizeCatalog();
+        catalogs.synchronizeCatalog(lossAcceptances::startNewHistories);
         if (!catalogs.isSynchronized() || catalogs.isRestorePending()) {
             return;
         }

@@ -10,8 +10,10 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.catalog.ClusterFileChanges;
+import io.beacon.journal.client.JournalClient;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,11 @@ class CatalogRecoveryTest {
         cluster.waitUntilReady();
 
         assertThat(cluster.getStatus().findPair(pairId).symbol()).isEqualTo("DOGE-USD");
+        CompletableFuture<Long> generation = new CompletableFuture<>();
+        cluster.world.startProcess("reader", environment -> new JournalClient(environment, cluster.fileCatalog, 0)
+                .readHistoryGeneration(generation::complete));
+        cluster.runMillis(500);
+        assertThat(generation.getNow(0L)).as("the history generation").isPositive();
         assertThat(addPair("XRP-USD")).isEqualTo(Catalog.MAX_PAIR_COUNT + 1);
         assertThat(createKey()).isGreaterThan(validSessionId);
         cluster.completeRequest(admin -> admin.revokeKey(validSessionId));

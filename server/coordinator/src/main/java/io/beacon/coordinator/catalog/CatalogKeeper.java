@@ -44,6 +44,7 @@ public final class CatalogKeeper {
 
     private boolean appended;
     private boolean fileApplied;
+    private boolean awaitingNewHistory;
     private int uncommittedRestoreCount;
     private boolean synchronizedOnce;
 
@@ -90,7 +91,7 @@ public final class CatalogKeeper {
 
     /** Returns whether the suspension of logins after a restore is due, or not committed yet. */
     public boolean isRestorePending() {
-        return uncommittedRestoreCount > 0 || restores.hasUnrecordedRestore();
+        return awaitingNewHistory || uncommittedRestoreCount > 0 || restores.hasUnrecordedRestore();
     }
 
     /** Returns the history generation of the catalog's group at the last recorded restore, or 0. */
@@ -113,23 +114,31 @@ public final class CatalogKeeper {
         }
     }
 
-    /** Call it in each round. */
-    public void synchronizeCatalog() {
+    /** Call it in each round. onOldDisks runs if only a node's copy shows that the log has lost entries, and must start a new history. */
+    public void synchronizeCatalog(Runnable onOldDisks) {
         if (restores.pollGroupReports()) {
             fileApplied = false;
         }
         List<Catalog> copies = context.copies.listUnimportedCopies(getLatest());
-        if (fileApplied && copies.isEmpty() && !restores.hasUnrecordedRestore()) {
+        if (fileApplied && copies.isEmpty() && !awaitingNewHistory && !restores.hasUnrecordedRestore()) {
             statusPublisher.publishStatuses(context, this);
             if (!apiKeys.isStateCurrent(getLatest().keys())) {
                 storeCatalog(applySecret(getLatest()), () -> {});
             }
             return;
         }
-        boolean restored = restores.hasUnrecordedRestore() || restores.isLogBehind(copies);
+        boolean restored = awaitingNewHistory || restores.hasUnrecordedRestore() || restores.isLogBehind(copies);
         if (restores.isAwaitingGeneration() || !haveNodesReported() || (restored && !haveCopiesArrived())) {
             return;
         }
+        if (restored && !restores.hasUnrecordedRestore()) {
+            if (!awaitingNewHistory) {
+                awaitingNewHistory = true;
+                onOldDisks.run();
+            }
+            return;
+        }
+        awaitingNewHistory = false;
         Catalog stored = firstCatalog == null ? importCopies(copies) : firstCatalog.pollCatalog();
         if (stored != null) {
             firstCatalog = null;

@@ -123,6 +123,7 @@ public final class LeaderElection implements CoordinatorStore.Listener, Document
         if (previous != null) {
             previous.catalogs.closeScan();
             previous.newestEntries.cancelVerifications();
+            previous.lossAcceptances.cancelQueries();
             previous.requests.failAllRequests();
         }
     }

@@ -29,6 +29,7 @@ public final class LossAcceptances {
     private final Map<Integer, Acceptance> acceptancesByGroup = new TreeMap<>();
     private final StoredRecord record;
     private final StoredRecord storeCopy;
+    private final List<Environment.Cancellable> generationQueries = new ArrayList<>();
 
     public LossAcceptances(
             CoordinatorContext context, CatalogLog log, RecordStore store, Map<String, String> storeRecords) {
@@ -81,6 +82,25 @@ public final class LossAcceptances {
             storeAcceptances(Map.of(group, createAcceptance(group, 0, Long.MIN_VALUE)), () -> {});
         }
         return context.losses.hasAcceptance(group);
+    }
+
+    /**
+     * Gives every journal group a new history, because its disks may be as old as those of the catalog's log. No further
+     * entry is accepted as lost. Each group's acceptance is stored once two of its replicas have answered.
+     */
+    public void startNewHistories() {
+        for (int index = 0; index < context.view.getCatalog().getJournalGroupCount(); index++) {
+            int group = index;
+            generationQueries.add(context.journalSource.apply(group).readHistoryGeneration(diskGeneration -> {
+                long lastTimestampNanos = context.losses.getAcceptance(group).lastTimestampNanos();
+                storeAcceptances(Map.of(group, createAcceptance(group, diskGeneration, lastTimestampNanos)), () -> {});
+            }));
+        }
+    }
+
+    /** Call it at the end of the term. */
+    public void cancelQueries() {
+        generationQueries.forEach(Environment.Cancellable::cancel);
     }
 
     private Acceptance createAcceptance(int group, long diskGeneration, long lastTimestampNanos) {
