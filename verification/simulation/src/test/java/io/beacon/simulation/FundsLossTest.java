@@ -13,6 +13,7 @@ import io.beacon.coordinator.api.AdminService;
 import io.beacon.journal.recovery.LostReplicaDeclaration;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
+import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,17 @@ class FundsLossTest {
 
         assertThat(sendTransfer(EntryType.RECALL_FUNDS, 2).getRejectionCounts())
                 .containsOnlyKeys(OutcomeReason.FUNDS_NOT_RECONCILED);
+    }
+
+    @Test
+    void shouldOnlyWarnOfADelistedPair() {
+        shouldRejectTheLostRecall(false);
+
+        run.cluster.callAdmin(admin -> admin.setTradingStatus(PAIR_ID, TradingStatus.DELISTED));
+        run.simulation.waitUntilReady();
+
+        assertThat(run.cluster.callAdmin(AdminService::getStatus).warnings())
+                .contains("PAIR-1" + ClusterStatus.UNRECONCILED_SUFFIX);
     }
 
     private void waitUntilReportedAsUnreconciled() {

@@ -108,6 +108,9 @@ public final class StatusBuilder {
                         catalog.memberChanges().drainingGatewayIndexes().contains(gateway.index()))
                 .forEach(gateway -> warnings.add(
                         gateway.getName() + " is draining until `beacon member undrain " + gateway.getName() + "`"));
+        listPairs().stream()
+                .filter(pair -> isUnreconciled(pair) && hasTradingStatus(pair, TradingStatus.DELISTED))
+                .forEach(pair -> warnings.add(pair.definition.symbol() + ClusterStatus.UNRECONCILED_SUFFIX));
         if (catalog.isCommitted() && catalog.featureLevel() < Feature.NEWEST_LEVEL) {
             warnings.add(
                     "the cluster is at feature level " + catalog.featureLevel()
@@ -254,7 +257,7 @@ public final class StatusBuilder {
             if (owner != null && owner.outOfMemory) {
                 problems.add(pair.definition.symbol() + ClusterStatus.FULL_BOOK_SUFFIX);
             }
-            if (isUnreconciled(pair)) {
+            if (isUnreconciled(pair) && !hasTradingStatus(pair, TradingStatus.DELISTED)) {
                 problems.add(pair.definition.symbol() + ClusterStatus.UNRECONCILED_SUFFIX);
             }
         }
