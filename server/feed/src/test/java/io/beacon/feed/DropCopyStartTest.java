@@ -13,6 +13,7 @@ import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyStartTest {
     private final FeedFixture fixture = new FeedFixture(1);
@@ -89,6 +91,26 @@ class DropCopyStartTest {
         fixture.world.getHost(FeedFixture.FEED.host()).setClockSkewNanos(TimeUnit.SECONDS.toNanos(20));
         long skippedCount = countSkippedOutcomes();
         checkPromise(skippedCount == 0, "skippedCount=" + skippedCount);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the start is the owner's time less the request's age",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotSkipOutcomesIfTheOwnersClockStepsForward() {
+        fixture.startFeed();
+        fixture.addEntries(100);
+        fixture.runMillis(500);
+        long expectedSequence = fixture.partition.outcomes.size() + 1L;
+        fixture.addEntries(100);
+        fixture.world.getHost("partition").setClockSkewNanos(TimeUnit.SECONDS.toNanos(20));
+        fixture.runMillis(1000);
+
+        TestConnection subscriber = subscribeFromNow(1200);
+        fixture.runMillis(50);
+
+        long skippedCount = readPositions(subscriber).get(0) - expectedSequence;
+        checkPromise(skippedCount <= 0, "skippedCount=" + skippedCount);
     }
 
     @Test
