@@ -42,7 +42,8 @@ a migration (one run of each):
 | The source, at the start | Not run | Taken over by the standby | Completed |
 | The target, at the cutover | Taken back by the source | Taken back | Taken back |
 
-The tests that require a completed migration now use `StallTolerantSettings`, the last column, with unchanged assertions. `CrashIT` and the upgrade check keep the defaults, and migrate to standbys.
+The tests that require a completed migration now use `StallTolerantSettings`, the last column, with unchanged assertions. `CrashIT`, `MigrationIT` and the upgrade check keep the defaults, and migrate to standbys. A second reader asked for that in `MigrationIT`,
+the only test of real processes that requires an automatic migration under a surge, so a stall can still fail it.
 No setting prevents the last row: a pause of the target's whole process for about 100 ms, inside the cutover, while commands wait. A retry in the tests would cover it, but would also hide a first attempt that always fails.
 
 `CrashIT` required its nine faults and their recoveries to end within 50 s of wall-clock time. It now requires each to recover. `HandoffFaultTest` allows 2.6 s of simulated time for each phase,

@@ -33,7 +33,7 @@ class CutoverLatencyTest {
         verifyCutoverBound(CutoverLatencyTest::limitSourceCpuTime, CommandFlow.UNFILLED_ORDER, 60, 450, 100);
     }
 
-    /** With these pauses, every wait for two of them misses the bound. The search ends at the first such seed. */
+    /** Two of these pauses and the time between them exceed the bound. The search ends at the first such seed. */
     @Test
     @ExpectedToFail(
             value = "a command can wait for two pauses of the source",

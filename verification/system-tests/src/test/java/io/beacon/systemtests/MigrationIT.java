@@ -37,7 +37,7 @@ class MigrationIT {
     @Test
     @Timeout(400)
     void shouldMoveASurgingPairAutomaticallyAndOnRequestWithoutAViolation() throws IOException {
-        JsonNode report = runPassingScenario(StallTolerantSettings.applyToScenario(SCENARIO), directory);
+        JsonNode report = runPassingScenario(SCENARIO, directory);
 
         assertThat(getVerifiedCount(report, "trade_count")).isPositive();
         assertThat(getVerifiedCount(report, "login_count")).isGreaterThanOrEqualTo(25);

@@ -6,7 +6,7 @@ import java.util.Map;
 
 /**
  * Settings for a test that requires a migration to complete. With the defaults, a stall of the test's machine correctly aborts
- * one: after 400 ms by a timeout, and after about 100 ms by a standby's takeover. The simulator and CrashIT check the defaults. A
+ * one: after 400 ms by a timeout, and after about 100 ms by a standby's takeover. The simulator, CrashIT and MigrationIT check the defaults. A
  * killed process is still detected at once, by its closed connections.
  */
 final class StallTolerantSettings {
