@@ -13,6 +13,8 @@ import io.beacon.journal.storage.JournalFiles;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,73 @@ class WitnessTest {
         restartOnImages(images);
 
         assertAllStopped();
+    }
+
+    @Test
+    void shouldStopEveryReplicaIfOnlyTheWitnessOfAnEmptyDiskIsCurrent() {
+        List<SimulatedDisk.Image> images = new ArrayList<>(copyImages());
+        commitEntries(PAIR_ID, 5);
+        group.removeWitness(0);
+        group.removeWitness(2);
+        images.set(1, createEmptyImage());
+
+        restartOnImages(images);
+
+        assertAllStopped();
+        restartOnImages(List.of());
+        assertAllStopped();
+    }
+
+    @Test
+    void shouldHealOneEmptyDiskAndUpdateItsWitness() {
+        commitEntries(PAIR_ID, 1000);
+
+        restartOnImages(List.of(createEmptyImage()));
+
+        group.waitUntilRedundant();
+        assertFirstWitnessIsUpdated();
+    }
+
+    @Test
+    void shouldIgnoreTheWitnessesInANewGroup() {
+        commitEntries(PAIR_ID, 50);
+        group.oracle.clearHistory();
+
+        restartOnImages(Collections.nCopies(3, createEmptyImage()));
+
+        group.waitUntilRedundant();
+        restartOnImages(List.of());
+        group.waitUntilRedundant();
+        assertFirstWitnessIsUpdated();
+    }
+
+    /** After a reboot, only the file remains, which has no generation before the finalization. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldIgnoreTheWitnessOfAnEmptyDiskFromBeforeARestore(boolean rebooted) throws IOException {
+        List<SimulatedDisk.Image> images = copyImages();
+        commitEntries(PAIR_ID, 50);
+        SimulatedDisk.Image witness = group.getWitnessDisk(0).copyImage();
+        IntStream.range(0, 3).forEach(group::killReplica);
+        group.oracle.clearHistory();
+        for (int index = 1; index < 3; index++) {
+            group.getDisk(index).restoreImage(images.get(index));
+            new JournalFiles(group.getDisk(index).openDisk(), index).createMarker(JournalFiles.RESTORED_MARKER_PATH);
+            group.startReplica(index);
+        }
+        group.world.runFor(SECOND);
+        assertThat(group.declareLost(0, 1, true).accepted()).isTrue();
+        assertThat(group.declareLost(0, 2, true).accepted()).isTrue();
+        group.world.runFor(SECOND);
+        if (rebooted) {
+            group.removeWitness(0);
+            group.getWitnessDisk(0).restoreImage(witness);
+        }
+
+        restartOnImages(List.of(createEmptyImage()));
+
+        group.waitUntilRedundant();
+        assertFirstWitnessIsUpdated();
     }
 
     @Test
@@ -232,6 +301,19 @@ class WitnessTest {
         IntStream.range(0, images.size()).forEach(index -> group.getDisk(index).restoreImage(images.get(index)));
         group.startStoppedReplicas();
         group.world.runFor(3 * SECOND);
+    }
+
+    private SimulatedDisk.Image createEmptyImage() {
+        return group.world.getHost("unused").getDisk().copyImage();
+    }
+
+    private void assertFirstWitnessIsUpdated() {
+        List<SimulatedDisk.Image> images = copyImages();
+        commitEntries(INTACT_PAIR_ID, 5);
+        group.removeWitness(1);
+        group.removeWitness(2);
+        restartOnImages(images);
+        assertThat(group.getNotReadyReason(0)).startsWith(LOSS_REASON).contains("pairId=" + INTACT_PAIR_ID);
     }
 
     private void assertAllStopped() {

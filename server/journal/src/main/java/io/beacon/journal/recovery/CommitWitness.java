@@ -51,7 +51,7 @@ public final class CommitWitness {
         worker = environment.createWorker("journal-witness");
     }
 
-    /** Blocking. A replica that knows that its disk is empty, damaged or restored needs no witness, and may begin another history. */
+    /** Blocking. A restored disk begins another history, so it needs no witness. */
     public void loadEntry(StorageLoader.Result loaded) {
         for (PairLog log : loaded.state().listLogs(Integer.MIN_VALUE, Integer.MAX_VALUE)) {
             if (log.getCommittedSequence() < log.getLastSequence()) {
@@ -59,7 +59,7 @@ public final class CommitWitness {
             }
         }
         try {
-            if (loaded.incomplete() || loaded.restored()) {
+            if (loaded.restored()) {
                 clearRecords();
             } else {
                 unverifiedEntry = decodeEntry(bootRecord.readContent());
@@ -86,10 +86,13 @@ public final class CommitWitness {
         unverifiedEntry = null;
     }
 
-    /** Removes an entry whose loss is accepted, so that the next start needs no coordinator. */
-    void discardEntry() {
+    /** Removes an entry of an earlier history, so that the next start does not report it. */
+    void discardEntry(Runnable onComplete) {
         releaseEntry();
-        worker.submit(this::clearRecords, this::logFailure);
+        worker.submit(this::clearRecords, failure -> {
+            logFailure(failure);
+            onComplete.run();
+        });
     }
 
     /**

@@ -2,7 +2,7 @@ package io.beacon.journal.recovery;
 
 import io.beacon.cluster.Member;
 import io.beacon.journal.recovery.LostReplicaDeclaration.Result;
-import io.beacon.journal.storage.ReplicaState;
+import io.beacon.journal.storage.JournalStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +20,7 @@ final class DeclarationCheck {
     private static final int REPLY_TIMEOUT_TICKS = 400;
 
     private final KnownCommits commits;
-    private final ReplicaState state;
+    private final JournalStorage storage;
     private final List<Consumer<Result>> pendingReplies = new ArrayList<>();
 
     /** That of the mark which matched the loaded disk, or 0. */
@@ -32,9 +32,9 @@ final class DeclarationCheck {
     private boolean required;
     private int remainingTicks;
 
-    DeclarationCheck(KnownCommits commits, ReplicaState state, RestartMark mark) {
+    DeclarationCheck(KnownCommits commits, JournalStorage storage, RestartMark mark) {
         this.commits = commits;
-        this.state = state;
+        this.storage = storage;
         provenWriteNumber = mark.getLoadedWriteNumber();
         provenIncarnation = RestartMark.getIncarnation(provenWriteNumber);
     }
@@ -94,7 +94,7 @@ final class DeclarationCheck {
     }
 
     private @Nullable Result findFinalRefusal(Member lostPeer, List<RecoveryPage> answers) {
-        String missingEntry = commits.findMissingEntry(state, answers);
+        String missingEntry = commits.findMissingEntry(storage, answers);
         if (missingEntry != null) {
             return new Result(
                     false,

@@ -1,10 +1,10 @@
 package io.beacon.journal.recovery;
 
+import io.beacon.journal.storage.JournalStorage;
 import io.beacon.journal.storage.ReplicaState;
 import io.beacon.runtime.Environment;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -28,11 +28,26 @@ public final class KnownCommits {
     }
 
     /** A witness from before the loaded disk's last restore or accepted loss says nothing about the disk's history. */
-    public void onDiskLoaded(ReplicaState state, int replicaIndex) {
-        loadedGeneration = state.getDiskGenerations().getGeneration(replicaIndex);
+    public void onDiskLoaded(JournalStorage storage, int replicaIndex) {
+        loadedGeneration = storage.getState().getDiskGenerations().getGeneration(replicaIndex);
+        discardObsoleteEntry(storage, () -> {});
+    }
+
+    /** An empty disk learns its group's generations from the peers, so call this again before the disk is marked complete. */
+    void discardObsoleteEntry(JournalStorage storage, Runnable onComplete) {
         WitnessedEntry entry = getOwnEntry();
-        if (entry != null && isObsolete(entry)) {
-            onLossAccepted(entry);
+        if (entry != null && isObsolete(entry, storage.isIncomplete(), storage.getState())) {
+            discardOwnEntry(onComplete);
+        } else {
+            onComplete.run();
+        }
+    }
+
+    void discardOwnEntry(Runnable onComplete) {
+        if (witness != null && getOwnEntry() != null) {
+            witness.discardEntry(onComplete);
+        } else {
+            onComplete.run();
         }
     }
 
@@ -51,18 +66,21 @@ public final class KnownCommits {
     }
 
     /** Returns {@link #getOwnEntry} and those of the peers. */
-    List<WitnessedEntry> listWitnessedEntries(List<RecoveryPage> answers) {
-        return Stream.concat(Stream.ofNullable(getOwnEntry()), answers.stream().map(RecoveryPage::witnessedEntry))
-                .filter(Objects::nonNull)
-                .filter(entry -> !isObsolete(entry))
-                .distinct()
-                .toList();
+    List<WitnessedEntry> listWitnessedEntries(JournalStorage storage, List<RecoveryPage> answers) {
+        ReplicaState state = storage.getState();
+        Stream<WitnessedEntry> ownEntries =
+                Stream.ofNullable(getOwnEntry()).filter(entry -> !isObsolete(entry, storage.isIncomplete(), state));
+        Stream<WitnessedEntry> peerEntries = answers.stream()
+                .flatMap(answer -> Stream.ofNullable(answer.witnessedEntry())
+                        .filter(entry -> !isObsolete(entry, answer.incomplete(), state)));
+        return Stream.concat(ownEntries, peerEntries).distinct().toList();
     }
 
-    /** Describes a known entry that state lacks, or returns null. */
+    /** Describes a known entry that storage lacks, or returns null. */
     @Nullable
-    String findMissingEntry(ReplicaState state, List<RecoveryPage> answers) {
-        for (WitnessedEntry entry : listWitnessedEntries(answers)) {
+    String findMissingEntry(JournalStorage storage, List<RecoveryPage> answers) {
+        ReplicaState state = storage.getState();
+        for (WitnessedEntry entry : listWitnessedEntries(storage, answers)) {
             if (!entry.hasPositionIn(state)) {
                 return formatEntry(entry.pairId(), entry.sequence());
             }
@@ -85,8 +103,8 @@ public final class KnownCommits {
     }
 
     void onLossAccepted(WitnessedEntry entry) {
-        if (witness != null && entry.equals(getOwnEntry())) {
-            witness.discardEntry();
+        if (entry.equals(getOwnEntry())) {
+            discardOwnEntry(() -> {});
         }
     }
 
@@ -96,8 +114,16 @@ public final class KnownCommits {
         }
     }
 
-    private boolean isObsolete(WitnessedEntry entry) {
-        return entry.diskGeneration() < loadedGeneration;
+    /**
+     * A replica whose history was discarded returns with an empty disk and its old witness. So the entry of an incomplete disk
+     * counts only if it is known to belong to the newest generation in state.
+     */
+    private boolean isObsolete(WitnessedEntry entry, boolean diskIncomplete, ReplicaState state) {
+        if (!diskIncomplete) {
+            return entry.diskGeneration() < loadedGeneration;
+        }
+        long generation = entry.diskGeneration() == WitnessedEntry.UNKNOWN_GENERATION ? 0 : entry.diskGeneration();
+        return generation < state.getDiskGenerations().getMaxGeneration();
     }
 
     private void removeExpiredReports() {

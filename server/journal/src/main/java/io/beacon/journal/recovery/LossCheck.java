@@ -41,7 +41,7 @@ public final class LossCheck {
         this.lookup = lookup;
         this.reporter = reporter;
         WitnessedEntry entry = commits.getOwnEntry();
-        loadedCommittedSequence = entry == null
+        loadedCommittedSequence = entry == null || !state.hasLog(entry.pairId())
                 ? 0
                 : Math.min(entry.sequence(), state.getLog(entry.pairId()).getCommittedSequence());
     }
@@ -65,9 +65,9 @@ public final class LossCheck {
         return conflictReason;
     }
 
-    /** Call once the learner has adopted the logs of answers. onComplete does not run after a conflict. */
-    void verifyWitnesses(List<RecoveryPage> answers, List<Integer> peerIndexes, Runnable onComplete) {
-        verifyEntries(new ArrayList<>(commits.listWitnessedEntries(answers)), peerIndexes, onComplete);
+    /** Call once the learner has adopted its peers' logs. onComplete does not run after a conflict. */
+    void verifyWitnesses(List<WitnessedEntry> entries, List<Integer> peerIndexes, Runnable onComplete) {
+        verifyEntries(new ArrayList<>(entries), peerIndexes, onComplete);
     }
 
     /**

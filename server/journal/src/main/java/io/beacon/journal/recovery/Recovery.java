@@ -115,7 +115,7 @@ public final class Recovery {
         proof = new ProofCheck(mark.getProof(), storage.getState());
         adoption = new LogAdoption(storage, catchUp);
         this.commits = commits;
-        declarationCheck = new DeclarationCheck(commits, storage.getState(), mark);
+        declarationCheck = new DeclarationCheck(commits, storage, mark);
         this.lossCheck = lossCheck;
         this.group = group;
         this.history = history;
@@ -275,7 +275,7 @@ public final class Recovery {
                 isRecovered(),
                 learnerWriteNumber,
                 archiveIntact,
-                commits.getOwnEntry(),
+                mayStartNewGroup() ? null : commits.getOwnEntry(),
                 pageLogCount);
         replies.sendWhenDurable(connection, message);
         replies.runWhenDurable(() -> waitingRelayedAnswers.remove(route));
@@ -433,13 +433,26 @@ public final class Recovery {
 
     private void onHistorySkipped() {
         skippedHistory = new SkippedHistory();
-        if (IncarnationVectors.getIncarnation(storage.getState().getIncarnationVector(), replicaIndex) == 0
-                && !storage.isRestored()) {
-            phase = Phase.INITIALIZING;
-            storage.markComplete(this::registerIncarnation);
-        } else {
+        if (hasKnownIncarnation() || storage.isRestored()) {
             registerIncarnation();
+            return;
         }
+        phase = Phase.INITIALIZING;
+        Runnable markComplete = () -> storage.markComplete(this::registerIncarnation);
+        if (storage.isIncomplete()) {
+            commits.discardOwnEntry(markComplete);
+        } else {
+            markComplete.run();
+        }
+    }
+
+    private boolean hasKnownIncarnation() {
+        return IncarnationVectors.getIncarnation(storage.getState().getIncarnationVector(), replicaIndex) > 0;
+    }
+
+    /** The witness may then belong to an earlier group, whose three disks were all deleted. */
+    private boolean mayStartNewGroup() {
+        return storage.isIncomplete() && !hasKnownIncarnation();
     }
 
     private void registerIncarnation() {
@@ -464,8 +477,7 @@ public final class Recovery {
         }
         if (lastPairId < Integer.MAX_VALUE) {
             requestPage(lastPairId + 1);
-        } else if (peers.hasOmittedPeer()
-                && commits.findMissingEntry(storage.getState(), peers.listAnswers()) != null) {
+        } else if (peers.hasOmittedPeer() && commits.findMissingEntry(storage, peers.listAnswers()) != null) {
             recoverFromBothPeers();
         } else if (!declarationCheck.finishCheck(peers.listLostPeers(), peers.listAnswers())) {
             peers.clearLosses();
@@ -473,9 +485,10 @@ public final class Recovery {
         } else {
             phase = Phase.SYNCING;
             lossCheck.verifyWitnesses(
-                    peers.listAnswers(),
+                    commits.listWitnessedEntries(storage, peers.listAnswers()),
                     peers.listAnsweredIndexes(),
-                    () -> replies.runWhenDurable(() -> storage.markComplete(this::startVoting)));
+                    () -> commits.discardObsoleteEntry(
+                            storage, () -> replies.runWhenDurable(() -> storage.markComplete(this::startVoting))));
         }
     }
 

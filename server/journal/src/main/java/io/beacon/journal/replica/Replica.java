@@ -112,7 +112,7 @@ public final class Replica {
         relay = new ReplicaRelay(peerMembers, peers);
         catchUp = new CatchUp(environment, storage, routes, settings);
         history = new DiskHistory(self, storage, replies, environment);
-        commits.onDiskLoaded(storage.getState(), self.index() % Catalog.JOURNAL_GROUP_SIZE);
+        commits.onDiskLoaded(storage, self.index() % Catalog.JOURNAL_GROUP_SIZE);
         lookup = new EntryLookup(environment, files, storage, routes);
         lossCheck = new LossCheck(storage.getState(), commits, lookup, reporter);
         recovery = new Recovery(
