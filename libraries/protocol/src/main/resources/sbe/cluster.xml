@@ -672,6 +672,8 @@
     <field name="logId" id="1" type="int32"/>
     <field name="sequence" id="2" type="int64"/>
     <field name="timestampNanos" id="3" type="int64"/>
+    <!-- The group of logId, or null if the sender does not know it. The leader's catalog may lack that log's pair. -->
+    <field name="journalGroup" id="5" type="int32" sinceVersion="1"/>
     <data name="holder" id="4" type="varString"/>
   </sbe:message>
 

@@ -70,7 +70,16 @@ public final class LossReporter {
                 .logId(evidence.logId())
                 .sequence(evidence.entry().sequence())
                 .timestampNanos(evidence.entry().timestampNanos())
+                .journalGroup(findGroup(evidence.logId()))
                 .holder(evidence.holder());
+    }
+
+    private int findGroup(int logId) {
+        if (self.role() == Role.JOURNAL) {
+            return self.index() / Catalog.JOURNAL_GROUP_SIZE;
+        }
+        PairDefinition pair = catalog.findPair(logId);
+        return pair == null ? LossEvidenceEncoder.journalGroupNullValue() : pair.journalGroup();
     }
 
     private void onLossAccepted(int logId, long lastTimestampNanos) {

@@ -38,6 +38,34 @@ class HistoryIdentityTest {
         assertUnreconciled(fixture);
     }
 
+    /** The only evidence is the last entry of group 1, in the replicas' witnesses or in ZooKeeper. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldStopAFundedPairIfItsGroupsEvidenceNamesAPairThatTheCatalogLacks(boolean witnessed) {
+        HistoryFixture fixture = new HistoryFixture(1, 1);
+        if (witnessed) {
+            fixture.run.cluster.enableWitnesses();
+            fixture.stopMembers(member -> member.role() == Role.JOURNAL, SECOND);
+            fixture.run.world.runFor(5 * SECOND);
+        }
+        fixture.enableFundsCheck();
+        var images = fixture.copyDisks(0, 1);
+        grantAndRecall(fixture);
+        fixture.addFundedPair(1);
+
+        fixture.exchangeDisks(images);
+        fixture.run.cluster.catalog.members().stream()
+                .filter(member -> member.role() != Role.JOURNAL)
+                .forEach(member -> fixture.run.cluster.getDisk(member).wipe());
+        if (witnessed) {
+            fixture.run.cluster.ensemble.restoreRecords(Map.of());
+        }
+        fixture.acceptLoss();
+        fixture.confirmAccess();
+
+        assertUnreconciled(fixture);
+    }
+
     @Test
     void shouldStartAHistoryAtALossThatFollowsARestoreWithAFastClock() {
         HistoryFixture fixture = new HistoryFixture(1, 0);

@@ -21,6 +21,7 @@ import io.beacon.protocol.codec.LossEvidenceDecoder;
 import io.beacon.protocol.codec.PairRole;
 import io.beacon.runtime.Connection;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -67,6 +68,9 @@ public final class JournalLosses {
     /** Stay covered if lastTimestampNanos decreases. */
     private final Set<LogEntry> acceptedEntries = new HashSet<>();
 
+    /** The groups that reporters have named. They count only while the catalog lacks the log's pair. */
+    private final Map<Integer, Set<Integer>> reportedGroupsByLogId = new HashMap<>();
+
     private final Map<Connection, Set<LogEntry>> entriesByReporter = new LinkedHashMap<>();
     private final Map<Integer, Acceptance> acceptancesByGroup = new TreeMap<>();
     /** Each pair's highest epoch at its group's last acceptance. */
@@ -97,11 +101,23 @@ public final class JournalLosses {
 
     private void onEvidence(Connection connection, LossEvidenceDecoder evidence) {
         LogEntry lost = new LogEntry(evidence.logId(), new EntryMark(evidence.sequence(), evidence.timestampNanos()));
+        if (evidence.journalGroup() != LossEvidenceDecoder.journalGroupNullValue()) {
+            recordGroup(lost.logId(), evidence.journalGroup());
+        }
         if (!sendIfAccepted(connection, lost)) {
             entriesByReporter
                     .computeIfAbsent(connection, key -> new LinkedHashSet<>())
                     .add(lost);
             recordEvidence(lost, evidence.holder());
+        }
+    }
+
+    private void recordGroup(int logId, int group) {
+        boolean added = reportedGroupsByLogId
+                .computeIfAbsent(logId, key -> new HashSet<>())
+                .add(group);
+        if (added && group != CatalogLog.JOURNAL_GROUP && view.findPair(logId) == null) {
+            acceptedEntries.removeIf(accepted -> accepted.logId() == logId);
         }
     }
 
@@ -167,7 +183,8 @@ public final class JournalLosses {
     }
 
     public boolean hasEvidence(int group) {
-        return evidenceByLogId.keySet().stream().anyMatch(logId -> getGroup(logId) == group);
+        return holdersByLostEntry.keySet().stream()
+                .anyMatch(lost -> listUnacceptedGroups(lost).contains(group));
     }
 
     public int getEvidenceCount() {
@@ -211,16 +228,29 @@ public final class JournalLosses {
     Map<Integer, Long> computeLastLostTimestamps(long epochNanos) {
         Map<Integer, Long> timestampsByGroup = new TreeMap<>();
         for (LogEntry lost : holdersByLostEntry.keySet()) {
-            timestampsByGroup.merge(
-                    getGroup(lost.logId()), Math.max(lost.entry().timestampNanos(), epochNanos), Math::max);
+            for (int group : listUnacceptedGroups(lost)) {
+                timestampsByGroup.merge(group, Math.max(lost.entry().timestampNanos(), epochNanos), Math::max);
+            }
         }
         return timestampsByGroup;
     }
 
     boolean isAccepted(LogEntry lost) {
-        return lost.entry().timestampNanos()
-                        <= getAcceptance(getGroup(lost.logId())).lastTimestampNanos()
-                || acceptedEntries.contains(lost);
+        return listUnacceptedGroups(lost).isEmpty() || acceptedEntries.contains(lost);
+    }
+
+    /** If the catalog lacks the log's pair, both the catalog's group and the pair's have lost entries. */
+    private List<Integer> listUnacceptedGroups(LogEntry lost) {
+        List<Integer> groups = new ArrayList<>();
+        groups.add(getGroup(lost.logId()));
+        if (view.findPair(lost.logId()) == null) {
+            reportedGroupsByLogId.getOrDefault(lost.logId(), Set.of()).stream()
+                    .filter(group -> view.findNode(Role.JOURNAL.getCode(), group * JOURNAL_GROUP_SIZE) != null)
+                    .forEach(groups::add);
+        }
+        groups.removeIf(
+                group -> lost.entry().timestampNanos() <= getAcceptance(group).lastTimestampNanos());
+        return groups;
     }
 
     void applyAcceptance(int group, Acceptance acceptance) {
