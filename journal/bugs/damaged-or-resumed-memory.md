@@ -1,6 +1,6 @@
 # Memory that is resumed from an image, or damaged
 
-Both cases are outside the fault model, in which a process's memory changes only by its own execution. Both stay open.
+These cases are outside the fault model, in which a machine's memory changes only by its own execution. They stay open.
 
 ## A resumed image of a running replica (J4)
 
@@ -24,6 +24,23 @@ Where a node does have evidence, it is used: a coordinator's newest entry stops 
 
 The mark also assumes that a sponsor which was declared lost or replaced has stopped. That matters only together with an image: a mark that the replica's last
 process wrote proves by itself that the disk holds all that the replica acknowledged.
+
+## A resumed image of a stopped replica, and `declare-lost`
+
+Found by an independent model-run check of the journal's changes: `declare-lost` exited with 0, and 0 of 20 acknowledged orders remained. Replica B is down, and A's process stops at
+T with a mark whose sponsor is C.
+
+1. A stays stopped, and C's machine is destroyed. At U, A and B start, and an operator declares C lost.
+2. A's machine is copied at T with its memory. A restarts and commits entry E with C, while no coordinator or feed runs. Then the writer crashes, and C's machine is destroyed.
+   At U, A's image is resumed, A and B start, and the operator declares C lost.
+
+At U, every remaining disk, witness, mark and record in ZooKeeper is the same in both, so no node has evidence of E. The command must give one answer to both. The first execution is
+the ordinary loss of a quorum, and loses nothing (`DeclareLostTest.shouldKeepEveryEntryIfBothRemainingDisksMatchTheirMarks`). The second is
+`DeclareLostTest.shouldRefuseOnAMemoryImageOfAStoppedReplicaWhoseSponsorIsLost`, which is expected to fail.
+
+The command could refuse both, by requiring that the remaining peer is the mark's sponsor. That was compared by argument, and not built. A sponsor keeps its peers' write numbers only in memory,
+so it would also have to be a voter, and then the learner recovers without any declaration. Every declaration to a learner would thus need `--accept-data-loss`. That flag keeps no further entry. It makes the
+possible loss explicit, at the cost of a reconciliation, a review of the keys and C's disk after each loss of a quorum. An operator gets the same refusal by rebooting a resumed machine.
 
 ## Book memory that is damaged before a snapshot (J7)
 

@@ -110,6 +110,25 @@ class DeclareLostTest {
         checkPromise(!group.declareLost(1, 0, false).accepted(), "journal-0 votes without acknowledged entries");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "the remaining replicas read what they read if journal-0 has not run since the image",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRefuseOnAMemoryImageOfAStoppedReplicaWhoseSponsorIsLost() {
+        group.killReplica(2);
+        group.world.runFor(SECOND);
+        group.killReplica(0);
+        MachineImage image = group.new MachineImage(0);
+        group.startReplica(0);
+        commitWithoutThirdReplica();
+        group.removeWitness(0);
+        image.restoreAndStart();
+
+        startRemainingReplicas();
+
+        checkPromise(!group.declareLost(1, 0, false).accepted(), "journal-0 votes without acknowledged entries");
+    }
+
     /** Afterwards no process runs. */
     private void commitWithoutThirdReplica() {
         group.killReplica(2);
