@@ -6,5 +6,6 @@
 - **Cause:** The session's log was restored with group 0, and nothing in it named its history.
 - **Fix:** [Each transaction names the history](../fix-histories.md). With another one, only a `Logon` with `ResetSeqNumFlag=Y` is accepted. A gateway also discards a cached state of another
   history, which it had noticed only if the log was shorter, and an unknown `ClOrdID` with `PossResend=Y` is no longer executed.
+- **Follow-up:** Another model-run check showed that one logon on 0.4.0 made the session forget the rollback. A log of an earlier release now counts as rolled back if its key is older than any restore, which needs no reset.
 - **Cost:** 12 bytes per transaction. Every FIX client must reset once after a loss in group 0.
 - **Test:** `RolledBackLogTest`.

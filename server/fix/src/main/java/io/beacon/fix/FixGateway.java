@@ -204,9 +204,9 @@ public final class FixGateway {
 
         /** Each restore denies a range of sessions. */
         @Override
-        public void requireCurrentRestores() throws LogonException {
+        public void requireCurrentRestores(long logonNanos) throws LogonException {
             GatewayShard node = getOrStartBackend().node();
-            AccessLists access = node.findConfirmedAccessLists();
+            AccessLists access = node.pollCurrentAccessLists(logonNanos);
             if (access == null || !node.getCatalog().keys().listDeniedRanges().containsAll(access.revokedRanges())) {
                 throw new LogonException("UNAVAILABLE retryable=true: the gateway's catalog is outdated", false);
             }

@@ -107,7 +107,7 @@ final class FixSession {
                 unusedId -> store);
         input = new MessageInput(this, protocol, store);
         logoutDelay = new LogoutDelay(stored.state, application);
-        historyCheck = new HistoryCheck(stored, logonHandler, logon);
+        historyCheck = new HistoryCheck(stored, logonHandler, logon, logonNanos);
         heartbeats = new HeartbeatTimer(protocol, acceptor::getMonotonicNanos);
         stored.attachSession(this, logon, acceptor.incarnation);
     }

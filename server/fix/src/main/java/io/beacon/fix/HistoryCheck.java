@@ -18,11 +18,13 @@ final class HistoryCheck {
     private final StoredSession stored;
     private final LogonHandler logonHandler;
     private final InboundMessage logon;
+    private final long logonNanos;
 
     /** The end of the log, from its read until the check has a result. */
     private @Nullable LogTail tail;
 
-    HistoryCheck(StoredSession stored, LogonHandler logonHandler, InboundMessage logon) {
+    HistoryCheck(StoredSession stored, LogonHandler logonHandler, InboundMessage logon, long logonNanos) {
+        this.logonNanos = logonNanos;
         this.stored = stored;
         this.logonHandler = logonHandler;
         this.logon = logon;
@@ -51,14 +53,17 @@ final class HistoryCheck {
         } else if (keyConfirmed && stored.isLoaded()) {
             // The log is empty, or an earlier release wrote it last. Its login's generation counts the restores before
             // that login.
-            logonHandler.requireCurrentRestores();
+            logonHandler.requireCurrentRestores(logonNanos);
             intact = stored.state.getGeneration() / RequestSequences.RESTORE_GENERATION_COUNT >= current.restoreCount();
         } else {
             return null;
         }
         tail = null;
         if (intact) {
-            return logged != null ? logged : current;
+            // An earlier release keeps no record of a rollback, so any restore in the key's lifetime counts as one.
+            return logged != null
+                    ? logged
+                    : new LogHistory(current.generation(), current.restoreCount(), current.restoreCount() > 0, false);
         }
         // A client's first message also starts a new numbering if the log has no earlier one.
         if (logon.getValue(ResetSeqNumFlag.FIELD).equals("Y")

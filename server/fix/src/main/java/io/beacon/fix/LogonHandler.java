@@ -50,8 +50,8 @@ interface LogonHandler {
         return 0;
     }
 
-    /** Throws LogonException if {@link #countRestores} may miss a restore. Requires a confirmed key. */
-    default void requireCurrentRestores() throws LogonException {}
+    /** Throws LogonException if {@link #countRestores} may miss a restore. Requires a key that is confirmed for logonNanos. */
+    default void requireCurrentRestores(long logonNanos) throws LogonException {}
 
     JournalClient getJournal();
 

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pairs' journal group is restored from an old copy, while the session's log on group 0 is current. */
 class JournalLossTest extends VenueTest {
@@ -105,6 +108,30 @@ class JournalLossTest extends VenueTest {
                 .filteredOn(report -> report.contains("|58=JOURNAL_LOSS|"))
                 .hasSize(2);
         client.expectNoMessage();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a rebuild tells new outcomes from old ones by their timestamps",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReportAFillOfANewHistoryWithASlowerClock() {
+        for (int index = 0; index < 40; index++) {
+            placeOrder(first, "lost-" + index, BUY + "|44=1|38=1");
+        }
+        venue.catalog.getMembers(Role.PARTITION).forEach(member -> venue.world
+                .getHost(member.host())
+                .setClockSkewNanos(-TimeUnit.SECONDS.toNanos(300)));
+        restoreMembers();
+        RawClient seller = logOn(3);
+        placeOrder(seller, "ask", SELL + "|44=3|38=1");
+        seller.expectMessage("150=F");
+
+        RawClient client = logOnAgain(0, first);
+        venue.runForMillis(5000);
+
+        assertThat(client.hasMessage("58=JOURNAL_LOSS")).isTrue();
+        BrokenPromiseException.checkPromise(
+                client.hasMessage("150=F"), "the fill that followed the loss was not reported");
     }
 
     @Test

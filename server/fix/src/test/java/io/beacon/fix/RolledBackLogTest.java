@@ -268,6 +268,8 @@ class RolledBackLogTest extends VenueTest {
         client = sendLogon(1, apiKey, client.nextNumber, "");
         client.expectMessage("35=A|34=3");
         client.expectNoMessage();
+        client.sendMessage("D", "97=Y|11=lost|40=2|44=1|38=1|" + BUY);
+        client.expectMessage("150=8|58=UNVERIFIABLE_RESEND...");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.beacon.systemtests;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.runtime.Address;
 import java.io.BufferedInputStream;
@@ -10,18 +11,26 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import quickfix.FieldNotFound;
 import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.field.BeginString;
+import quickfix.field.ClOrdID;
+import quickfix.field.ExecType;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
 import quickfix.field.SenderCompID;
 import quickfix.field.SendingTime;
 import quickfix.field.TargetCompID;
+import quickfix.field.TotNumReports;
 
 /** A blocking FIX connection without a session layer, whose caller chooses the first sequence number. */
 final class FixConnection implements AutoCloseable {
     private static final int READ_TIMEOUT_MILLIS = 120_000;
+    private static final int RECONNECT_INTERVAL_MILLIS = 100;
     private static final String CHECKSUM_PREFIX = "\u000110=";
     private static final int TRAILER_LENGTH = CHECKSUM_PREFIX.length() + 4;
 
@@ -44,6 +53,37 @@ final class FixConnection implements AutoCloseable {
     Message sendLogon(String apiKey) throws IOException, InvalidMessage {
         sendMessage(MsgType.LOGON, "98=0|108=300|554=" + apiKey);
         return readMessage();
+    }
+
+    /** Connects again like an engine, because a gateway closes a session's second connection until it has released the first. */
+    static FixConnection logOnWithReset(Address address, String apiKey) throws Exception {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(READ_TIMEOUT_MILLIS);
+        while (true) {
+            FixConnection connection = new FixConnection(address, 1);
+            try {
+                connection.sendMessage(MsgType.LOGON, "98=0|108=300|141=Y|554=" + apiKey);
+                assertThat(connection.readMessage().getHeader().getString(MsgType.FIELD))
+                        .isEqualTo(MsgType.LOGON);
+                return connection;
+            } catch (EOFException e) {
+                connection.close();
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw e;
+                }
+                Thread.sleep(RECONNECT_INTERVAL_MILLIS);
+            }
+        }
+    }
+
+    /** Requires that the next messages are a restatement, and returns its ClOrdIDs. */
+    List<String> readRestatement() throws IOException, InvalidMessage, FieldNotFound {
+        List<String> clOrdIds = new ArrayList<>();
+        Message report = readMessage();
+        for (; report.getChar(ExecType.FIELD) == ExecType.RESTATED; report = readMessage()) {
+            clOrdIds.add(report.getString(ClOrdID.FIELD));
+        }
+        assertThat(report.getInt(TotNumReports.FIELD)).isEqualTo(clOrdIds.size());
+        return clOrdIds;
     }
 
     /** fields is TAG=VALUE pairs separated by vertical bars, or empty. */

@@ -36,6 +36,7 @@ import quickfix.field.ExecID;
 import quickfix.field.ExecType;
 import quickfix.field.MsgSeqNum;
 import quickfix.field.MsgType;
+import quickfix.field.Text;
 
 /** Starts a cluster on a copy of the data directory of each release that changed a stored format. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
@@ -117,11 +118,13 @@ class StoredDataIT {
             if (expected.features() == null) {
                 cluster.confirmRestore();
             } else {
-                cluster.confirmRestore(
-                        "--unfunded-pairs", Integer.toString(expected.pairs().size() - 1));
+                cluster.confirmFundedRestore(
+                        StoredFeatures.FUNDED_SYMBOL,
+                        "--unfunded-pairs",
+                        Integer.toString(expected.pairs().size() - 1));
             }
             checkPairs(cluster, expected);
-            checkFixSession(cluster, expected.fixSession());
+            checkRestoredFixSession(cluster, expected.fixSession());
             checkFeatures(cluster, expected, true);
         }
     }
@@ -299,12 +302,29 @@ class StoredDataIT {
                 execIds.add(readExecutionReport(connection).getString(ExecID.FIELD));
             }
             assertThat(execIds).isEqualTo(session.execIds());
-
-            connection.sendMessage(
-                    MsgType.ORDER_CANCEL_REQUEST,
-                    "11=cancel|41=" + session.openClOrdId() + "|55=" + session.symbol() + "|54=1|60=20270101-00:00:00");
-            assertThat(readExecutionReport(connection).getChar(ExecType.FIELD)).isEqualTo(ExecType.CANCELED);
+            cancelOpenOrder(connection, session);
         }
+    }
+
+    /** The session refuses its old sequence numbers. After a reset, it restates and still knows its open order. */
+    private static void checkRestoredFixSession(TestCluster cluster, ExpectedFixSession session) throws Exception {
+        Member gateway = cluster.getMembers(Role.GATEWAY).get(0);
+        try (FixConnection connection = new FixConnection(gateway.getFixAddress(), session.nextClientSequence())) {
+            Message logout = connection.sendLogon(session.apiKey());
+            assertThat(logout.getHeader().getInt(MsgSeqNum.FIELD)).isZero();
+            assertThat(logout.getString(Text.FIELD)).startsWith("JOURNAL_LOSS");
+        }
+        try (FixConnection connection = FixConnection.logOnWithReset(gateway.getFixAddress(), session.apiKey())) {
+            assertThat(connection.readRestatement()).contains(session.openClOrdId());
+            cancelOpenOrder(connection, session);
+        }
+    }
+
+    private static void cancelOpenOrder(FixConnection connection, ExpectedFixSession session) throws Exception {
+        connection.sendMessage(
+                MsgType.ORDER_CANCEL_REQUEST,
+                "11=cancel|41=" + session.openClOrdId() + "|55=" + session.symbol() + "|54=1|60=20270101-00:00:00");
+        assertThat(readExecutionReport(connection).getChar(ExecType.FIELD)).isEqualTo(ExecType.CANCELED);
     }
 
     /** Skips gap fills. */

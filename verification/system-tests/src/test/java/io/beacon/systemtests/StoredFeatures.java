@@ -162,8 +162,15 @@ final class StoredFeatures {
         assertThat(sendRecall(expected.transferKey(), expected.recall()))
                 .isEqualTo(new TransferResult(0, expected.recalledQuoteAmount(), true));
 
-        try (FixConnection connection = connectFixClient(expected.nextFixSequence())) {
-            connection.sendLogon(expected.fixKey());
+        try (FixConnection connection = restored
+                ? FixConnection.logOnWithReset(
+                        cluster.getMembers(Role.GATEWAY).get(0).getFixAddress(), expected.fixKey())
+                : connectFixClient(expected.nextFixSequence())) {
+            if (restored) {
+                assertThat(connection.readRestatement()).hasSize(MAX_FIX_ORDER_COUNT);
+            } else {
+                connection.sendLogon(expected.fixKey());
+            }
             requireIncompleteMassStatus(connection);
         }
 

@@ -13,6 +13,7 @@ import io.beacon.systemtests.TestCommands.CommandResult;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A cluster of real processes on free loopback ports, and the beacon command for it. */
@@ -40,21 +41,37 @@ final class TestCluster implements AutoCloseable {
 
     /** Starts the stopped members, requires that only the confirmation of a restore is missing, and confirms it with options. */
     void confirmRestore(String... options) {
+        confirmAccess(Pattern.quote(ClusterStatus.SUSPENDED_LOGINS_PROBLEM), options);
+        start();
+    }
+
+    /** As {@link #confirmRestore}, but the pair fundedSymbol awaits its reconciliation before and after. */
+    void confirmFundedRestore(String fundedSymbol, String... options) {
+        String fundsProblem =
+                fundedSymbol + " neither trades nor transfers [^;]*; see the runbook \"Unreconciled funds\"";
+        confirmAccess(Pattern.quote(ClusterStatus.SUSPENDED_LOGINS_PROBLEM) + "; " + fundsProblem, options);
+        awaitProblems(fundsProblem);
+    }
+
+    private void confirmAccess(String problemsPattern, String... options) {
         processes.start();
-        processes.awaitReady(
-                () -> {
-                    String reason = String.valueOf(admin.getNotReadyReason());
-                    return reason.equals(ClusterStatus.SUSPENDED_LOGINS_PROBLEM)
-                            ? null
-                            : "expected suspended logins: problems=" + reason;
-                },
-                Duration.ofMinutes(3));
+        awaitProblems(problemsPattern);
         CommandResult result = TestCommands.runCommand(
                 file,
                 Stream.concat(Stream.of("access", "confirm"), Stream.of(options))
                         .toArray(String[]::new));
         assertThat(result.exitCode()).as(result.output()).isZero();
-        start();
+    }
+
+    private void awaitProblems(String problemsPattern) {
+        processes.awaitReady(
+                () -> {
+                    String reason = String.valueOf(admin.getNotReadyReason());
+                    return reason.matches(problemsPattern)
+                            ? null
+                            : "expectedPattern=" + problemsPattern + ", problems=" + reason;
+                },
+                Duration.ofMinutes(3));
     }
 
     List<Member> getMembers(Role role) {
