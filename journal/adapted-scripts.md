@@ -21,3 +21,6 @@ The other 123 cases hold unchanged. review/migration_history_exhausts_zookeeper_
 **A replica keeps records in `/dev/shm`.** libraries/restart_mark_not_kept_after_directory_removal expects that directory to be empty, and so ends with an error. A copy removes it with its files.
 suspicions/late_catalog_copy_revokes_newer_key puts the original directories back with their witness files. The witnesses' copies in memory then report the restored run's entries as lost, so the script
 ends with an error before its trigger. A copy also deletes that cluster's records in `/dev/shm`, as a reboot does, and has the same checks.
+
+**A witness has a copy in `/dev/shm`.** emptied_replica_erases_witness rolls one machine back without clearing that copy, which then reveals the loss, so the script holds even without
+[its fix](bugs/empty-disk-erases-witness.md). A copy also deletes that replica's records in `/dev/shm`, as a reboot does. It shows the bug without the fix, and holds with it.

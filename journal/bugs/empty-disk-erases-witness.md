@@ -9,5 +9,5 @@
 - **Tests:** `WitnessTest.shouldStopEveryReplicaIfOnlyTheWitnessOfAnEmptyDiskIsCurrent`. `shouldHealOneEmptyDiskAndUpdateItsWitness`, `shouldIgnoreTheWitnessesInANewGroup` and
   `shouldIgnoreTheWitnessOfAnEmptyDiskFromBeforeARestore` check that no false loss is reported.
 - **Limit:** Before the finalization, the file names no generation. After a reboot, an empty disk's witness therefore counts only in a group that has never had a restore or an accepted loss.
-  Otherwise a replica that returns empty from a discarded history would stop its group.
+  Otherwise a replica that returns empty from a discarded history would stop its group. `shouldUseTheWitnessOfAnEmptyDiskInARestoredGroupAfterAReboot` is expected to fail.
 - **Cost:** After two lost disks, their witnesses can now show lost entries, which then need `accept-loss`.

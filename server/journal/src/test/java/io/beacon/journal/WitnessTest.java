@@ -102,6 +102,23 @@ class WitnessTest {
     }
 
     @Test
+    void shouldUseTheWitnessOfAnEmptyDiskInARestoredGroup() throws IOException {
+        loseEntriesOfARestoredGroup(false);
+
+        assertAllStopped();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "before the finalization, the file does not say whether its entry precedes the restore",
+            withExceptions = BrokenPromiseException.class)
+    void shouldUseTheWitnessOfAnEmptyDiskInARestoredGroupAfterAReboot() throws IOException {
+        loseEntriesOfARestoredGroup(true);
+
+        checkPromise(!group.isReady(1), "journal-1 votes without committed entries");
+    }
+
+    @Test
     void shouldHealOneEmptyDiskAndUpdateItsWitness() {
         commitEntries(PAIR_ID, 1000);
 
@@ -271,6 +288,26 @@ class WitnessTest {
         List<SimulatedDisk.Image> newerImages = copyImages();
         restartOnImages(images);
         return newerImages;
+    }
+
+    /** Only the witness of journal-1, whose disk is empty, stays current. */
+    private void loseEntriesOfARestoredGroup(boolean rebooted) throws IOException {
+        for (int index = 0; index < 3; index++) {
+            group.killReplica(index);
+            new JournalFiles(group.getDisk(index).openDisk(), index).createMarker(JournalFiles.RESTORED_MARKER_PATH);
+        }
+        restartOnImages(List.of());
+        List<SimulatedDisk.Image> images = new ArrayList<>(copyImages());
+        commitEntries(PAIR_ID, 5);
+        group.removeWitness(0);
+        group.removeWitness(2);
+        if (rebooted) {
+            SimulatedDisk.Image witness = group.getWitnessDisk(1).copyImage();
+            group.removeWitness(1);
+            group.getWitnessDisk(1).restoreImage(witness);
+        }
+        images.set(1, createEmptyImage());
+        restartOnImages(images);
     }
 
     /** Starts a new epoch first. */
