@@ -2,6 +2,7 @@ package io.beacon.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.runtime.security.Hmac;
 import java.nio.ByteBuffer;
@@ -58,6 +59,7 @@ public final class ApiKeys {
     private final ClusterSecrets secrets;
 
     private final Supplier<KeyState> stateSource;
+    private final String clusterId;
 
     // Derived from loadedSecrets, and from loadedState.
     private List<byte[]> loadedSecrets = List.of();
@@ -73,10 +75,24 @@ public final class ApiKeys {
 
     /** stateSource returns the state in the live catalog, on any thread. */
     public ApiKeys(ClusterSecrets secrets, Supplier<KeyState> stateSource) {
+        this(secrets, stateSource, ClusterIdentity.NONE);
+    }
+
+    /** Derives keys that only the cluster with clusterId accepts. With NONE, every cluster that has the secret does. */
+    public ApiKeys(ClusterSecrets secrets, Supplier<KeyState> stateSource, String clusterId) {
+        this.clusterId = clusterId;
         this.stateSource = stateSource;
 
         this.secrets = secrets;
         loadSecrets();
+    }
+
+    /** Returns an instance for a command that works on the cluster of catalog, and not on a copy with the same secret. */
+    public static ApiKeys createForTool(byte[] clusterSecret, Catalog catalog) {
+        return new ApiKeys(
+                new ClusterSecrets(clusterSecret),
+                () -> KeyState.EMPTY,
+                catalog.isEnabled(Feature.NAMED_TOOL_KEYS) ? catalog.clusterId() : ClusterIdentity.NONE);
     }
 
     /** Returns whether key claims to be read-only. It does not check the signature. */
@@ -149,7 +165,7 @@ public final class ApiKeys {
     /** Derives a key from the secret alone, for a tool that holds it. Both identifiers range from 1 to 999,999,999. */
     public synchronized String createKey(Identity identity) {
         loadSecrets();
-        return deriveKey(macs.get(0), identity);
+        return deriveKey(macs.get(0), identity, clusterId);
     }
 
     /**
@@ -191,7 +207,7 @@ public final class ApiKeys {
                 .anyMatch(range -> range.keyGeneration() == generation
                         && range.sessionIds().containsSession(identity.sessionId()));
         return (duplicate || generation < state.getKeyGeneration(identity.sessionId()))
-                && macs.stream().noneMatch(mac -> isEqualKey(deriveKey(mac, identity), key));
+                && macs.stream().noneMatch(mac -> isDerivedKey(mac, identity, key));
     }
 
     @SuppressWarnings("ReferenceEquality") // A state is immutable, and equals compares all its digests.
@@ -219,13 +235,13 @@ public final class ApiKeys {
         }
     }
 
-    private static boolean isSignedBy(Mac mac, KeyState state, Identity identity, byte[] nonce, String key) {
+    private boolean isSignedBy(Mac mac, KeyState state, Identity identity, byte[] nonce, String key) {
         boolean acceptsLegacySignature = !state.legacyKeysListed()
                 || state.unregisteredRanges().stream().anyMatch(range -> range.containsSession(identity.sessionId()));
         // A restored copy has the same secret, and its keys name its own restore.
         return (isEqualKey(signKey(mac, SIGNATURE_PREFIX, identity, nonce), key)
                         && state.includesKeyGeneration(getGeneration(nonce)))
-                || isEqualKey(deriveKey(mac, identity), key)
+                || isDerivedKey(mac, identity, key)
                 || (acceptsLegacySignature && isEqualKey(signKey(mac, LEGACY_SIGNATURE_PREFIX, identity, nonce), key));
     }
 
@@ -259,9 +275,17 @@ public final class ApiKeys {
         return MessageDigest.isEqual(expectedKey.getBytes(UTF_8), key.getBytes(UTF_8));
     }
 
-    private static String deriveKey(Mac mac, Identity identity) {
+    private boolean isDerivedKey(Mac mac, Identity identity, String key) {
+        return isEqualKey(deriveKey(mac, identity, ClusterIdentity.NONE), key)
+                || isEqualKey(deriveKey(mac, identity, clusterId), key);
+    }
+
+    private static String deriveKey(Mac mac, Identity identity, String clusterId) {
         String claims = formatClaims(identity);
-        return formatKey(claims, mac.doFinal(claims.getBytes(UTF_8)));
+        return formatKey(
+                claims,
+                mac.doFinal((clusterId.equals(ClusterIdentity.NONE) ? claims : "cluster:" + clusterId + ":" + claims)
+                        .getBytes(UTF_8)));
     }
 
     private static String signKey(Mac mac, String prefix, Identity identity, byte[] nonce) {

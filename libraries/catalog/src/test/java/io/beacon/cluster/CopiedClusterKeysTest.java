@@ -52,6 +52,17 @@ class CopiedClusterKeysTest {
         assertThat(original.findRetryReason(copyKey)).isNull();
     }
 
+    @Test
+    void shouldAcceptTheKeyOfACommandOnlyInItsOwnCluster() {
+        Catalog catalog = Catalog.EMPTY.withClusterId("c0c0c0c0c0c0c0c0").withMinFeatureLevel(Feature.NEWEST_LEVEL);
+        String key = ApiKeys.createForTool(secrets.getNewest(), catalog).createKey(COPY_IDENTITY);
+
+        assertThat(new ApiKeys(secrets, () -> addRestore(COPY_GENERATION), catalog.clusterId()).authenticateKey(key))
+                .isEqualTo(COPY_IDENTITY);
+        assertThat(new ApiKeys(secrets, () -> backupState, "0123456789abcdef").authenticateKey(key))
+                .isNull();
+    }
+
     private KeyState addRestore(long keyGeneration) {
         return backupState.withLostRange(new LostRange(new SessionIdRange(100, 1_000), keyGeneration));
     }

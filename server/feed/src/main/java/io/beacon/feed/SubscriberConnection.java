@@ -224,12 +224,13 @@ final class SubscriberConnection implements ConnectionHandler {
             pendingCheckCount--;
             AccessLists lists = server.streams.getLinks().getAccessLists();
             ApiKeys.Identity checked = server.apiKeys.authenticateKey(apiKey);
+            Catalog catalog = server.streams.getCatalog();
+            // Every check of a client shares this connection, so a key alone must not close it.
+            boolean mayLackRestore =
+                    catalog.version() < lists.catalogVersion() && server.apiKeys.followsUnknownRestore(apiKey);
             if (!confirmed
                     || lists.loginsSuspended()
-                    || (checked == null
-                            && (!server.apiKeys.matchesSecret(
-                                            server.streams.getCatalog().keys())
-                                    || server.apiKeys.followsUnknownRestore(apiKey)))) {
+                    || (checked == null && (mayLackRestore || !server.apiKeys.matchesSecret(catalog.keys())))) {
                 disconnect(DisconnectReason.UNAVAILABLE, true, "the feed cannot confirm which keys are valid");
                 return;
             }

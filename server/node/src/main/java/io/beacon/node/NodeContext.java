@@ -214,7 +214,7 @@ public final class NodeContext {
     }
 
     ApiKeys createApiKeys() {
-        return new ApiKeys(secrets, () -> getCatalog().keys());
+        return new ApiKeys(secrets, () -> getCatalog().keys(), file.getCatalog().clusterId());
     }
 
     /** Starts a supervised event loop on the member's disk, and runs main on it. */

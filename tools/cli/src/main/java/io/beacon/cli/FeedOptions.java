@@ -59,7 +59,7 @@ final class FeedOptions {
         List<Address> feeds = catalog.getMembers(Role.FEED).stream()
                 .map(Member::getClientAddress)
                 .toList();
-        String apiKey = new ApiKeys(file.readSecret()).createKey(ReplayCommand.REPLAY_IDENTITY);
+        String apiKey = ApiKeys.createForTool(file.readSecret(), catalog).createKey(ReplayCommand.REPLAY_IDENTITY);
         ListenerOwners owners = file.getPlaintextOwners();
         ClientTls tls =
                 owners == null ? file.createClientSecurity(catalog).clientTls() : ClientTls.createDefault(owners);

@@ -111,8 +111,8 @@ final class FundsOperator implements AutoCloseable {
             throw new AdminException(Kind.CONFLICT, AccessLists.SUSPENSION_REASON);
         }
         int sessionId = KeyRegistry.FIRST_SESSION_ID - 1 - new SecureRandom().nextInt(SESSION_COUNT);
-        String key =
-                new ApiKeys(file.readSecret()).createKey(ApiKeys.Identity.createIssuer(sessionId, ISSUER_ACCOUNT_ID));
+        String key = ApiKeys.createForTool(file.readSecret(), catalog)
+                .createKey(ApiKeys.Identity.createIssuer(sessionId, ISSUER_ACCOUNT_ID));
         ClientTls tls = file.createClientSecurity(catalog).clientTls();
         ClientOptions options = ClientOptions.createDefault();
         try {

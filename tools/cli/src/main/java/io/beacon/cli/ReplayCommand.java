@@ -54,7 +54,7 @@ final class ReplayCommand implements Callable<Integer> {
         ClusterFile file = cluster.readFile();
         Catalog catalog = PairLookup.readCatalog(file, List.of(pairName), timeoutSeconds);
         PairDefinition pair = PairLookup.getPair(catalog, pairName);
-        String apiKey = new ApiKeys(file.readSecret()).createKey(REPLAY_IDENTITY);
+        String apiKey = ApiKeys.createForTool(file.readSecret(), catalog).createKey(REPLAY_IDENTITY);
         ReplayResult result = runCheck(file, catalog, pair, apiKey);
         json.printResult(result, value -> formatResult(pair, value));
         return result.failure() == null ? ExitCode.OK : ExitCode.SOFTWARE;

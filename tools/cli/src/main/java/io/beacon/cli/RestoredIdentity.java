@@ -3,11 +3,14 @@ package io.beacon.cli;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberNumbering;
+import io.beacon.cluster.Role;
 import io.beacon.node.MachineIdentity;
 import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
 
 /** Decides whether a restore continues the backup's cluster, or creates a separate copy, which never links with the original. */
 final class RestoredIdentity {
@@ -30,6 +33,9 @@ final class RestoredIdentity {
         boolean configured = !file.getConfiguredClusterId().equals(ClusterIdentity.NONE);
         boolean hasData = assigned && machine.hasMemberData();
         boolean copy = copyRequested || (!hasData && describesSeparateCopy(file.getDeclaredCatalog(), stored));
+        if (copy && !copyRequested) {
+            requireOwnAddresses(file.getDeclaredCatalog(), stored);
+        }
         if (assigned && !machineId.equals(backupId)) {
             // A wrong backup has other addresses too, so only a new machine with the backup's secret implies a copy.
             if (!copyRequested && !(copy && configured && !machine.hasBeenUsed() && hasBackupSecret(file, stored))) {
@@ -47,6 +53,20 @@ final class RestoredIdentity {
                             + "; set a new one in the cluster file and add --as-copy, or, to move the original, list its replicas in restored_journals");
         }
         return copy ? file.createClusterId() : backupId;
+    }
+
+    /** The copy's commands and clients would reach the original's member. */
+    private static void requireOwnAddresses(Catalog file, Catalog stored) {
+        List<String> sharedNames = file.members().stream()
+                .filter(member -> member.role() == Role.GATEWAY || member.role() == Role.FEED)
+                .filter(member -> MemberNumbering.isAddressKnown(member, stored))
+                .map(Member::getName)
+                .toList();
+        if (!sharedNames.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "the file describes a separate copy, but has the original's addresses for members=" + sharedNames
+                            + "; give them new addresses, or, on an isolated network, add --as-copy");
+        }
     }
 
     private static boolean hasBackupSecret(ClusterFile file, Catalog stored) {

@@ -7,6 +7,8 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.KeyState;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.node.MachineIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,6 +70,17 @@ class RestoredIdentityTest {
         assertThat(selectClusterId(writeFile(OTHER_PORT, ""), false)).isNotIn(BACKUP_ID, "");
         assertThatThrownBy(() -> selectClusterId(writeFile(OTHER_PORT, BACKUP_ID), false))
                 .hasMessageContaining("another cluster_id");
+    }
+
+    @Test
+    void shouldRefuseAnImpliedCopyThatListsAGatewayOfTheOriginal() throws IOException {
+        Path path = writeFile(OTHER_PORT, OTHER_ID).getPath();
+        Member gateway = stored.findMember(Role.GATEWAY, 0);
+        Files.writeString(
+                path, Files.readString(path) + "gateways: [\"" + gateway.host() + ":" + gateway.port() + "\"]\n");
+
+        assertThatThrownBy(() -> selectClusterId(ClusterFile.readFile(path), false))
+                .hasMessageContaining("gateway-0");
     }
 
     @Test

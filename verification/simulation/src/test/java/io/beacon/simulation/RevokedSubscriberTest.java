@@ -12,6 +12,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import java.util.List;
@@ -51,6 +52,27 @@ class RevokedSubscriberTest implements OutcomeSubscriber.Listener {
         run.injectFault(feed, NodeFault.CUT, 20 * SECOND, otherMembers);
 
         waitForResult(run.cluster.callAdmin(admin -> admin.revokeKey(key.sessionId())), 4 * SECOND);
+        long confirmedCount = outcomeCount;
+        run.world.runFor(5 * SECOND);
+
+        assertThat(outcomeCount).isEqualTo(confirmedCount);
+    }
+
+    /** That owner keeps confirming its outdated lists to the feed until it is replaced. */
+    @Test
+    void shouldDeliverNoOutcomeAfterTheRevocationSucceedsWhileTheFeedReachesOnlyTheRegistrysOwner() {
+        Member registryOwner = run.cluster.catalog.findMember(Role.PARTITION, 2);
+        var unused = run.cluster.callAdmin(admin -> admin.migratePair(Records.SESSION_REGISTRY_PAIR_ID, 2));
+        run.world.runFor(2 * SECOND);
+        assertThat(run.cluster.findOwner(Records.SESSION_REGISTRY_PAIR_ID)).isEqualTo(registryOwner);
+        List<Member> otherMembers = run.cluster.catalog.members().stream()
+                .filter(member -> member.role() != Role.JOURNAL && member.role() != Role.GATEWAY)
+                .filter(member -> !member.equals(feed) && !member.equals(registryOwner))
+                .toList();
+        run.injectFault(feed, NodeFault.CUT, 20 * SECOND, otherMembers);
+        run.injectFault(registryOwner, NodeFault.CUT, 20 * SECOND, otherMembers);
+
+        waitForResult(run.cluster.callAdmin(admin -> admin.revokeKey(key.sessionId())), 6 * SECOND);
         long confirmedCount = outcomeCount;
         run.world.runFor(5 * SECOND);
 

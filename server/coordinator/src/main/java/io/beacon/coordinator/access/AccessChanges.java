@@ -13,8 +13,11 @@ import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.CatalogKeeper;
 import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.coordinator.catalog.CommandHistory.CommandType;
+import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairRevision;
 import io.beacon.coordinator.view.PairView;
+import io.beacon.protocol.Records;
+import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -37,8 +40,17 @@ public final class AccessChanges {
     private static final long FEED_TIMEOUT_MILLIS =
             TimeUnit.NANOSECONDS.toMillis(AccessConfirmation.VALIDITY_NANOS) + 250;
 
-    /** A revocation that every pair and running gateway has applied since appliedNanos. */
-    private record FeedWait(Change change, long appliedNanos) {}
+    /** A revocation that every trading pair and running gateway has applied. */
+    private static final class FeedWait {
+        private final Change change;
+
+        /** Since when no owner can confirm earlier lists to a feed. */
+        private long startNanos = RunClock.NEVER;
+
+        FeedWait(Change change) {
+            this.change = change;
+        }
+    }
 
     private record Change(
             long revision,
@@ -114,15 +126,15 @@ public final class AccessChanges {
             }
             changes.remove(change);
             if (change.needsFeeds()) {
-                feedWaits.add(new FeedWait(change, context.clock.getNanos()));
+                feedWaits.add(new FeedWait(change));
             } else {
                 acknowledgeChange(change);
             }
         }
         for (FeedWait wait : List.copyOf(feedWaits)) {
-            if (hasReachedFeeds(wait)) {
+            if (wait.change.result().isDone() || hasReachedFeeds(wait)) {
                 feedWaits.remove(wait);
-                acknowledgeChange(wait.change());
+                acknowledgeChange(wait.change);
             }
         }
         changes.removeIf(change -> change.result().isDone());
@@ -185,10 +197,18 @@ public final class AccessChanges {
     }
 
     private boolean hasReachedFeeds(FeedWait wait) {
-        return context.clock.hasElapsed(wait.appliedNanos(), FEED_TIMEOUT_MILLIS)
+        // The session registry journals no revision, but its owner confirms its partition's lists too.
+        PairView registry = context.view.findPair(Records.SESSION_REGISTRY_PAIR_ID);
+        PairCopy owner = registry == null ? null : context.failures.findOwner(registry);
+        if (wait.startNanos == RunClock.NEVER
+                && owner != null
+                && owner.partition.catalogVersion >= wait.change.revision()) {
+            wait.startNanos = context.clock.getNanos();
+        }
+        return (wait.startNanos != RunClock.NEVER && context.clock.hasElapsed(wait.startNanos, FEED_TIMEOUT_MILLIS))
                 || context.view.nodes.stream()
                         .filter(node -> node.member.role() == Role.FEED)
-                        .allMatch(node -> node.catalogVersion >= wait.change().revision());
+                        .allMatch(node -> node.catalogVersion >= wait.change.revision());
     }
 
     private static void acknowledgeChange(Change change) {
