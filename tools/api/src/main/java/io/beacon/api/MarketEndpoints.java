@@ -73,7 +73,7 @@ final class MarketEndpoints {
         String requestedSymbol = parameters.findText("symbol");
         List<String> symbols = requestedSymbol == null
                 ? pairs.listPairs().stream().map(Pair::symbol).toList()
-                : List.of(pairs.getPair(requestedSymbol).symbol());
+                : List.of(pairs.getPublicPair(requestedSymbol).symbol());
         Map<String, JsonNode> statesBySymbol = requestedSymbol == null
                 ? states.getTickers(symbols)
                 : Map.of(requestedSymbol, states.getTicker(requestedSymbol));
@@ -105,7 +105,7 @@ final class MarketEndpoints {
 
     ObjectNode getBook(Parameters parameters) {
         int depth = parameters.getLimit(MarketStates.MAX_DEPTH);
-        String symbol = pairs.getPair(parameters.getText("symbol")).symbol();
+        String symbol = pairs.getPublicPair(parameters.getText("symbol")).symbol();
         JsonNode state = states.getBook(symbol);
         ObjectNode response = createResponse();
         long sequence = state.path("sequence").asLong();

@@ -16,18 +16,23 @@ final class PairDirectory {
     /** A symbol gets another identifier only by a restore, which takes longer than this. */
     private static final long MAX_IDENTIFIER_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Public data waits this long for a list, which no feed confirms while journal group 0 is down. */
+    private static final long PUBLIC_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private record Listing(Map<String, Pair> pairsBySymbol, long requestNanos) {}
+
+    private record Request(CompletableFuture<List<Pair>> pairs, long startNanos) {}
 
     private final Supplier<CompletableFuture<List<Pair>>> pairSource;
     private final LongSupplier nanoClock;
     private volatile Listing listing = new Listing(Map.of(), 0);
-    private CompletableFuture<List<Pair>> lastRequest = CompletableFuture.completedFuture(List.of());
-    private long lastRequestNanos;
+    private Request lastRequest;
 
     PairDirectory(Supplier<CompletableFuture<List<Pair>>> pairSource, LongSupplier nanoClock) {
         this.pairSource = pairSource;
         this.nanoClock = nanoClock;
-        lastRequestNanos = nanoClock.getAsLong() - MAX_AGE_NANOS - 1;
+        lastRequest =
+                new Request(CompletableFuture.completedFuture(List.of()), nanoClock.getAsLong() - MAX_AGE_NANOS - 1);
     }
 
     List<Pair> listPairs() {
@@ -36,10 +41,32 @@ final class PairDirectory {
 
     /** Only a list that was requested after this call can show that symbol is unknown. */
     Pair getPair(String symbol) {
+        if (isOutdated() && listing.pairsBySymbol.containsKey(symbol)) {
+            listPairs();
+        }
+        return getListedPair(symbol);
+    }
+
+    /** As {@link #getPair}, but it uses the last list if no feed provides another. */
+    Pair getPublicPair(String symbol) {
+        if (isOutdated() && listing.pairsBySymbol.containsKey(symbol)) {
+            Request request = requestPairs(nanoClock.getAsLong() - MAX_AGE_NANOS);
+            long remainingNanos = request.startNanos + PUBLIC_WAIT_NANOS - nanoClock.getAsLong();
+            var unused = request.pairs
+                    .exceptionally(failure -> List.of())
+                    .completeOnTimeout(List.of(), Math.max(0, remainingNanos), TimeUnit.NANOSECONDS)
+                    .join();
+        }
+        return getListedPair(symbol);
+    }
+
+    private boolean isOutdated() {
+        return nanoClock.getAsLong() - listing.requestNanos > MAX_IDENTIFIER_AGE_NANOS;
+    }
+
+    private Pair getListedPair(String symbol) {
         if (!listing.pairsBySymbol.containsKey(symbol)) {
             readPairs(nanoClock.getAsLong());
-        } else if (nanoClock.getAsLong() - listing.requestNanos > MAX_IDENTIFIER_AGE_NANOS) {
-            listPairs();
         }
         Pair pair = listing.pairsBySymbol.get(symbol);
         if (pair == null) {
@@ -48,24 +75,25 @@ final class PairDirectory {
         return pair;
     }
 
-    private List<Pair> readPairs(long minRequestNanos) {
-        while (true) {
-            CompletableFuture<List<Pair>> request;
-            boolean isRecent;
-            synchronized (this) {
-                if (lastRequest.isDone() && lastRequestNanos - minRequestNanos < 0) {
-                    long requestNanos = nanoClock.getAsLong();
-                    lastRequestNanos = requestNanos;
-                    lastRequest = pairSource
+    /** Returns the running request, which may be older than minRequestNanos, or a recent one. */
+    private synchronized Request requestPairs(long minRequestNanos) {
+        if (lastRequest.pairs.isDone() && lastRequest.startNanos - minRequestNanos < 0) {
+            long requestNanos = nanoClock.getAsLong();
+            lastRequest = new Request(
+                    pairSource
                             .get()
                             .orTimeout(ApiException.TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                            .thenApply(listed -> storePairs(listed, requestNanos));
-                }
-                request = lastRequest;
-                isRecent = lastRequestNanos - minRequestNanos >= 0;
-            }
-            List<Pair> pairs = ApiException.awaitFeedResponse(request.copy());
-            if (isRecent) {
+                            .thenApply(listed -> storePairs(listed, requestNanos)),
+                    requestNanos);
+        }
+        return lastRequest;
+    }
+
+    private List<Pair> readPairs(long minRequestNanos) {
+        while (true) {
+            Request request = requestPairs(minRequestNanos);
+            List<Pair> pairs = ApiException.awaitFeedResponse(request.pairs.copy());
+            if (request.startNanos - minRequestNanos >= 0) {
                 return pairs;
             }
         }

@@ -25,7 +25,7 @@ final class TradeEndpoints {
     }
 
     ObjectNode listTrades(Parameters parameters) {
-        Pair pair = pairs.getPair(parameters.getText("symbol"));
+        Pair pair = pairs.getPublicPair(parameters.getText("symbol"));
         Query query = new Query().append("""
                 SELECT * FROM (
                     SELECT pair_id, sequence AS row_key, sequence AS trade_sequence, time, taker_side AS side, price, quantity FROM beacon.trades
@@ -44,7 +44,7 @@ final class TradeEndpoints {
     }
 
     ObjectNode listCandles(Parameters parameters) {
-        Pair pair = pairs.getPair(parameters.getText("symbol"));
+        Pair pair = pairs.getPublicPair(parameters.getText("symbol"));
         Integer minutes = MINUTES_BY_TIMEFRAME.get(Objects.requireNonNullElse(parameters.findText("timeframe"), "1m"));
         if (minutes == null) {
             throw ApiException.createInvalidField("timeframe must be 1m, 5m, 15m, 30m, 1h, 4h or 1d");

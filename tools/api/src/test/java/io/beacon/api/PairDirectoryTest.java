@@ -13,6 +13,7 @@ class PairDirectoryTest {
     private int pairId = 3;
     private long nowNanos;
     private int requestCount;
+    private boolean silent;
 
     @Test
     void shouldNoticeThatASymbolHasAnotherIdentifierAfterARestore() {
@@ -28,8 +29,32 @@ class PairDirectoryTest {
         assertThat(directory.getPair("A-B").pairId()).isEqualTo(4);
     }
 
+    @Test
+    void shouldKeepAPairForPublicDataWhileNoFeedListsThePairs() {
+        PairDirectory directory = new PairDirectory(this::listPairs, () -> nowNanos);
+        assertThat(directory.getPublicPair("A-B").pairId()).isEqualTo(3);
+        silent = true;
+        nowNanos += TimeUnit.SECONDS.toNanos(6);
+
+        assertThat(directory.getPublicPair("A-B").pairId()).isEqualTo(3);
+        assertThat(requestCount).isEqualTo(2);
+    }
+
+    @Test
+    void shouldNoticeAnotherIdentifierForPublicDataToo() {
+        PairDirectory directory = new PairDirectory(this::listPairs, () -> nowNanos);
+        assertThat(directory.getPublicPair("A-B").pairId()).isEqualTo(3);
+        pairId = 4;
+        nowNanos += TimeUnit.SECONDS.toNanos(6);
+
+        assertThat(directory.getPublicPair("A-B").pairId()).isEqualTo(4);
+    }
+
     private CompletableFuture<List<Pair>> listPairs() {
         requestCount++;
+        if (silent) {
+            return new CompletableFuture<>();
+        }
         return CompletableFuture.completedFuture(
                 List.of(new Pair(pairId, "A-B", BigDecimal.ONE, BigDecimal.ONE, 100, 1, 100)));
     }

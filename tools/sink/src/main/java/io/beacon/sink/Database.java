@@ -53,8 +53,13 @@ public final class Database {
             }
         });
         DatabaseUrl parsedUrl = DatabaseUrl.parseUrl(url);
-        jdbcUrl = parsedUrl.jdbcUrl();
         properties.putAll(parsedUrl.credentials());
+        // With a root certificate, libpq verifies the server's in the mode "require" too, and the driver does not.
+        Properties resolved = Objects.requireNonNull(Driver.parseURL(parsedUrl.jdbcUrl(), properties));
+        boolean verifies =
+                "require".equalsIgnoreCase(resolved.getProperty("sslmode")) && resolved.containsKey("sslrootcert");
+        jdbcUrl = parsedUrl.jdbcUrl()
+                + (verifies ? (parsedUrl.jdbcUrl().contains("?") ? "&" : "?") + "sslmode=verify-ca" : "");
     }
 
     public String getJdbcUrl() {

@@ -49,7 +49,7 @@ record DatabaseUrl(String jdbcUrl, Map<String, String> credentials) {
             if (!text.isEmpty() && SECRET_PARAMETERS.contains(parameter.group(1))) {
                 credentials.put(parameter.group(1), value);
             } else {
-                query.add(text);
+                query.add(text.replaceFirst("^channel_binding=", "channelBinding="));
             }
         }
         String database = parts.group("database") == null ? "" : parts.group("database");

@@ -65,6 +65,20 @@ class DatabaseTest {
                 .containsEntry("sslmode", "disable");
     }
 
+    @Test
+    void shouldProtectTheConnectionAsLibpqDoes() {
+        String url = "postgresql://ledger@db/venue";
+
+        assertThat(resolveProperties(new Database(url + "?channel_binding=require", Map.of())))
+                .containsEntry("channelBinding", "require");
+        assertThat(resolveProperties(new Database(url + "?sslmode=require", Map.of("PGSSLROOTCERT", "ca.pem"))))
+                .containsEntry("sslmode", "verify-ca");
+        assertThat(resolveProperties(new Database(url + "?sslrootcert=ca.pem", Map.of("PGSSLMODE", "require"))))
+                .containsEntry("sslmode", "verify-ca");
+        assertThat(resolveProperties(new Database(url + "?sslmode=require", Map.of())))
+                .containsEntry("sslmode", "require");
+    }
+
     private static Properties resolveProperties(Database database) {
         return Driver.parseURL(database.getJdbcUrl(), database.copyProperties());
     }
