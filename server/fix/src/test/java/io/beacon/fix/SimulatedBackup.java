@@ -46,7 +46,24 @@ final class SimulatedBackup {
                 marked);
     }
 
+    /** Restarts every member except skippedMembers, and confirms access even if the cluster is not ready without them. */
+    void restoreGroupsWithout(List<Member> skippedMembers) {
+        restoreAndConfirmAccess(
+                venue.catalog.members().stream()
+                        .filter(member -> !skippedMembers.contains(member))
+                        .toList(),
+                true);
+        venue.runForMillis(5000);
+    }
+
     private void restoreGroups(List<Member> restartedMembers, boolean marked) {
+        restoreAndConfirmAccess(restartedMembers, marked);
+        venue.waitUntil(() -> venue.callAdmin(
+                admin -> admin.getLeadership().leader() && admin.getStatus().ready()));
+        venue.runForMillis(1000);
+    }
+
+    private void restoreAndConfirmAccess(List<Member> restartedMembers, boolean marked) {
         restartedMembers.forEach(member -> venue.getProcess(member).kill());
         images.forEach((member, image) -> {
             getDisk(member).restoreImage(image);
@@ -70,9 +87,6 @@ final class SimulatedBackup {
             venue.runForMillis(10_000);
         }
         venue.waitUntil(venue.callAdmin(admin -> admin.confirmAccess())::isDone);
-        venue.waitUntil(() -> venue.callAdmin(
-                admin -> admin.getLeadership().leader() && admin.getStatus().ready()));
-        venue.runForMillis(1000);
     }
 
     private SimulatedDisk getDisk(Member member) {

@@ -1,0 +1,87 @@
+package io.beacon.fix;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+
+import io.beacon.cluster.Member;
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A session has a bid on a pair that was added to journal group 1 after the backup of group 0. Only that group's replicas keep the pair
+ * in their catalog, and they return after the session's reset.
+ */
+class ImportedPairTest extends VenueTest {
+    private static final String SOL_BUY = "55=SOL-USD|54=1|60=<TIME>";
+    private static final String RESTATEMENT_END = "150=I|37=NONE|58=JOURNAL_LOSS...|911=";
+
+    private final String apiKey = venue.createKey(1, 1);
+    private final List<Member> lateReplicas = venue.catalog.getJournalGroup(1);
+
+    ImportedPairTest() {
+        super(SETTINGS, 3);
+        venue.keyStateCurrent = true;
+    }
+
+    @BeforeEach
+    void restoreWithoutGroup1() {
+        RawClient client = logOn(1);
+        SimulatedBackup backup = new SimulatedBackup(venue, 1);
+        venue.waitUntil(
+                venue.callAdmin(admin -> admin.addPair(new AddPairRequest("SOL-USD", 1, null, null, null)))::isDone);
+        venue.runForMillis(2000);
+        placeOrder(client, "bid", SOL_BUY + "|44=3|38=5");
+        lateReplicas.forEach(member -> venue.getProcess(member).pause());
+        backup.restoreGroupsWithout(lateReplicas);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the restatement covers only the pairs that the catalog has at the reset",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRestateTheOrderToAConnectedSession() {
+        RawClient client = resetSession("");
+
+        resumeLateReplicas();
+
+        expectRecoveredOrder(client);
+    }
+
+    private RawClient resetSession(String extraFields) {
+        RawClient client = sendLogon(0, apiKey, 1, "|141=Y" + extraFields);
+        client.expectMessage("35=A|34=1|141=Y");
+        client.expectMessage(RESTATEMENT_END + 0);
+        return client;
+    }
+
+    private void resumeLateReplicas() {
+        lateReplicas.forEach(member -> venue.getProcess(member).resume());
+        venue.waitUntil(() -> venue.shards.values().stream()
+                .allMatch(shard -> shard.getCatalog().getTradingPairs().size() == 3));
+        venue.waitUntil(() -> venue.callAdmin(admin -> admin.getStatus().ready()));
+    }
+
+    private void expectRecoveredOrder(RawClient client) {
+        venue.runForMillis(5000);
+        checkPromise(client.hasMessage("55=SOL-USD"), "the open order on SOL-USD was not restated");
+        client.expectMessage("150=0|55=SOL-USD|97=Y");
+        client.expectMessage("150=D|55=SOL-USD|39=0|58=JOURNAL_LOSS");
+        client.expectMessage(RESTATEMENT_END + 1);
+
+        RawClient seller = sendLogon(1, venue.createKey(2, 2), 1, "");
+        seller.expectMessage("35=A");
+        seller.expectMessage(RESTATEMENT_END + 0);
+        placeOrder(seller, "ask", "55=SOL-USD|54=2|60=<TIME>|44=3|38=2");
+        client.expectMessage("150=F|32=2.00000000");
+        placeOrder(client, "new", SOL_BUY + "|44=1|38=1");
+        client.disconnect();
+
+        restartGateways();
+        RawClient reconnected = sendLogon(1, apiKey, client.nextNumber, "");
+        reconnected.expectMessage("35=A");
+        reconnected.expectNoMessage();
+    }
+}
