@@ -143,7 +143,7 @@ final class BenchCluster implements AutoCloseable {
         int block = isAttached() ? ThreadLocalRandom.current().nextInt(1, SESSION_ID_BLOCK_COUNT) : 0;
         return new LoadTarget(
                 getCatalog().withFeeds(live.feedCopyCount(), live.feedIndexesByPairId()),
-                new ApiKeys(file.readSecret()),
+                ApiKeys.createForTool(file.readSecret(), live),
                 FIRST_SESSION_ID + block * Scenario.MAX_SESSION_COUNT,
                 file.createClientSecurity());
     }
