@@ -57,6 +57,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [One feature level, and snapshots that outlive a release](feature-level.md)
 - [A rolling upgrade, and its check with two builds](rolling-upgrade.md)
 - [Voting with one peer after a restart](restart-mark.md)
+- [Proving that a backup is complete](backup-proof.md)
 - [Restarting a cluster with thousands of pairs](cluster-restart.md)
 
 ## Sessions and admission
@@ -89,6 +90,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Exports](export.md)
 - [When an export is complete](export-completeness.md)
 - [How a cursor identifies its history](cursor-history.md)
+- [One identity for each journal group's history](history-identity.md)
 - [The PostgreSQL sink](postgres-sink.md)
 - [The REST API and the account stream](rest-api.md)
 

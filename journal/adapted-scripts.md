@@ -25,3 +25,5 @@ ends with an error before its trigger. A copy also deletes that cluster's record
 **A witness has a copy in `/dev/shm`.** emptied_replica_erases_witness rolls one machine back without clearing that copy, which then reveals the loss, so the script holds even without
 [its fix](bugs/empty-disk-erases-witness.md). A copy also deletes that replica's records in `/dev/shm`, as a reboot does. It shows the bug without the fix, and holds with it.
 Two later scripts, for an emptied replica's witness and for a rollback that a catalog copy reveals, have copies that delete those records for the same reason.
+
+**A restore refuses a copy with the original's gateway.** The script for a copy's `funds grant` therefore ends with an error at its restore. A copy adds `--as-copy`, and has the same checks.

@@ -1,6 +1,6 @@
 # A lost sink's row lock blocked every later sink
 
-- **Found by:** independent model-run check, tester-clients 1.
+- **Found by:** independent model-run check of the clients and connectors, first check after 0.4.0.
 - **Symptom:** After its machine was lost in the middle of a batch, the replacement stored nothing and logged nothing.
 - **Cause:** PostgreSQL's idle timeout does not run in the middle of a statement, and the waiting sink had no lock timeout.
 - **Fix:** A worker has a lock timeout of 5 s. After it, the worker ends the sinks' connections that have written to `beacon.pairs` and have waited for their client for 10 s.
