@@ -33,7 +33,11 @@ final class CursorCheck {
         loginInvalid = false;
     }
 
-    /** Returns whether the replay started at a lost cursor, so that its further events are void and it must be repeated. */
+    void invalidateLogin() {
+        loginInvalid = true;
+    }
+
+    /** Returns whether the replay started at a lost cursor or lacks a pair, so that its further events are void and it must be repeated. */
     boolean isLoginInvalid() {
         return loginInvalid;
     }

@@ -132,9 +132,9 @@ final class FixSession {
         return store.getHistory();
     }
 
-    /** Call it in the transaction that has the end of the restatement. */
-    void recordRestatement() {
-        store.setHistory(store.getHistory().withRestatementSent());
+    /** The current transaction stores history. */
+    void setHistory(LogHistory history) {
+        store.setHistory(history);
     }
 
     TradingState getTradingState() {

@@ -63,7 +63,12 @@ final class HistoryCheck {
             // An earlier release keeps no record of a rollback, so any restore in the key's lifetime counts as one.
             return logged != null
                     ? logged
-                    : new LogHistory(current.generation(), current.restoreCount(), current.restoreCount() > 0, false);
+                    : new LogHistory(
+                            current.generation(),
+                            current.restoreCount(),
+                            current.restoreCount() > 0,
+                            false,
+                            LogHistory.UNKNOWN_PAIR_COUNT);
         }
         // A client's first message also starts a new numbering if the log has no earlier one.
         if (logon.getValue(ResetSeqNumFlag.FIELD).equals("Y")

@@ -9,9 +9,14 @@ package io.beacon.fix;
  *     copy of the catalog reveals keep their generation.
  * @param rolledBack whether the log may have lost requests at any time
  * @param restatementDue whether the client has not been sent its open orders since then
+ * @param restatedPairCount the {@link ImportedPairs#countPairs} that the restatements since then have covered
  */
-record LogHistory(long generation, int restoreCount, boolean rolledBack, boolean restatementDue) {
+record LogHistory(
+        long generation, int restoreCount, boolean rolledBack, boolean restatementDue, int restatedPairCount) {
     static final int ENCODED_LENGTH = Long.BYTES + Integer.BYTES;
+
+    /** The restatedPairCount of a log that an earlier release wrote last. It exceeds the number of pairs of any catalog. */
+    static final int UNKNOWN_PAIR_COUNT = (1 << 14) - 1;
 
     /** Distinguishes the flags from the record length that precedes the sequence numbers of an earlier release. */
     private static final int PRESENT_FLAG = 1 << 30;
@@ -19,9 +24,10 @@ record LogHistory(long generation, int restoreCount, boolean rolledBack, boolean
     private static final int ROLLED_BACK_FLAG = 1;
     private static final int RESTATEMENT_DUE_FLAG = 2;
     private static final int RESTORE_COUNT_SHIFT = 2;
+    private static final int PAIR_COUNT_SHIFT = 16;
 
     static LogHistory createIntact(long generation, int restoreCount) {
-        return new LogHistory(generation, restoreCount, false, false);
+        return new LogHistory(generation, restoreCount, false, false, 0);
     }
 
     /** flags is the int32 before the sequence numbers. */
@@ -32,24 +38,36 @@ record LogHistory(long generation, int restoreCount, boolean rolledBack, boolean
     static LogHistory decodeHistory(long generation, int flags) {
         return new LogHistory(
                 generation,
-                (flags & ~PRESENT_FLAG) >>> RESTORE_COUNT_SHIFT,
+                (flags & ((1 << PAIR_COUNT_SHIFT) - 1)) >>> RESTORE_COUNT_SHIFT,
                 (flags & ROLLED_BACK_FLAG) != 0,
-                (flags & RESTATEMENT_DUE_FLAG) != 0);
+                (flags & RESTATEMENT_DUE_FLAG) != 0,
+                (flags & ~PRESENT_FLAG) >>> PAIR_COUNT_SHIFT);
     }
 
     void encodeHistory(RecordBuffer record) {
         record.writeLong(generation)
                 .writeInt(PRESENT_FLAG
+                        | restatedPairCount << PAIR_COUNT_SHIFT
                         | restoreCount << RESTORE_COUNT_SHIFT
                         | (rolledBack ? ROLLED_BACK_FLAG : 0)
                         | (restatementDue ? RESTATEMENT_DUE_FLAG : 0));
     }
 
     LogHistory withRollback() {
-        return new LogHistory(generation, restoreCount, true, true);
+        return new LogHistory(generation, restoreCount, true, true, 0);
     }
 
-    LogHistory withRestatementSent() {
-        return new LogHistory(generation, restoreCount, rolledBack, false);
+    LogHistory withRestatementDue() {
+        return new LogHistory(generation, restoreCount, rolledBack, true, restatedPairCount);
+    }
+
+    /** pairCount may be from an older catalog than that of the last logon. */
+    LogHistory withRestatementSent(int pairCount) {
+        return new LogHistory(
+                generation,
+                restoreCount,
+                rolledBack,
+                false,
+                restatedPairCount == UNKNOWN_PAIR_COUNT ? pairCount : Math.max(restatedPairCount, pairCount));
     }
 }

@@ -61,6 +61,7 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     private final CursorCheck cursorCheck;
     private final UnloggedPairs unloggedPairs;
+    private final ImportedPairs importedPairs;
     private final ReportIds reportIds;
     private final PairIndex pairs;
     private final DetailLoader detailLoader;
@@ -98,6 +99,7 @@ final class TradingSession implements FixApplication, SessionTransport {
         state = session.getTradingState();
         cursorCheck = new CursorCheck(state, this::applyRebuild);
         unloggedPairs = new UnloggedPairs(state);
+        importedPairs = new ImportedPairs(session, node::getCatalog);
         reportIds = new ReportIds(session, pairId -> requireNonNull(core).getFirstAmbiguousSequence(pairId));
         this.pairs = pairs;
         pairListCheck = new PairListCheck(pairs, () -> session.getConnection().schedulePoll());
@@ -133,6 +135,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     @Override
     public void start() {
         cursorCheck.startLogin();
+        importedPairs.startLogin();
         pairListCheck.cancelCheck();
         resuming = false;
         core = node.openSession(this);
@@ -144,6 +147,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     @Override
     public boolean canAcceptMessage(InboundMessage message) {
         return state.getUnansweredCount() < maxUnresolvedCount
+                && !importedPairs.hasUnexaminedPair()
                 && !state.isLastRequestAList()
                 && !lists.isSending()
                 && detailLoader.tryLoadDetails(message)
@@ -170,6 +174,9 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public boolean poll() {
+        if (isLoginOutdated()) {
+            endOutdatedLogin();
+        }
         if (cursorCheck.isLoginInvalid() && waitingEvents.isEmpty()) {
             close();
             session.runUnlessClosing(this::start);
@@ -213,6 +220,9 @@ final class TradingSession implements FixApplication, SessionTransport {
     public void onTick() {
         if (core != null) {
             core.recordInput();
+        }
+        if (isLoginOutdated() || cursorCheck.isLoginInvalid()) {
+            session.getConnection().schedulePoll();
         }
         if (resuming) {
             requireNonNull(core).recordLoginProgress();
@@ -271,6 +281,10 @@ final class TradingSession implements FixApplication, SessionTransport {
     @Override
     public void sendLoginAccepted(Session accepted, List<PairCursor> cursors) {
         resuming = false;
+        if (importedPairs.hasUnexaminedPair()) { // cursors may have the end of that pair's chain.
+            cursorCheck.invalidateLogin();
+            session.getConnection().schedulePoll();
+        }
         session.runUnlessClosing(cursorCheck::finishRebuilds);
         if (session.getHistory().restatementDue()) {
             addEvent(() -> restateOrders(state.listLiveOrders(order -> true), 0));
@@ -280,7 +294,7 @@ final class TradingSession implements FixApplication, SessionTransport {
             newCursors.addAll(unloggedPairs.takeChainEnds());
             TradingState.logLogin(accepted.getNextRequestSequence(), newCursors, session.getLog());
             state.applyLogin(accepted.getNextRequestSequence(), newCursors);
-            session.recordRestatement();
+            importedPairs.recordRestatement();
             maxUnresolvedCount = accepted.getMaxUnresolvedCount();
         });
     }
@@ -343,6 +357,27 @@ final class TradingSession implements FixApplication, SessionTransport {
     @Override
     public long getQueuedBytes() {
         return session.getQueuedBytes() + (long) EVENT_BYTES * waitingEvents.size();
+    }
+
+    /** Returns whether the accepted login lacks an imported pair, and has answered every request. */
+    private boolean isLoginOutdated() {
+        return maxUnresolvedCount > 0
+                && importedPairs.hasUnexaminedPair()
+                && state.getUnansweredCount() == 0
+                && !lists.isSending();
+    }
+
+    /** The end of a login triggers cancel-on-disconnect, which the client must learn of. Any other connection continues. */
+    private void endOutdatedLogin() {
+        maxUnresolvedCount = 0;
+        if (cancelOnDisconnect) {
+            requireNonNull(core)
+                    .disconnect(
+                            DisconnectReason.UNAVAILABLE,
+                            "the cluster has recovered a pair after a restore; the next logon restates the open orders");
+        } else {
+            cursorCheck.invalidateLogin();
+        }
     }
 
     /** One order of another account can cause a report for each open order, which together may exceed the memory budget. */

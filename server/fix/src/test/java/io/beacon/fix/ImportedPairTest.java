@@ -4,11 +4,10 @@ import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 
 import io.beacon.cluster.Member;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
-import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.fixprotocol.CustomTags;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A session has a bid on a pair that was added to journal group 1 after the backup of group 0. Only that group's replicas keep the pair
@@ -39,15 +38,54 @@ class ImportedPairTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the restatement covers only the pairs that the catalog has at the reset",
-            withExceptions = BrokenPromiseException.class)
     void shouldRestateTheOrderToAConnectedSession() {
         RawClient client = resetSession("");
 
         resumeLateReplicas();
 
         expectRecoveredOrder(client);
+    }
+
+    @Test
+    void shouldRestateTheOrderAtTheNextLogon() {
+        RawClient client = resetSession("");
+        client.disconnect();
+
+        resumeLateReplicas();
+
+        expectRecoveredOrder(logOnAgain(client));
+    }
+
+    @Test
+    void shouldLogOutASessionWithCancelOnDisconnectAndThenRestateTheOrder() {
+        RawClient client = resetSession("|" + CustomTags.CANCEL_ON_DISCONNECT + "=Y");
+
+        resumeLateReplicas();
+
+        client.expectMessage("35=5|58=UNAVAILABLE retryable=true: the cluster has recovered a pair...");
+        client.disconnect();
+        expectRecoveredOrder(logOnAgain(client));
+    }
+
+    @Test
+    void shouldNotRepeatTheRestatementForANewPair() {
+        RawClient client = resetSession("");
+        resumeLateReplicas();
+        client.expectMessage("150=0");
+        client.expectMessage("150=D");
+        client.expectMessage(RESTATEMENT_END + 1);
+
+        venue.waitUntil(
+                venue.callAdmin(admin -> admin.addPair(new AddPairRequest("DOT-USD", 1, null, null, null)))::isDone);
+
+        venue.runForMillis(2000);
+        client.expectNoMessage();
+    }
+
+    private RawClient logOnAgain(RawClient previous) {
+        RawClient client = sendLogon(1, apiKey, previous.nextNumber, "");
+        client.expectMessage("35=A");
+        return client;
     }
 
     private RawClient resetSession(String extraFields) {
@@ -80,8 +118,6 @@ class ImportedPairTest extends VenueTest {
         client.disconnect();
 
         restartGateways();
-        RawClient reconnected = sendLogon(1, apiKey, client.nextNumber, "");
-        reconnected.expectMessage("35=A");
-        reconnected.expectNoMessage();
+        logOnAgain(client).expectNoMessage();
     }
 }
