@@ -40,6 +40,9 @@ responds with a `BusinessMessageReject`.
 The lost entries may have used pairs for which the log has no cursor. That resume names every pair, and reads those chains from their start. It skips the orders of other
 protocols there, because a key that has traded for years without FIX would otherwise receive all of that.
 
+A pair can [return after that resume](bugs/fix-restatement-omits-imported-pair.md). The flags therefore also hold the number of pairs from before the restore that
+the last restatement covered. A catalog never removes a pair, so a higher number means that the restatement is due again.
+
 ## Identifiers
 
 An `ExecID` gets the outcome's timestamp as a suffix from the pair's [first ambiguous sequence](cursor-history.md) on. A suffix on every report would be simpler,
