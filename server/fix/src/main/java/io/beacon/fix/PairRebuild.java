@@ -1,6 +1,7 @@
 package io.beacon.fix;
 
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,7 @@ final class PairRebuild {
     boolean tryApplyOutcome(OutcomeDecoder outcome) {
         long lostTimestampNanos = state.getCursorTimestampNanos(pairId);
         if (outcome.sequence() > lostCursor
+                || exceedsReportedFills(outcome)
                 || (lostTimestampNanos == 0
                         ? outcome.sequence() == lostCursor
                         : outcome.timestampNanos() > lostTimestampNanos)) {
@@ -89,6 +91,14 @@ final class PairRebuild {
 
     long getHeapBytes() {
         return (long) ORDER_BYTES * (ordersById.size() + foreignOrdersById.size());
+    }
+
+    /** An order's filledQuantity never decreases within a history, so such an outcome is unreported whatever its timestamp. */
+    private boolean exceedsReportedFills(OutcomeDecoder outcome) {
+        Order known = outcome.outcomeType() == OutcomeType.FILL
+                ? state.orders.findOpenOrder(pairId, outcome.orderId())
+                : null;
+        return known != null && outcome.filledQuantity() > known.filledQuantity;
     }
 
     private static Order createCorrection(Order identity, Order actual) {

@@ -111,10 +111,21 @@ class JournalLossTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a rebuild tells new outcomes from old ones by their timestamps",
-            withExceptions = BrokenPromiseException.class)
     void shouldReportAFillOfANewHistoryWithASlowerClock() {
+        checkFillAfterLossWithSlowerClock();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a rebuild tells a new fill that does not exceed the lost ones from an old fill by its timestamp",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReportAFillThatReplacesALostFillWithASlowerClock() {
+        placeOrder(logOn(2), "ask", SELL + "|44=3|38=5");
+        first.expectMessage("150=F");
+        checkFillAfterLossWithSlowerClock();
+    }
+
+    private void checkFillAfterLossWithSlowerClock() {
         for (int index = 0; index < 40; index++) {
             placeOrder(first, "lost-" + index, BUY + "|44=1|38=1");
         }
