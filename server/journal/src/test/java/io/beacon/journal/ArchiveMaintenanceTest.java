@@ -133,6 +133,39 @@ class ArchiveMaintenanceTest {
         verifyReplica();
     }
 
+    /** The list of checksums is set aside during the repair, because release 0.4.0 neither reads nor updates it. */
+    @Test
+    @ExpectedToFail(
+            value = "the list keeps the checksum from before the repair",
+            withExceptions = BrokenPromiseException.class)
+    void shouldAcceptAnOffloadedFileThatAnEarlierReleaseHasRepaired() throws IOException {
+        String listPath = JournalFiles.WAL_DIRECTORY + "/offloaded-checksums";
+        offloadEntries();
+        group.killReplica(2);
+        openFiles().disk().renameFile(listPath, "earlier-list");
+        renameFiles(List.of(2L), OFFLOAD_DIRECTORY, "elsewhere");
+        startAndReadReplica();
+        assertThat(listFiles(OFFLOAD_DIRECTORY)).contains(2L);
+        assertThat(group.getDegradedReason(2)).isNull();
+        group.killReplica(2);
+        openFiles().disk().renameFile("earlier-list", listPath);
+
+        startAndReadReplica();
+
+        String reason = String.valueOf(group.getDegradedReason(2));
+        checkPromise(!reason.contains("is of another disk or history"), "reason=" + reason);
+    }
+
+    private void startAndReadReplica() {
+        group.startReplica(2);
+        SimulatedClient client = new SimulatedClient(group, 1);
+        group.world.getNetwork().cut(client.hostName, "journal-0");
+        group.world.getNetwork().cut(client.hostName, "journal-1");
+        client.startReader(PAIR_ID, 1);
+        group.world.runFor(15 * SECOND);
+        client.process.kill();
+    }
+
     @Test
     void shouldListFilesThatAnEarlierReleaseHasOffloaded() throws IOException {
         List<Long> offloadedIds = offloadEntries();

@@ -12,6 +12,7 @@ import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -221,6 +222,52 @@ class HistoryIdentityTest {
 
     private static boolean areLoginsSuspended(HistoryFixture fixture) {
         return fixture.run.cluster.callAdmin(AdminService::getAccessSummary).loginsSuspended();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the leader's memory has the groups that await a new history",
+            withExceptions = BrokenPromiseException.class)
+    void shouldStopAFundedPairOfALateGroupAfterAChangeOfLeader() {
+        checkPromise(!repeatsGrantAfterOldDisks(true), "a grant that was recalled has applied again");
+    }
+
+    @Test
+    void shouldStopAFundedPairOfALateGroupUnderTheSameLeader() {
+        assertThat(repeatsGrantAfterOldDisks(false)).isFalse();
+    }
+
+    /** Only an idle partition's copy of the catalog reveals the old disks, and group 1 starts 20 s after the other members. */
+    private static boolean repeatsGrantAfterOldDisks(boolean changesLeader) {
+        HistoryFixture fixture = new HistoryFixture(1, 1);
+        ScriptedRun run = fixture.run;
+        fixture.enableFundsCheck();
+        var images = fixture.copyDisks(0, 1);
+        grantAndRecall(fixture);
+        var unused = run.cluster.callAdmin(admin -> admin.setAccountDisabled(555, true));
+        run.world.runFor(2 * SECOND);
+
+        Member idlePartition = run.cluster.getMember(Role.PARTITION, 1);
+        List<Member> lateReplicas = run.cluster.catalog.getJournalGroup(1);
+        fixture.stopMembers(lateReplicas::contains, 21 * SECOND);
+        fixture.stopMembers(member -> !member.equals(idlePartition) && !lateReplicas.contains(member), SECOND);
+        run.cluster.catalog.members().stream()
+                .filter(member -> !member.equals(idlePartition))
+                .forEach(member -> run.cluster.getDisk(member).wipe());
+        images.forEach((replica, image) -> run.cluster.getDisk(replica).restoreImage(image));
+        run.cluster.ensemble.restoreRecords(Map.of());
+        run.world.runFor(15 * SECOND);
+        assertThat(areLoginsSuspended(fixture))
+                .as("problems=" + run.simulation.findClusterProblem())
+                .isTrue();
+        if (changesLeader) {
+            fixture.stopMembers(member -> member.role() == Role.COORDINATOR, SECOND);
+        }
+        run.world.runFor(10 * SECOND);
+        fixture.confirmAccess();
+        fixture.waitUntilOwned();
+
+        return fixture.sendTransfer(EntryType.GRANT_FUNDS, 1).getAcceptedCount() == 1;
     }
 
     private static void grantAndRecall(HistoryFixture fixture) {
