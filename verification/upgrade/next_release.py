@@ -65,7 +65,9 @@ def add_feature_level(tree: SourceTree) -> None:
     level = tree.increment_constant(module, "Feature.java", "NEWEST_LEVEL")
     tree.insert_after(module, "Feature.java", r"enum Feature \{", f"\n    NEXT_RULES({level}),")
     tree.insert_after(module, "Feature.java", r"switch \(featureLevel\) \{", f" case {level} -> {protocol_version};")
-    tree.replace_text(module, "Release.java", r'new Release\("[^"]+"', lambda _: f'new Release("{VERSION}"')
+    release = tree.replace_text(module, "Release.java", r'new Release\("([^"]+)"', lambda _: f'new Release("{VERSION}"')
+    for pom in (tree.directory / "pom.xml", *tree.directory.glob("*/*/pom.xml")):
+        pom.write_text(pom.read_text().replace(f"<version>{release[1]}</version>", f"<version>{VERSION}</version>", 1))
 
 
 def extend_messages(tree: SourceTree) -> None:
