@@ -15,6 +15,9 @@ public enum Feature {
     /** Matching rules version 4, and with them snapshot version 9. */
     MATCHING_RULES_4(2),
 
+    /** Matching rules version 5, and with them snapshot version 10. */
+    MATCHING_RULES_5(3),
+
     /** The settings, keys and entries of docs/funds.md. */
     FUNDS(2),
 

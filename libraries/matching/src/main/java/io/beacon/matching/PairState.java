@@ -287,6 +287,9 @@ public final class PairState implements AutoCloseable {
 
     /** Returns the oldest version that holds all of the state. */
     SnapshotVersion getSnapshotVersion() {
+        if (getRulesVersion() >= 5) {
+            return SnapshotVersion.VERSION_10;
+        }
         return getRulesVersion() >= 4
                         || controls.historyBounds.hasAmbiguousSequence()
                         || pairSets.getEndIndex() > 0

@@ -14,7 +14,10 @@ enum SnapshotVersion {
     VERSION_8(8, 8),
 
     /** Adds the fields of matching rules 4, and the registry's table of used pairs. */
-    VERSION_9(9, 15);
+    VERSION_9(9, 15),
+
+    /** Adds the fields of matching rules 5. */
+    VERSION_10(10, 15);
 
     final int number;
 

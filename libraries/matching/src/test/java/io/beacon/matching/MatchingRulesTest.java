@@ -287,10 +287,11 @@ class MatchingRulesTest {
     @Test
     void shouldNotApplyUnsupportedRulesVersion() {
         EntryEncoder configuration = Entries.createConfiguration(1, 1, 1, 1);
-        configuration.buffer().putByte(1, (byte) 5);
+        configuration.buffer().putByte(1, (byte) (Records.RULES_VERSION + 1));
         long expectedHash = state.getStateHash();
 
-        assertThatThrownBy(() -> applyEntry(configuration)).hasMessageContaining("entrySequence=2, rulesVersion=5");
+        assertThatThrownBy(() -> applyEntry(configuration))
+                .hasMessageContaining("entrySequence=2, rulesVersion=" + (Records.RULES_VERSION + 1));
         assertThat(state.getStateHash()).isEqualTo(expectedHash);
     }
 

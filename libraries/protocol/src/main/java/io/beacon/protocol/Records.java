@@ -10,7 +10,7 @@ public final class Records {
     public static final int OUTCOME_LENGTH = OutcomeDecoder.ENCODED_LENGTH;
 
     /** The matching rules version that an owner configures. The matcher also replays every lower version. */
-    public static final short RULES_VERSION = 4;
+    public static final short RULES_VERSION = 5;
 
     /** The log that assigns login generations. It is owned, moved and recovered like a trading pair. */
     public static final int SESSION_REGISTRY_PAIR_ID = 0;

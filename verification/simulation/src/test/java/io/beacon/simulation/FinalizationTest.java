@@ -55,7 +55,7 @@ class FinalizationTest {
                 () -> run.injectFault(victim, NodeFault.KILL, 300 * MILLISECOND));
         repeatUntilConfirmed(run, AdminService::finalizeUpgrade);
         assertThat(rulesVersions.floorEntry(lastAccessRevisionSequence).getValue())
-                .isEqualTo(4);
+                .isEqualTo(Records.RULES_VERSION);
 
         // The band's reference moves between the bursts.
         for (int burstCount = 0; burstCount < 3; burstCount++) {

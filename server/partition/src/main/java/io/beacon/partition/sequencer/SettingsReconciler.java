@@ -43,7 +43,8 @@ public final class SettingsReconciler {
         FundsRules funds = definition.rules().funds();
         // Only the cluster file's catalog has funds settings without the feature, and the leader may not apply them.
         boolean revised = revision > replica.getRulesRevision() && (funds == null || catalog.isEnabled(Feature.FUNDS));
-        int allowedRulesVersion = catalog.isEnabled(Feature.MATCHING_RULES_4) ? 4 : 3;
+        int allowedRulesVersion =
+                catalog.isEnabled(Feature.MATCHING_RULES_5) ? 5 : catalog.isEnabled(Feature.MATCHING_RULES_4) ? 4 : 3;
         if ((revised && revision > enqueuedRevision) || allowedRulesVersion > enqueuedRulesVersion) {
             enqueuedRulesVersion = Math.max(enqueuedRulesVersion, allowedRulesVersion);
 
