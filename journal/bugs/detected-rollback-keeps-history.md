@@ -6,4 +6,4 @@
 - **Fix:** It first stores an acceptance that covers no entry for every journal group, which gives each a new history ([design](../history-identity.md)).
 - **Test:** `CatalogRecoveryTest.shouldAppendTheNewerCopyOfANodeToARestoredJournal`.
 - **Cost:** The funded pairs of intact groups need a reconciliation too.
-- **Limit:** A group that has no quorum until the leader's term ends keeps its generation.
+- **Follow-up:** [A group without a quorum until the end of the leader's term](late-group-keeps-history.md).

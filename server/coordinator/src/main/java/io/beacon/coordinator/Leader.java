@@ -128,7 +128,8 @@ public final class Leader {
                 && group != CatalogLog.JOURNAL_GROUP
                 && catalogs.hasRecordedRestore()
                 && !newestEntries.hasEntry(group);
-        return (!mayHaveLostHistory || lossAcceptances.requireNewHistory(group))
+        return !lossAcceptances.isAwaitingNewHistory(group)
+                && (!mayHaveLostHistory || lossAcceptances.requireNewHistory(group))
                 && !newestEntries.isAwaitingVerification(pair);
     }
 

@@ -225,9 +225,6 @@ class HistoryIdentityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the leader's memory has the groups that await a new history",
-            withExceptions = BrokenPromiseException.class)
     void shouldStopAFundedPairOfALateGroupAfterAChangeOfLeader() {
         checkPromise(!repeatsGrantAfterOldDisks(true), "a grant that was recalled has applied again");
     }

@@ -1,5 +1,6 @@
 package io.beacon.coordinator.loss;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.loss.JournalLosses.Acceptance;
@@ -10,7 +11,11 @@ import io.beacon.runtime.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** The leader's record, in the catalog's log, of each journal group's last accepted loss. */
 public final class LossAcceptances {
@@ -21,7 +26,14 @@ public final class LossAcceptances {
     /** A decrease of lastTimestampNanos must outlast old disks of group 0, or the acceptance would cover their loss too. */
     private static final String STORE_KEY = "narrowed-acceptances";
 
-    private record Document(Map<Integer, Acceptance> acceptancesByGroup) {}
+    /** @param pendingGroups need a new history before their next takeover, under whichever leader */
+    private record Document(
+            Map<Integer, Acceptance> acceptancesByGroup,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> pendingGroups) {
+        Document {
+            pendingGroups = Objects.requireNonNullElse(pendingGroups, Set.of());
+        }
+    }
 
     private record LegacyDocument(long lastTimestampNanos) {}
 
@@ -29,13 +41,15 @@ public final class LossAcceptances {
     private final Map<Integer, Acceptance> acceptancesByGroup = new TreeMap<>();
     private final StoredRecord record;
     private final StoredRecord storeCopy;
-    private final List<Environment.Cancellable> generationQueries = new ArrayList<>();
+    private final Set<Integer> pendingGroups = new TreeSet<>();
+    /** Has each of pendingGroups until its acceptance is committed. */
+    private final Map<Integer, Environment.Cancellable> generationQueriesByGroup = new TreeMap<>();
 
     public LossAcceptances(
             CoordinatorContext context, CatalogLog log, RecordStore store, Map<String, String> storeRecords) {
         this.context = context;
-        record = new StoredRecord(log, KEY, () -> new Document(acceptancesByGroup));
-        storeCopy = new StoredRecord(store, STORE_KEY, () -> new Document(acceptancesByGroup));
+        record = new StoredRecord(log, KEY, () -> new Document(acceptancesByGroup, pendingGroups));
+        storeCopy = new StoredRecord(store, STORE_KEY, () -> new Document(acceptancesByGroup, Set.of()));
         Document stored = StoredRecord.parseRecord(log.getRecords(), KEY, Document.class);
         LegacyDocument legacy = StoredRecord.parseRecord(log.getRecords(), LEGACY_KEY, LegacyDocument.class);
         if (stored != null) {
@@ -52,6 +66,9 @@ public final class LossAcceptances {
             boolean narrower = copied.generation() == acceptance.generation() && copied.supersedes(acceptance);
             context.losses.applyAcceptance(group, narrower ? copied : acceptance);
         });
+        if (stored != null) {
+            stored.pendingGroups().stream().sorted().filter(this::isGroupListed).forEach(this::startNewHistory);
+        }
     }
 
     /**
@@ -86,21 +103,40 @@ public final class LossAcceptances {
 
     /**
      * Gives every journal group a new history, because its disks may be as old as those of the catalog's log. No further
-     * entry is accepted as lost. Each group's acceptance is stored once two of its replicas have answered.
+     * entry is accepted as lost. Each group's acceptance is stored once two of its replicas have answered, together with the
+     * groups that have not answered yet.
      */
     public void startNewHistories() {
-        for (int index = 0; index < context.view.getCatalog().getJournalGroupCount(); index++) {
-            int group = index;
-            generationQueries.add(context.journalSource.apply(group).readHistoryGeneration(diskGeneration -> {
-                long lastTimestampNanos = context.losses.getAcceptance(group).lastTimestampNanos();
-                storeAcceptances(Map.of(group, createAcceptance(group, diskGeneration, lastTimestampNanos)), () -> {});
-            }));
-        }
+        IntStream.range(0, context.view.getCatalog().getJournalGroupCount()).forEach(this::startNewHistory);
+    }
+
+    /** Returns whether an owner in group would continue a history whose disks may be old. */
+    public boolean isAwaitingNewHistory(int group) {
+        return generationQueriesByGroup.containsKey(group);
     }
 
     /** Call it at the end of the term. */
     public void cancelQueries() {
-        generationQueries.forEach(Environment.Cancellable::cancel);
+        generationQueriesByGroup.values().forEach(Environment.Cancellable::cancel);
+    }
+
+    private boolean isGroupListed(int group) {
+        return group < context.view.getCatalog().getJournalGroupCount();
+    }
+
+    private void startNewHistory(int group) {
+        if (!pendingGroups.add(group)) {
+            return;
+        }
+        generationQueriesByGroup.put(group, context.journalSource.apply(group).readHistoryGeneration(diskGeneration -> {
+            long lastTimestampNanos = context.losses.getAcceptance(group).lastTimestampNanos();
+            pendingGroups.remove(group);
+            storeAcceptances(Map.of(group, createAcceptance(group, diskGeneration, lastTimestampNanos)), () -> {
+                if (!pendingGroups.contains(group)) {
+                    generationQueriesByGroup.remove(group);
+                }
+            });
+        }));
     }
 
     private Acceptance createAcceptance(int group, long diskGeneration, long lastTimestampNanos) {
