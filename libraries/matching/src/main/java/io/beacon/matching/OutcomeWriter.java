@@ -222,6 +222,10 @@ final class OutcomeWriter {
         putLong(fenceOutcome + OutcomeEncoder.quantityEncodingOffset(), hasOrders ? 1 : 0);
     }
 
+    static void setDeadlineRunning(long fenceOutcome, boolean running) {
+        putLong(fenceOutcome + OutcomeEncoder.clientOrderIdEncodingOffset(), running ? 1 : 0);
+    }
+
     static void setRemainingQuantity(long outcome, long remainingQuantity) {
         putLong(outcome + OutcomeEncoder.remainingQuantityEncodingOffset(), remainingQuantity);
     }

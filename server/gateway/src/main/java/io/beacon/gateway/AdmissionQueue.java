@@ -274,6 +274,13 @@ final class AdmissionQueue {
     }
 
     private void forwardCommand(Lane lane, Slot slot) {
+        SessionPair sessionPair = slot.getSessionPair();
+        if (sessionPair.needsFence) {
+            sessionPair.needsFence = false;
+            Slot fence = sessionPair.session.getPairs().createFence(sessionPair, true);
+            fence.refusable = false;
+            forwardCommand(cancels, fence); // It shares the command's turn, and may exceed the credits of the cancels.
+        }
         lane.forwardedCount++;
         if (lane.refusable && creditPool != null) {
             creditPool.chargeOrder(resources.clock().getNanos());

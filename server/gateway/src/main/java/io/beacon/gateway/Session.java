@@ -324,8 +324,7 @@ public final class Session {
         if (isClosed()) {
             return;
         }
-        // Logins that keep failing must not extend a grace period.
-        boolean continuesDeadline = state != State.ACTIVE && !transport.isLoginAnswered() && cancelGraceMillis > 0;
+        boolean accepted = state == State.ACTIVE || transport.isLoginAnswered();
         state = State.CLOSED;
         resources.sessionTable().removeSession(this);
         monitor.close();
@@ -335,7 +334,7 @@ public final class Session {
             login = null;
         }
         reorderBuffer.discardResults();
-        pairs.close(continuesDeadline);
+        pairs.close(accepted);
     }
 
     void supersede(int newGeneration) {
@@ -372,6 +371,9 @@ public final class Session {
 
     /** Returns whether the session needs the next tick even without input or output. */
     boolean onTick() {
+        if (login != null && transport.isLoginAnswered()) {
+            pairs.stopDeadlines(); // The answer can follow the fences.
+        }
         return everyPairTasks.onTick()
                 || login != null
                 || reorderBuffer.getSlotCount() > 0
@@ -394,6 +396,7 @@ public final class Session {
         state = State.ACTIVE;
         login = null;
         pairs.compact();
+        pairs.stopDeadlines();
     }
 
     void onControlOutcome(SessionPair sessionPair, OutcomeDecoder outcome) {
@@ -406,8 +409,9 @@ public final class Session {
         }
         if (outcome.entryType() == EntryType.SESSION_LOGIN) {
             login.onRegistryOutcome(outcome);
-        } else {
+        } else if (!sessionPair.attached) { // A second outcome is that of the accepted fence.
             sessionPair.attached = true;
+            pairs.recordDeadline(sessionPair.channel.getPairId(), outcome);
             login.onFenceOutcome(sessionPair, outcome);
         }
     }

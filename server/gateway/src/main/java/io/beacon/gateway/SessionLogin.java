@@ -314,6 +314,9 @@ final class SessionLogin {
             completedHistoryId = NO_HISTORY_ID;
         }
         session.getTransport().onPairsFenced();
+        if (session.getTransport().isLoginAnswered()) {
+            session.getPairs().stopDeadlines();
+        }
         LoginScheduler scheduler = manager.getLoginScheduler();
         if (replay == null) {
             replay = new ResumeReplay(resources, session, request, missedRanges, this::onFeedProgress);

@@ -40,6 +40,9 @@ final class SessionPair {
     /** Whether an entry of this login may have reached the pair. */
     boolean forwarded;
 
+    /** Whether the login's fence must precede its first forwarded command. A refused order then leaves no trace on the pair. */
+    boolean needsFence;
+
     /** Whether the pair has answered this login. Earlier reports belong to an earlier login, and are replayed. */
     boolean attached;
 

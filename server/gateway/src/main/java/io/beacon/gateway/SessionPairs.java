@@ -3,6 +3,7 @@ package io.beacon.gateway;
 import io.beacon.cluster.Feature;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OutcomeDecoder;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -24,6 +25,9 @@ final class SessionPairs {
 
     /** The pairs that have had this login's fence, which tells them its grace period. Null without a grace period. */
     private @Nullable IntHashSet fencedPairIds;
+
+    /** The pairs on which the deadline of an earlier login runs until this login's accepted fence. Null if there was none. */
+    private @Nullable IntHashSet deadlinePairIds;
 
     private int cancelGraceMillis;
 
@@ -70,8 +74,8 @@ final class SessionPairs {
         }
     }
 
-    /** Drops the queued commands, and applies cancel-on-disconnect. continuesDeadline keeps a running grace period. */
-    void close(boolean continuesDeadline) {
+    /** Drops the queued commands, and applies cancel-on-disconnect. Only an accepted login renews a grace period. */
+    void close(boolean accepted) {
         if (registryPair != null) {
             registryPair.channel.removeQueuedCommands(registryPair);
         }
@@ -83,7 +87,8 @@ final class SessionPairs {
             if (session.hasCancelOnDisconnect() && sessionPair.forwarded) {
                 CommandFields fields =
                         manager.getControlFields().reset(EntryType.SESSION_END, endRequestSequence, pairId);
-                fields.relatedId = continuesDeadline ? 1 : 0;
+                fields.relatedId = accepted ? 0 : 1;
+                fields.quantity = cancelGraceMillis;
                 sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
             }
             sessionPair.channel.removeSession(sessionPair);
@@ -100,10 +105,31 @@ final class SessionPairs {
 
     /** A fence needs no record. Its SessionPair outlives it only with a chain, which every complete set of pairs includes. */
     void submitFence(PairChannel channel) {
-        submitFence(addPair(channel, true));
+        SessionPair sessionPair = addPair(channel, true);
+        channel.submitEntry(sessionPair, createFence(sessionPair, false), false);
     }
 
-    private void submitFence(SessionPair sessionPair) {
+    /** Call it with the outcome of {@link #submitFence}. Before matching rules 5, its clientOrderId is always 0. */
+    void recordDeadline(int pairId, OutcomeDecoder fence) {
+        if (fence.clientOrderId() != 0) {
+            deadlinePairIds = deadlinePairIds == null ? new IntHashSet() : deadlinePairIds;
+            deadlinePairIds.add(pairId);
+        }
+    }
+
+    /** Tells the pairs with a running deadline that the login is accepted. A pair without a chain learns it with its first command. */
+    void stopDeadlines() {
+        if (deadlinePairIds == null || deadlinePairIds.isEmpty()) {
+            return;
+        }
+        for (SessionPair sessionPair : pairsById.values()) {
+            if (deadlinePairIds.remove(sessionPair.channel.getPairId())) {
+                sessionPair.channel.submitEntry(sessionPair, createFence(sessionPair, true), false);
+            }
+        }
+    }
+
+    Slot createFence(SessionPair sessionPair, boolean accepted) {
         int pairId = sessionPair.channel.getPairId();
         if (fencedPairIds != null) {
             fencedPairIds.add(pairId);
@@ -114,7 +140,8 @@ final class SessionPairs {
                         RequestSequences.createRequestSequence(session.getGeneration(), 0),
                         pairId);
         fields.relatedId = cancelGraceMillis;
-        sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
+        fields.price = accepted ? 1 : 0;
+        return createSlot(sessionPair, fields);
     }
 
     /** Frees the state of a pair on which the session has no command and no order. */
@@ -135,9 +162,8 @@ final class SessionPairs {
             return null;
         }
         sessionPair = addPair(channel, usedPairs == null || usedPairs.containsPair(pairId));
-        if (fencedPairIds != null && !fencedPairIds.contains(pairId)) {
-            submitFence(sessionPair);
-        }
+        sessionPair.needsFence = (deadlinePairIds != null && deadlinePairIds.remove(pairId))
+                || (fencedPairIds != null && !fencedPairIds.contains(pairId));
         return sessionPair;
     }
 

@@ -71,10 +71,16 @@ final class Slot {
         return Objects.requireNonNull(sessionPair);
     }
 
-    /** Returns whether no client waits for this entry, and it is not a SESSION_END. */
+    /**
+     * Returns whether no client waits for this entry, and cancel-on-disconnect does not need it. Before matching rules 5, a
+     * SESSION_END takes its grace period from the login's fence.
+     */
     boolean isOrphaned() {
-        return getSessionPair().session.isClosed()
-                && record.getByte(EntryDecoder.entryTypeEncodingOffset()) != EntryType.SESSION_END.value();
+        Session session = getSessionPair().session;
+        byte entryType = record.getByte(EntryDecoder.entryTypeEncodingOffset());
+        return session.isClosed()
+                && entryType != EntryType.SESSION_END.value()
+                && (entryType != EntryType.SESSION_FENCE.value() || !session.hasCancelOnDisconnect());
     }
 
     /**

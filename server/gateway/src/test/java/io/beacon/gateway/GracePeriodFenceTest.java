@@ -8,11 +8,9 @@ import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a login's fence tells a pair about its grace period. */
 class GracePeriodFenceTest {
@@ -29,9 +27,6 @@ class GracePeriodFenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the gateway resends an abandoned login's end without its fence",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepOrdersAfterALoginIsAbandonedBeforeATakeover() {
         checkPromise(!cancelsAtTakeover(true), "the order was cancelled within its grace period");
     }
@@ -42,9 +37,6 @@ class GracePeriodFenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a refused order's fence starts a deadline that no resume stops",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepALaterLoginsOrderOnThePairOfARefusedOrder() {
         pair.creditLimit = 0;
         pair.extraCancelCreditCount = 10;

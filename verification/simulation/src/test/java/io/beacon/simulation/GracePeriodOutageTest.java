@@ -59,9 +59,6 @@ class GracePeriodOutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the grace period's fence records the pair before the order is admitted",
-            withExceptions = BrokenPromiseException.class)
     void shouldAcceptALoginAfterARefusedOrderWithAGracePeriod() {
         checkPromise(logsInAfterRefusedOrder(60_000), "the login waits for the pair of a refused order");
     }
