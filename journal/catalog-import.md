@@ -54,7 +54,15 @@ The cost is that a copy which arrives after a change of the leader can revoke a 
 The first version had a defect, which a model-run review found. An imported cancel-only got a new revision, and so looked like a later command to a second copy with a halt or a delisting. A stored
 restriction now never excludes a stricter one.
 
-**What cannot be decided.** After a restore, a copy of the original history and a copy of a later run on old disks, which nothing recognized, have the same form: both lack the restore. The first must not
+**The run replaces the term.** That cost was [a wrong answer after an ordinary election](bugs/late-copy-undoes-later-commands.md). The argument for the term holds for as long as the cluster
+runs, so the log now stores where the present run began, and a leader keeps that position if an owner has served across the election.
+
+| Option | Result |
+|---|---|
+| `revoke-unregistered` spares every registered key | Revives a key that the operator revoked during the restored run, once the original disks list it again |
+| **The start of the run, in the log** | Chosen. A wrong order needs both a wrong clock and a partition that was suspended throughout the other history's run. |
+
+**What cannot be decided.** A command that precedes the cluster's last start may also precede the other history's run, which leaves no trace in this log. The restriction is then imported. After a restore, a copy of the original history and a copy of a later run on old disks, which nothing recognized, have the same form: both lack the restore. The first must not
 undo an enable, and the second may follow it. Only the clocks separate them. This takes a restore, then an exchange of every disk by hand, the exchange back, and a clock that is wrong by more than that took.
 
 ## A lost funds check

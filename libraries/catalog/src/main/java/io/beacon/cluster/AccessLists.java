@@ -43,6 +43,11 @@ public record AccessLists(
                 catalog.keys().loginsSuspended());
     }
 
+    public AccessLists withRevokedRanges(List<KeyState.SessionIdRange> ranges) {
+        return new AccessLists(
+                catalogVersion, revision, revokedSessionIds, disabledAccountIds, ranges, loginsSuspended);
+    }
+
     public boolean hasSameContent(AccessLists other) {
         return revokedSessionIds.equals(other.revokedSessionIds)
                 && disabledAccountIds.equals(other.disabledAccountIds)

@@ -116,6 +116,11 @@ public record Zones(
                 (draining ? Stream.concat(otherNames, Stream.of(zone)) : otherNames).toList());
     }
 
+    /** Returns whether a command has assigned the zone of member. */
+    public boolean hasAddedMember(Member member) {
+        return namesByAddedMember.containsKey(formatKey(member.host(), member.port()));
+    }
+
     public Zones withAddedMember(Member member, String zone) {
         Map<String, String> names = new TreeMap<>(namesByAddedMember);
         names.put(formatKey(member.host(), member.port()), zone);

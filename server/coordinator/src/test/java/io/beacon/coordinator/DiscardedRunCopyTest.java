@@ -10,13 +10,13 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.TradingStatus;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A member returns with the catalog of a restored run that the operator has discarded since. Later commands have to stay in effect. */
 class DiscardedRunCopyTest {
@@ -28,9 +28,6 @@ class DiscardedRunCopyTest {
             replicas.stream().map(replica -> getDisk(replica).copyImage()).toList();
 
     @Test
-    @ExpectedToFail(
-            value = "an imported revocation spares only the present term's keys",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotRevokeALaterKeyAfterAChangeOfLeader() throws IOException {
         checkPromise(!revokesLaterKey(true), "the copy has revoked a key that is newer than its revocation");
     }
@@ -40,19 +37,17 @@ class DiscardedRunCopyTest {
         assertThat(revokesLaterKey(false)).isFalse();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "every change of a copy with an unknown restore counts as later",
-            withExceptions = BrokenPromiseException.class)
-    void shouldKeepAnEnableAndAResumeAgainstACopyOfAnotherRestore() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepAnEnableAndAResumeAgainstACopyOfAnotherRestore(boolean changesLeader) throws IOException {
         restoreBackup();
 
-        checkPromise(keepsEnableAndResume(), "the copy has undone a later enable or resume");
+        checkPromise(keepsEnableAndResume(changesLeader), "the copy has undone a later enable or resume");
     }
 
     @Test
     void shouldKeepAnEnableAndAResumeAgainstACopyOfTheOriginalRun() throws IOException {
-        assertThat(keepsEnableAndResume()).isTrue();
+        assertThat(keepsEnableAndResume(false)).isTrue();
     }
 
     private boolean revokesLaterKey(boolean changesLeader) throws IOException {
@@ -74,13 +69,20 @@ class DiscardedRunCopyTest {
         return AccessLists.copyFromCatalog(importCopy(copy)).isRevoked(sessionId);
     }
 
-    private boolean keepsEnableAndResume() throws IOException {
+    private boolean keepsEnableAndResume(boolean changesLeader) throws IOException {
         cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, true));
         cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.HALTED));
         Catalog copy = getLatestCatalog();
         restoreBackup();
         cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, false));
         cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.OPEN));
+        if (changesLeader) {
+            cluster.restartMembers(Role.COORDINATOR);
+            cluster.waitUntilReady();
+            cluster.waitUntil(
+                    "the resume in the catalog",
+                    () -> cluster.gatewayShards.get(0).getCatalog().getStatusRevision(1) > 0);
+        }
 
         return importCopy(copy).disabledAccountIds().isEmpty() && cluster.getLog(1).tradingStatus == TradingStatus.OPEN;
     }

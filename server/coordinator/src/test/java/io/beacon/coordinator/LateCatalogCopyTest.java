@@ -227,15 +227,14 @@ class LateCatalogCopyTest {
                 "an earlier revocation covers the registered sessionId=" + sessionId);
     }
 
-    /** The copy's history ran between two terms of the log, with a slow clock, so its later commands have lower versions. */
+    /** The copy's history ran between two runs of the log, with a slow clock, so its later commands have lower versions. */
     @Test
-    void shouldRevokeAKeyOfAnEarlierTermWhateverTheCopysClock() {
+    void shouldRevokeAKeyOfAnEarlierRunWhateverTheCopysClock() {
         Catalog lost = createLostVersion();
         SessionIdRange range = new SessionIdRange(KeyRegistry.FIRST_SESSION_ID, KeyRegistry.FIRST_SESSION_ID + 100_000);
         int sessionId = cluster.completeRequest(admin -> admin.createKey(ACCOUNT_ID, false))
                 .sessionId();
-        cluster.restartMembers(Role.COORDINATOR);
-        cluster.waitUntilReady();
+        restartCluster();
 
         offerCopy(
                 lost.withKeys(lost.keys().withLostRange(new LostRange(range, 1)).revokeUnregisteredKeysAfter(0)));
@@ -247,7 +246,7 @@ class LateCatalogCopyTest {
     /** Without a restore in the log, the copy may be from old disks that ran after the log's commands, with a slow clock. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldKeepAnEnableAndAResumeOfAnEarlierTermOnlyAfterARestore(boolean restored) throws IOException {
+    void shouldKeepAnEnableAndAResumeOfAnEarlierRunOnlyAfterARestore(boolean restored) throws IOException {
         Catalog lost = createLostVersion();
         if (restored) {
             cluster.markJournalRestored();
@@ -255,8 +254,7 @@ class LateCatalogCopyTest {
         }
         cluster.completeRequest(admin -> admin.setAccountDisabled(ACCOUNT_ID, false));
         cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.OPEN));
-        cluster.restartMembers(Role.COORDINATOR);
-        cluster.waitUntilReady();
+        restartCluster();
 
         offerCopy(CatalogAdditions.setAccountDisabled(lost, ACCOUNT_ID, true)
                 .withTradingStatuses(Map.of(1, TradingStatus.HALTED), Map.of(1, lost.version())));
@@ -491,6 +489,12 @@ class LateCatalogCopyTest {
 
     private void addPair(String symbol) {
         cluster.completeRequest(admin -> admin.addPair(new AddPairRequest(symbol, null, null, null, null)));
+        cluster.waitUntilReady();
+    }
+
+    /** Another history can run only while no owner of this one does. */
+    private void restartCluster() {
+        Stream.of(Role.COORDINATOR, Role.PARTITION).forEach(cluster::restartMembers);
         cluster.waitUntilReady();
     }
 

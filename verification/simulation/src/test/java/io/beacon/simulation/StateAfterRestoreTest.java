@@ -57,7 +57,6 @@ class StateAfterRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the import does not read the copy's zones", withExceptions = BrokenPromiseException.class)
     void shouldImportAMemberWithItsZone() throws IOException {
         ScriptedRun run = new ScriptedRun(
                 1,
@@ -82,11 +81,47 @@ class StateAfterRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "pairs journal the lost keys' revocation before the confirmation",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotRevokeAValidKeyOnAnotherGroupsPairOnceNewerDisksReturn() throws IOException {
         ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
+        LostKey key = loseKeyWithAnOrderInGroup1(run);
+
+        putNewerDisksBack(run, key);
+
+        assertThat(isRevoked(run, key)).isFalse();
+        assertThat(countOrdersInGroup1(run)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no entry lifts a pair's revocation", withExceptions = BrokenPromiseException.class)
+    void shouldListAKeyAsRevokedIfNewerDisksReturnAfterTheConfirmation() throws IOException {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
+        LostKey key = loseKeyWithAnOrderInGroup1(run);
+        run.confirmRestore();
+        run.world.runFor(3 * SECOND);
+
+        putNewerDisksBack(run, key);
+
+        checkPromise(
+                isRevoked(run, key) || countOrdersInGroup1(run) == 1,
+                "the key is valid, but its order in journal group 1 is gone");
+    }
+
+    @Test
+    void shouldCancelTheOrdersOfALostKeyAtTheConfirmation() throws IOException {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
+        LostKey key = loseKeyWithAnOrderInGroup1(run);
+        assertThat(countOrdersInGroup1(run)).isOne();
+
+        run.confirmRestore();
+        run.world.runFor(3 * SECOND);
+
+        assertThat(isRevoked(run, key)).isTrue();
+        assertThat(countOrdersInGroup1(run)).isZero();
+    }
+
+    private record LostKey(int sessionId, List<SimulatedDisk.Image> newerDisks) {}
+
+    private static LostKey loseKeyWithAnOrderInGroup1(ScriptedRun run) throws IOException {
         List<SimulatedDisk.Image> backup = copyDisks(run);
         int sessionId =
                 completeRequest(run, admin -> admin.createKey(77, false)).sessionId();
@@ -110,19 +145,22 @@ class StateAfterRestoreTest {
         List<Member> otherGroup = run.cluster.catalog.getJournalGroup(1);
         otherGroup.forEach(replica -> run.injectFault(replica, NodeFault.KILL, 15 * SECOND));
         restoreBackup(run, backup, otherGroup::contains);
-        replaceDisks(run, newerDisks, member -> false);
+        return new LostKey(sessionId, newerDisks);
+    }
+
+    private static void putNewerDisksBack(ScriptedRun run, LostKey key) {
+        replaceDisks(run, key.newerDisks(), member -> false);
         run.world.runFor(10 * SECOND);
         run.cluster.callAdmin(AdminService::acceptJournalLoss);
         run.world.runFor(10 * SECOND);
         run.cluster.callAdmin(AdminService::confirmAccess);
         run.simulation.waitUntilReady();
         run.world.runFor(3 * SECOND);
+    }
 
-        boolean revoked = AccessLists.copyFromCatalog(
-                        run.cluster.listGatewayCatalogs().get(0))
-                .isRevoked(sessionId);
-        checkPromise(
-                revoked || countOrdersInGroup1(run) == 1, "the key is valid, but its order in journal group 1 is gone");
+    private static boolean isRevoked(ScriptedRun run, LostKey key) {
+        return AccessLists.copyFromCatalog(run.cluster.listGatewayCatalogs().get(0))
+                .isRevoked(key.sessionId());
     }
 
     @Test

@@ -4,18 +4,18 @@ import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
-import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.UserPrincipal;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores one backup as a copy, with the cluster file or the directory owner that the documents advise. */
 @Timeout(300)
@@ -40,28 +40,21 @@ class RestoreRunbookIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "cluster start stops a cluster whose file conflicts with the catalog",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepRunningIfTheFileHasALaterFundsCheck(@TempDir Path directory) {
         try (TestCluster cluster = new TestCluster(CLUSTER.formatted(true), directory)) {
             CommandResult restore = restoreBackup(cluster);
             assertThat(restore.exitCode()).as(restore.output()).isZero();
 
-            // On a slow machine, a start can time out before the leader reports the conflict.
-            for (int timeoutSeconds = 20; ; timeoutSeconds *= 2) {
-                CommandResult start = TestCommands.runCommand(
-                        cluster.file, "cluster", "start", "--timeout-seconds=" + timeoutSeconds);
-                if (start.exitCode() == 0 || start.output().contains("funds_check is 1 in the file")) {
-                    break;
-                }
-                assertThat(timeoutSeconds).as(start.output()).isLessThan(160);
-            }
+            CommandResult start = TestCommands.runCommand(cluster.file, "cluster", "start", "--timeout-seconds=160");
+            assertThat(start.exitCode()).as(start.output()).isZero();
+            assertThat(TestCommands.runCommand(cluster.file, "status").output())
+                    .contains("funds_check is 1 in the file", ClusterStatus.LOST_SETTING_SUFFIX);
 
-            checkPromise(
-                    cluster.processes.isRunning(
-                            cluster.getMembers(Role.COORDINATOR).get(0)),
-                    "the cluster does not run for `access show` and `pair set`");
+            for (String command : List.of("pair set BTC-USD --funds-check", "access confirm")) {
+                CommandResult result = TestCommands.runCommand(cluster.file, command.split(" ", -1));
+                assertThat(result.exitCode()).as(result.output()).isZero();
+            }
+            assertThat(TestCommands.runCommand(cluster.file, "status").output()).doesNotContain("in the file");
         }
     }
 

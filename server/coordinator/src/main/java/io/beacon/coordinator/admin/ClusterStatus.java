@@ -44,6 +44,10 @@ public record ClusterStatus(
             " neither trades nor transfers until its funds are reconciled: run the `beacon funds reconcile` command that"
                     + " `beacon funds show` prints; see the runbook \"Unreconciled funds\"";
 
+    /** Ends a conflict between a pair's settings and the cluster file while logins are suspended. */
+    public static final String LOST_SETTING_SUFFIX =
+            "; the restore may have lost a `beacon pair set`, so repeat it before `beacon access confirm`";
+
     public static final String SUSPENDED_LOGINS_PROBLEM =
             "logins are suspended, because a restore can lose revocations:"
                     + " check `beacon access show`, repeat the missing `key revoke` and `account disable` commands,"
@@ -55,11 +59,12 @@ public record ClusterStatus(
         zones = Objects.requireNonNullElse(zones, List.of());
     }
 
-    /** Returns the problems other than full books, unreconciled funds and suspended logins. Those outlast a restart, and their remedy needs the running cluster. */
+    /** Returns the problems other than full books, unreconciled funds, lost settings and suspended logins. Those outlast a restart, and their remedy needs the running cluster. */
     public List<String> listStartProblems() {
         return problems.stream()
                 .filter(problem -> !problem.endsWith(FULL_BOOK_SUFFIX)
                         && !problem.endsWith(UNRECONCILED_SUFFIX)
+                        && !problem.endsWith(LOST_SETTING_SUFFIX)
                         && !problem.equals(SUSPENDED_LOGINS_PROBLEM))
                 .toList();
     }

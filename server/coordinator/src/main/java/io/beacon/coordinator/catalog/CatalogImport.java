@@ -6,6 +6,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.SkippedVersions;
+import io.beacon.cluster.Zones;
 import io.beacon.coordinator.catalog.CommandHistory.CommandType;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -21,17 +22,17 @@ import java.util.stream.Stream;
 final class CatalogImport {
     private CatalogImport() {}
 
-    /** The result descends from copy, so that its holder replaces it. registry, commands and termStart are those of the log. */
+    /** The result descends from copy, so that its holder replaces it. registry, commands and runStart are those of the log. */
     static Catalog importCopy(
-            Catalog stored, Catalog copy, KeyRegistry registry, CommandHistory commands, TermStart termStart) {
-        return new PairImport(importMembers(stored, copy), copy, commands, termStart)
+            Catalog stored, Catalog copy, KeyRegistry registry, CommandHistory commands, RunStart runStart) {
+        return new PairImport(importMembers(stored, copy), copy, commands, runStart)
                 .importPairs()
                 .withRevokedSessions(
                         Stream.concat(stored.revokedSessionIds().stream(), copy.revokedSessionIds().stream())
                                 .distinct()
                                 .toList())
-                .withAccountDisables(importDisabledAccounts(stored, copy, commands, termStart))
-                .withKeys(KeyImport.importKeys(stored.keys(), copy, registry, termStart))
+                .withAccountDisables(importDisabledAccounts(stored, copy, commands, runStart))
+                .withKeys(KeyImport.importKeys(stored.keys(), copy, registry, runStart))
                 .withMinFeatureLevel(copy.featureLevel())
                 .withSkippedVersions(SkippedVersions.computeIntersection(stored, copy))
                 .withVersion(Math.max(stored.version(), copy.version()));
@@ -39,13 +40,14 @@ final class CatalogImport {
 
     /**
      * Returns whether the change of copy with changeVersion may be later than the log's command with commandVersion, although its
-     * version is lower. Versions of two histories follow two clocks, so the command counts as later only if this leader has appended
-     * it, or if the log has continued from a restore of the copy's history.
+     * version is lower. Versions of two histories follow two clocks, so the command counts as later only if it follows
+     * runStart, or if the log has continued from a restore of the copy's history.
      */
     static boolean isConcurrentChange(
-            Catalog stored, Catalog copy, long changeVersion, long commandVersion, TermStart termStart) {
-        boolean commandLater = commandVersion > termStart.version() || hasUnknownRestore(stored, copy);
-        return !stored.includesVersion(changeVersion) && (hasUnknownRestore(copy, stored) || !commandLater);
+            Catalog stored, Catalog copy, long changeVersion, long commandVersion, RunStart runStart) {
+        boolean commandLater = commandVersion > runStart.version()
+                || (hasUnknownRestore(stored, copy) && !hasUnknownRestore(copy, stored));
+        return !stored.includesVersion(changeVersion) && !commandLater;
     }
 
     /** Returns whether catalog has recorded a restore that other has not. */
@@ -54,11 +56,11 @@ final class CatalogImport {
     }
 
     private static List<DisabledAccount> importDisabledAccounts(
-            Catalog stored, Catalog copy, CommandHistory commands, TermStart termStart) {
+            Catalog stored, Catalog copy, CommandHistory commands, RunStart runStart) {
         Stream<DisabledAccount> imported = copy.listDisabledAccounts().stream().filter(account -> {
             long enableVersion = commands.getLastVersion(CommandType.ENABLE_ACCOUNT, account.accountId());
             return account.version() > enableVersion
-                    || isConcurrentChange(stored, copy, account.version(), enableVersion, termStart);
+                    || isConcurrentChange(stored, copy, account.version(), enableVersion, runStart);
         });
         Map<Integer, DisabledAccount> accountsById = new LinkedHashMap<>();
         Stream.concat(stored.listDisabledAccounts().stream(), imported)
@@ -80,14 +82,14 @@ final class CatalogImport {
             boolean added =
                     copy.memberChanges().added().contains(member) && !MemberNumbering.isAddressKnown(member, result);
             if (previous == null && (member.role() == Role.JOURNAL ? isGroupImported(stored, copy, member) : added)) {
-                result = result.changeMembers(List.of(), List.of(member));
+                result = addMember(result, List.of(), copy, member, member.index());
             }
             if (previous == null || !added) {
                 continue;
             }
             if (copy.memberChanges().removed().contains(previous)) {
                 result = copy.version() > stored.version()
-                        ? result.changeMembers(List.of(previous), List.of(member))
+                        ? addMember(result, List.of(previous), copy, member, member.index())
                         : result;
             } else if (MemberNumbering.isIdentifiedByAddress(member)) {
                 result = addWithUnusedIndex(result, copy, member);
@@ -112,7 +114,17 @@ final class CatalogImport {
         int index = catalog.memberChanges()
                 .computeNextIndex(member.role(), Stream.concat(catalog.members().stream(), copy.members().stream()));
         return index < Catalog.getMaxMemberCount(member.role())
-                ? catalog.changeMembers(List.of(), List.of(member.withIndex(index)))
+                ? addMember(catalog, List.of(), copy, member, index)
                 : catalog;
+    }
+
+    /** Adds a member of copy with newIndex. It keeps the zone that a command, or its index in copy, has given it. */
+    private static Catalog addMember(
+            Catalog catalog, List<Member> replaced, Catalog copy, Member member, int newIndex) {
+        Catalog result = catalog.changeMembers(replaced, List.of(member.withIndex(newIndex)));
+        Zones zones = copy.zones();
+        return zones.hasAddedMember(member) || (zones.count() > 0 && newIndex != member.index())
+                ? result.withZones(result.zones().withAddedMember(member, zones.getZone(member)))
+                : result;
     }
 }

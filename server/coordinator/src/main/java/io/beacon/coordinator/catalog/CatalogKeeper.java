@@ -36,11 +36,13 @@ public final class CatalogKeeper {
     private final RestoreDetector restores;
     private final TradingStatusPublisher statusPublisher = new TradingStatusPublisher();
     private final long termStartNanos;
-    private final TermStart termStart;
 
     private List<String> problems = List.of();
     /** Is null once the log has a catalog. */
     private @Nullable FirstCatalog firstCatalog;
+
+    /** Is null until the nodes have reported. */
+    private @Nullable RunStart runStart;
 
     private boolean appended;
     private boolean fileApplied;
@@ -63,7 +65,6 @@ public final class CatalogKeeper {
         restores = new RestoreDetector(context, log);
         termStartNanos = context.clock.getNanos();
         Catalog stored = log.getCatalog();
-        termStart = new TermStart(stored.version(), log.getKeys().getSessionIdLimit());
         if (!stored.isCommitted()) {
             firstCatalog = new FirstCatalog(context, storeRecords);
         } else if (restores.hasUnrecordedRestore()) {
@@ -139,7 +140,10 @@ public final class CatalogKeeper {
             return;
         }
         awaitingNewHistory = false;
-        Catalog stored = firstCatalog == null ? importCopies(copies) : firstCatalog.pollCatalog();
+        if (runStart == null || restored) {
+            runStart = RunStart.resolveRunStart(context, log, restored);
+        }
+        Catalog stored = firstCatalog == null ? importCopies(copies, runStart) : firstCatalog.pollCatalog();
         if (stored != null) {
             firstCatalog = null;
             storeSynchronized(
@@ -208,7 +212,7 @@ public final class CatalogKeeper {
         }
     }
 
-    private Catalog importCopies(List<Catalog> copies) {
+    private Catalog importCopies(List<Catalog> copies, RunStart runStart) {
         // A new secret would otherwise revoke the imported keys, which it may have signed.
         Catalog result = applySecret(getLatest());
         for (Catalog copy : copies) {
@@ -216,7 +220,7 @@ public final class CatalogKeeper {
                     "importing a copy of the catalog with changes that the journal lacks: copyVersion={}, journalVersion={}",
                     copy.version(),
                     getLatest().version());
-            result = CatalogImport.importCopy(result, copy, log.getKeys(), log.getCommands(), termStart);
+            result = CatalogImport.importCopy(result, copy, log.getKeys(), log.getCommands(), runStart);
         }
         return result;
     }

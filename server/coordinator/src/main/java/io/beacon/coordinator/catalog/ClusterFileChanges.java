@@ -8,8 +8,10 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.TradingRules;
+import io.beacon.coordinator.admin.ClusterStatus;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,13 +104,19 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
             }
             // The default group depends on the number of groups and on the position, so it applies only to a new pair.
             boolean defaultGroup = filePair.journalGroup() == (filePair.pairId() - 1) % fileGroupCount;
-            List<String> differences = findDifferences(storedPair, omitAddedRules(storedPair, filePair), defaultGroup);
+            Map<String, String> differences =
+                    findDifferences(storedPair, omitAddedRules(storedPair, filePair), defaultGroup);
             if (differences.isEmpty()) {
                 pairsBySymbol.put(
                         storedPair.symbol(), storedPair.withPlacement(storedPair.pairId(), filePair.homePartitionId()));
             } else {
-                conflicts.add(
-                        CONFLICT_PREFIX + "pairId=" + storedPair.pairId() + ", " + String.join(", ", differences));
+                boolean mayBeLostSetting = stored.keys().loginsSuspended()
+                        && Collections.disjoint(
+                                differences.keySet(),
+                                getDefinitionValues(storedPair).keySet());
+                conflicts.add(CONFLICT_PREFIX + "pairId=" + storedPair.pairId() + ", "
+                        + String.join(", ", differences.values())
+                        + (mayBeLostSetting ? ClusterStatus.LOST_SETTING_SUFFIX : ""));
             }
         }
         return List.copyOf(pairsBySymbol.values());
@@ -125,24 +133,33 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
         return new PairSettings(null, null, null, null, null, 1L, 1L, 0).applyTo(file, 0);
     }
 
-    private static List<String> findDifferences(PairDefinition stored, PairDefinition file, boolean defaultGroup) {
+    /** Returns a description for each key that differs. */
+    private static Map<String, String> findDifferences(
+            PairDefinition stored, PairDefinition file, boolean defaultGroup) {
         Map<String, String> storedValues = getFixedValues(stored);
-        List<String> differences = new ArrayList<>();
+        Map<String, String> differences = new LinkedHashMap<>();
         getFixedValues(file).forEach((key, value) -> {
             if (!value.equals(storedValues.getOrDefault(key, value))
                     && !(defaultGroup && key.equals("journal_group"))) {
-                differences.add(key + " is " + value + " in the file and " + storedValues.get(key) + " in the store");
+                differences.put(
+                        key, key + " is " + value + " in the file and " + storedValues.get(key) + " in the store");
             }
         });
         return differences;
     }
 
-    private static Map<String, String> getFixedValues(PairDefinition pair) {
+    /** Returns the values that no command changes. */
+    private static Map<String, String> getDefinitionValues(PairDefinition pair) {
         Map<String, String> values = new LinkedHashMap<>();
         values.put("symbol", pair.symbol());
         values.put("journal_group", Integer.toString(pair.journalGroup()));
         values.put("tick_size", formatDecimal(pair.tickSize()));
         values.put("lot_size", formatDecimal(pair.lotSize()));
+        return values;
+    }
+
+    private static Map<String, String> getFixedValues(PairDefinition pair) {
+        Map<String, String> values = getDefinitionValues(pair);
         // The file's settings no longer apply once an operator has changed them.
         if (pair.rules().revision() <= TradingRules.CLUSTER_FILE_REVISION) {
             PairSettings.visitSettings(pair, (key, value, minValue, maxValue) -> values.put(key, Long.toString(value)));

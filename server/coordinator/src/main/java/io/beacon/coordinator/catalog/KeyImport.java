@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 final class KeyImport {
     private KeyImport() {}
 
-    static KeyState importKeys(KeyState stored, Catalog copy, KeyRegistry registry, TermStart termStart) {
+    static KeyState importKeys(KeyState stored, Catalog copy, KeyRegistry registry, RunStart runStart) {
         int storedLimit = Math.max(stored.sessionIdLimit(), registry.getSessionIdLimit());
         KeyState result = stored.withSessionIdLimit(
                         Math.max(stored.sessionIdLimit(), copy.keys().sessionIdLimit()))
@@ -22,7 +22,7 @@ final class KeyImport {
                 .withAccessRevision(
                         Math.max(stored.accessRevision(), copy.keys().accessRevision()))
                 .addEarlierSecretDigests(copy.keys().earlierSecretDigests().streamDigests())
-                .addRevokedRanges(streamRevokedRanges(copy, registry, termStart));
+                .addRevokedRanges(streamRevokedRanges(copy, registry, runStart));
         for (LostRange lost : copy.keys().lostRanges()) {
             SessionIdRange range = lost.sessionIds();
             boolean unknownRestore = !stored.includesRestore(lost);
@@ -39,6 +39,12 @@ final class KeyImport {
                 // either.
                 result = result.addRevokedRanges(Stream.of(
                         new SessionIdRange(range.limit(), findIssuedLimit(copy.keys(), range.limit(), storedLimit))));
+            }
+        }
+        for (DuplicateRange duplicate : copy.keys().duplicateRanges()) {
+            // The keys of a restore that the log knows may be its registered ones.
+            if (!stored.includesKeyGeneration(duplicate.keyGeneration())) {
+                result = result.withDuplicateRange(duplicate);
             }
         }
         return result;
@@ -63,9 +69,9 @@ final class KeyImport {
         return sessionId;
     }
 
-    /** A revoked range of copy spares only the keys that this leader has created after the copy's last change. */
-    private static Stream<SessionIdRange> streamRevokedRanges(Catalog copy, KeyRegistry registry, TermStart termStart) {
-        SessionIdRange laterKeys = registry.findRangeCreatedAfter(copy.version(), termStart.sessionIdLimit());
+    /** A revoked range of copy spares only the keys that were created after both runStart and the copy's last change. */
+    private static Stream<SessionIdRange> streamRevokedRanges(Catalog copy, KeyRegistry registry, RunStart runStart) {
+        SessionIdRange laterKeys = registry.findRangeCreatedAfter(copy.version(), runStart.sessionIdLimit());
         return copy.keys().revokedRanges().stream()
                 .flatMap(range -> laterKeys.isEmpty()
                         ? Stream.of(range)

@@ -27,18 +27,18 @@ final class PairImport {
     private final Catalog stored;
     private final Catalog copy;
     private final CommandHistory commands;
-    private final TermStart termStart;
+    private final RunStart runStart;
     private final TreeMap<Integer, PairDefinition> pairsById = new TreeMap<>();
     private final Map<String, PairDefinition> storedPairsBySymbol = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Map<Integer, List<Integer>> feedIndexesByPairId;
     private final Map<Integer, TradingStatus> statusesByPairId;
     private final Map<Integer, Long> statusRevisionsByPairId;
 
-    PairImport(Catalog stored, Catalog copy, CommandHistory commands, TermStart termStart) {
+    PairImport(Catalog stored, Catalog copy, CommandHistory commands, RunStart runStart) {
         this.stored = stored;
         this.copy = copy;
         this.commands = commands;
-        this.termStart = termStart;
+        this.runStart = runStart;
         feedIndexesByPairId = new TreeMap<>(stored.feedIndexesByPairId());
         statusesByPairId = new TreeMap<>(stored.tradingStatusesByPairId());
         statusRevisionsByPairId = new TreeMap<>(stored.statusRevisionsByPairId());
@@ -136,8 +136,7 @@ final class PairImport {
                 && storedStatus != status
                 && laterThanOpening
                 && !stored.includesVersion(revision);
-        if (tightensRestriction
-                || CatalogImport.isConcurrentChange(stored, copy, revision, commandVersion, termStart)) {
+        if (tightensRestriction || CatalogImport.isConcurrentChange(stored, copy, revision, commandVersion, runStart)) {
             // The pair's log may have a resume that the catalog does not list yet, so the revision exceeds every
             // request's.
             setStatus(pairId, status, Math.max(revision, stored.version() + 1));

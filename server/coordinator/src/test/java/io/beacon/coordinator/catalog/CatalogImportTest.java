@@ -34,6 +34,7 @@ class CatalogImportTest {
 
     private final KeyRegistry registry = new KeyRegistry();
     private final CommandHistory commands = CommandHistory.createEmpty();
+    private long runStartVersion = ANCESTOR.version();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -152,7 +153,7 @@ class CatalogImportTest {
         assertThat(result.disabledAccountIds()).contains(100, 1_123);
     }
 
-    /** The copy's restore ran on a machine with a slow clock, so its later commands have lower versions than the log's. */
+    /** The copy's restore ran before the cluster's last start, with a slow clock, so its later commands have lower versions than the log's. */
     @Test
     void shouldImportTheRestrictionsOfAnotherRestoreWhateverTheirVersions() {
         Catalog copy = ORIGINAL.withKeys(
@@ -160,6 +161,7 @@ class CatalogImportTest {
                 .withTradingStatuses(Map.of(1, TradingStatus.HALTED), Map.of(1, ORIGINAL.version()));
         Catalog stored =
                 RESTORED.withAccountDisables(List.of()).withTradingStatuses(Map.of(), Map.of(1, RESTORED.version()));
+        runStartVersion = stored.version();
 
         Catalog result = importIntoLog(ANCESTOR, stored, CatalogAdditions.setAccountDisabled(copy, 1, true));
 
@@ -210,7 +212,7 @@ class CatalogImportTest {
     /** The log has one change, from ancestor to stored. */
     private Catalog importIntoLog(Catalog ancestor, Catalog stored, Catalog copy) {
         commands.recordImpliedCommands(ancestor, CatalogChange.computeChange(ancestor, stored), stored);
-        return CatalogImport.importCopy(stored, copy, registry, commands, new TermStart(ANCESTOR.version(), FIRST_ID));
+        return CatalogImport.importCopy(stored, copy, registry, commands, new RunStart(runStartVersion, FIRST_ID));
     }
 
     private static boolean isKeyValid(Catalog catalog, int sessionId, long keyGeneration) {

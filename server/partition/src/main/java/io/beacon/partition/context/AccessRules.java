@@ -1,12 +1,33 @@
 package io.beacon.partition.context;
 
 import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.Catalog;
 import java.util.function.IntPredicate;
 
-/** One revision of the {@link AccessLists}, as constant-time tests. Any thread may use it. */
-public record AccessRules(long revision, IntPredicate isSessionRevoked, IntPredicate isAccountDisabled) {
-    static AccessRules createFromLists(AccessLists lists) {
+/**
+ * One revision of the {@link AccessLists}, as constant-time tests. Any thread may use it.
+ *
+ * @param isRevocationProvisional selects the revoked sessions whose keys are only missing from a restored registry while
+ *     loginsSuspended is true. They are valid again if the newer disks are put back.
+ */
+public record AccessRules(
+        long revision,
+        IntPredicate isSessionRevoked,
+        IntPredicate isAccountDisabled,
+        boolean loginsSuspended,
+        IntPredicate isRevocationProvisional) {
+    static AccessRules createFromCatalog(Catalog catalog) {
+        AccessLists lists = AccessLists.copyFromCatalog(catalog);
+        IntPredicate isRevoked = lists.createRevocationPredicate();
         return new AccessRules(
-                lists.revision(), lists.createRevocationPredicate(), lists.createDisabledAccountPredicate());
+                lists.revision(),
+                isRevoked,
+                lists.createDisabledAccountPredicate(),
+                lists.loginsSuspended(),
+                lists.loginsSuspended()
+                        ? isRevoked.and(lists.withRevokedRanges(catalog.keys().revokedRanges())
+                                .createRevocationPredicate()
+                                .negate())
+                        : sessionId -> false);
     }
 }

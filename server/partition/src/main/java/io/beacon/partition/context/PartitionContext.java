@@ -1,6 +1,5 @@
 package io.beacon.partition.context;
 
-import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.LossReporter;
@@ -89,7 +88,7 @@ public final class PartitionContext {
     public void applyCatalog(Catalog catalog) {
         spareConnections.applyCatalog(catalog);
         feedLimits.applyCatalog(catalog);
-        accessRules = AccessRules.createFromLists(AccessLists.copyFromCatalog(catalog));
+        accessRules = AccessRules.createFromCatalog(catalog);
         for (int group = journals.size(); group < catalog.getJournalGroupCount(); group++) {
             journals.add(new JournalClient(environment, coordinators::getCatalog, group, journalSettings));
             journals.get(group).enableCommitClock();

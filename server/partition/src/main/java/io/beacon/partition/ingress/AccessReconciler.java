@@ -11,7 +11,9 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +21,13 @@ import org.jspecify.annotations.Nullable;
  * Applies the catalog's revoked keys and disabled accounts to one epoch of a trading pair. For each revision it scans
  * the pair's sessions, journals an entry for each that differs, and then journals ACCESS_REVISION. A session that the
  * pair has not seen gets its entry directly before its command. That needs the revision, so an owner with a lower one
- * than its log admits nothing.
+ * than its log admits nothing. No entry lifts a revocation, so a provisional one waits for the confirmation of the restore, or for
+ * the pair's next command.
  */
 final class AccessReconciler {
     private record Correction(EntryType entryType, int sessionId, int accountId) {}
 
-    private record ScanResult(List<Correction> corrections, int nextCursor) {}
+    private record ScanResult(List<Correction> corrections, List<Correction> provisionalRevocations, int nextCursor) {}
 
     private enum Phase {
         IDLE,
@@ -43,6 +46,7 @@ final class AccessReconciler {
     private final Sequencer sequencer;
     private final SettingsReconciler settings;
     private final EntryDecoder command = new EntryDecoder();
+    private final Set<Correction> provisionalRevocations = new LinkedHashSet<>();
     private AccessRules rules;
     private Phase phase = Phase.IDLE;
     private long journaledRevision;
@@ -62,9 +66,11 @@ final class AccessReconciler {
         startScan();
     }
 
-    /** Runs task once commands may be admitted: at once if the log has the catalog's revision. */
+    /** Runs task once commands may be admitted: at once if the log has all that the catalog's revision requires. */
     void runWhenReady(Runnable task) {
-        if (rules.revision() == journaledRevision && replica.getRulesVersion() >= MIN_RULES_VERSION) {
+        if (rules.revision() == journaledRevision
+                && !rules.loginsSuspended()
+                && replica.getRulesVersion() >= MIN_RULES_VERSION) {
             task.run();
         } else {
             onReady = task;
@@ -93,6 +99,13 @@ final class AccessReconciler {
 
     /** Queues the entries that make the matcher reject each denied command. Call it before queuing the commands. */
     void checkCommands(DirectBuffer buffer, int offset, int entryCount) {
+        if (entryCount > 0 && !provisionalRevocations.isEmpty()) {
+            // A gateway can learn of the confirmation before this owner has applied it.
+            provisionalRevocations.stream()
+                    .filter(revocation -> rules.isSessionRevoked().test(revocation.sessionId()))
+                    .forEach(this::enqueueCorrection);
+            provisionalRevocations.clear();
+        }
         for (int index = 0; index < entryCount; index++) {
             command.wrap(buffer, offset + index * Records.ENTRY_LENGTH);
             if (rules.isSessionRevoked().test(command.sessionId())) {
@@ -119,15 +132,20 @@ final class AccessReconciler {
     /** Runs on the matching thread. */
     private static ScanResult scanSessions(PairState state, AccessRules rules, int cursor) {
         List<Correction> corrections = new ArrayList<>();
+        List<Correction> provisionalRevocations = new ArrayList<>();
         int nextCursor = state.visitUnrevokedSessions(cursor, SESSIONS_PER_QUERY, (sessionId, accountId, disabled) -> {
-            if (rules.isSessionRevoked().test(sessionId)) {
+            boolean provisional = rules.isRevocationProvisional().test(sessionId);
+            if (provisional) {
+                provisionalRevocations.add(new Correction(EntryType.REVOKE_SESSION, sessionId, accountId));
+            }
+            if (!provisional && rules.isSessionRevoked().test(sessionId)) {
                 corrections.add(new Correction(EntryType.REVOKE_SESSION, sessionId, accountId));
             } else if (rules.isAccountDisabled().test(accountId) != disabled) {
                 EntryType entryType = disabled ? EntryType.ENABLE_SESSION : EntryType.DISABLE_SESSION;
                 corrections.add(new Correction(entryType, sessionId, accountId));
             }
         });
-        return new ScanResult(corrections, nextCursor);
+        return new ScanResult(corrections, provisionalRevocations, nextCursor);
     }
 
     private void applyScanResult(ScanResult result) {
@@ -135,6 +153,8 @@ final class AccessReconciler {
             return;
         }
         result.corrections().forEach(this::enqueueCorrection);
+        result.corrections().forEach(provisionalRevocations::remove);
+        provisionalRevocations.addAll(result.provisionalRevocations());
         phase = result.nextCursor() - sessionCursor < SESSIONS_PER_QUERY ? Phase.IDLE : Phase.SCANNING;
         sessionCursor = result.nextCursor();
         if (phase == Phase.IDLE) {
