@@ -1,3 +1,4 @@
+import type { Socket } from "node:net";
 import WebSocket from "ws";
 import { BeaconError, type ErrorFields } from "./messages.js";
 
@@ -27,6 +28,10 @@ const PING_INTERVAL_MILLIS = 500;
 const MIN_RECONNECT_DELAY_MILLIS = 10;
 const MAX_RECONNECT_DELAY_MILLIS = 500;
 
+function terminateSocket(socket: WebSocket | undefined): void {
+  socket?.removeAllListeners().on("error", () => undefined).terminate();
+}
+
 /** A connection to one of several servers. Timeouts count ticks, so that a blocked event loop does not make a server look silent. */
 export class FailoverSocket<Message extends { type: string }> {
   /** Settles at the first call of recordReady or close. */
@@ -38,9 +43,16 @@ export class FailoverSocket<Message extends { type: string }> {
   #reconnectTimer: NodeJS.Timeout | undefined;
   #settleReady: (error?: BeaconError) => void = () => undefined;
   #socket: WebSocket | undefined;
+  #tcpSocket: Socket | undefined;
+  #readByteCount = 0;
+  #probeSocket: WebSocket | undefined;
+  #probeCount = 0;
   #urlIndex = 0;
   #reconnectDelayMillis = MIN_RECONNECT_DELAY_MILLIS;
+  /** The time without any received byte. */
   #silentMillis = 0;
+  /** The time without a complete message or a pong. */
+  #messageAgeMillis = 0;
   #lastFailure = "no response";
   #closed = false;
 
@@ -75,13 +87,30 @@ export class FailoverSocket<Message extends { type: string }> {
     this.#settleReady();
   }
 
-  failOver(cause: string): void {
+  /** Sends readiness_check to the next server on a new connection, and moves there if it answers while isMoveNeeded returns true. */
+  moveToReadyServer(cause: string, isMoveNeeded: () => boolean): void {
+    this.#discardProbe();
+    const urlIndex = (this.#urlIndex + 1 + this.#probeCount++) % this.#options.urls.length;
+    const probe = this.#createSocket(urlIndex)
+      .on("open", () => probe.send(JSON.stringify({ type: "readiness_check" })))
+      .on("message", (data) => {
+        this.#discardProbe();
+        if ((JSON.parse((data as Buffer).toString()) as Message).type === "readiness_check" && isMoveNeeded()) {
+          this.failOver(cause, urlIndex);
+        }
+      })
+      .on("error", () => this.#discardProbe());
+    this.#probeSocket = probe;
+  }
+
+  failOver(cause: string, nextUrlIndex = (this.#urlIndex + 1) % this.#options.urls.length): void {
     if (this.#socket === undefined) {
       return;
     }
     this.#discardSocket();
     this.#lastFailure = `${this.#options.urls[this.#urlIndex]}: ${cause}`;
-    this.#urlIndex = (this.#urlIndex + 1) % this.#options.urls.length;
+    this.#urlIndex = nextUrlIndex;
+    this.#probeCount = 0;
     this.#reconnectTimer = setTimeout(() => this.#openSocket(), (this.#reconnectDelayMillis * (1 + Math.random())) / 2);
     this.#reconnectDelayMillis = Math.min(2 * this.#reconnectDelayMillis, MAX_RECONNECT_DELAY_MILLIS);
     this.#owner.onConnectionLost(this.#lastFailure);
@@ -98,27 +127,43 @@ export class FailoverSocket<Message extends { type: string }> {
   }
 
   #discardSocket(): void {
-    this.#socket?.removeAllListeners().on("error", () => undefined).terminate();
-    this.#socket = undefined;
+    terminateSocket(this.#socket);
+    this.#socket = this.#tcpSocket = undefined;
+    this.#discardProbe();
+  }
+
+  #discardProbe(): void {
+    terminateSocket(this.#probeSocket);
+    this.#probeSocket = undefined;
+  }
+
+  #createSocket(urlIndex: number): WebSocket {
+    // With one message per iteration of the event loop, the continuation of an awaited result runs before the next report.
+    const options = { ca: this.#options.ca, perMessageDeflate: false, allowSynchronousEvents: false };
+    return new WebSocket(this.#options.urls[urlIndex] ?? "", options);
+  }
+
+  #restartTimeouts(): void {
+    this.#silentMillis = this.#messageAgeMillis = 0;
+    this.#readByteCount = this.#tcpSocket?.bytesRead ?? 0;
   }
 
   #openSocket(): void {
-    this.#silentMillis = 0;
-    // With one message per iteration of the event loop, the continuation of an awaited result runs before the next report.
-    const options = { ca: this.#options.ca, perMessageDeflate: false, allowSynchronousEvents: false };
-    this.#socket = new WebSocket(this.#options.urls[this.#urlIndex] ?? "", options)
+    this.#restartTimeouts();
+    this.#socket = this.#createSocket(this.#urlIndex)
+      .on("upgrade", (response) => (this.#tcpSocket = response.socket))
       .on("open", () => {
-        this.#silentMillis = 0;
+        this.#restartTimeouts();
         this.#owner.onOpen();
       })
-      .on("pong", () => (this.#silentMillis = 0))
+      .on("pong", () => this.#restartTimeouts())
       .on("message", (data) => this.#onText((data as Buffer).toString()))
       .on("error", (error) => this.failOver(error.message))
       .on("close", () => this.failOver("the connection closed"));
   }
 
   #onText(text: string): void {
-    this.#silentMillis = 0;
+    this.#restartTimeouts();
     this.#options.traceMessage?.("received", text);
     const message = JSON.parse(text) as Message & ErrorFields;
     if (message.type === "disconnect") {
@@ -138,10 +183,14 @@ export class FailoverSocket<Message extends { type: string }> {
   }
 
   #onTick(): void {
-    this.#silentMillis += TICK_MILLIS;
+    const readByteCount = this.#tcpSocket?.bytesRead ?? this.#readByteCount;
+    this.#silentMillis = readByteCount === this.#readByteCount ? this.#silentMillis + TICK_MILLIS : 0;
+    this.#readByteCount = readByteCount;
+    this.#messageAgeMillis += TICK_MILLIS;
     if (this.#silentMillis >= PING_INTERVAL_MILLIS + (this.#options.heartbeatTimeoutMillis ?? 1000)) {
       this.failOver(`no response for ${this.#silentMillis} ms`);
-    } else if (this.#silentMillis === PING_INTERVAL_MILLIS && this.#socket?.readyState === WebSocket.OPEN) {
+    } else if (this.#messageAgeMillis % PING_INTERVAL_MILLIS === 0 && this.#socket?.readyState === WebSocket.OPEN) {
+      // Pings continue while a large message arrives, because the server disconnects a silent client.
       this.#socket.ping();
     }
     this.#owner.onTick?.();

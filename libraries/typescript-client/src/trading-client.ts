@@ -45,6 +45,8 @@ interface Command extends Waiter<Result> {
 /** A new order or a replace that has waited this long is refused, because its price is probably outdated. */
 const MAX_QUEUE_MILLIS = 1000;
 const PROGRESS_TIMEOUT_MILLIS = 10_000;
+/** Also the time that a gateway has to answer a readiness_check. */
+const READINESS_INTERVAL_MILLIS = 2000;
 /** The gateway allows 10 pair lists per second. */
 const MIN_PAIR_LIST_INTERVAL_MILLIS = 150;
 const LOOPBACK_HOST = /^(localhost|127(\.\d+){3}|\[::1])$/;
@@ -56,6 +58,8 @@ export class TradingClient extends EventEmitter<TradingEvents> {
   readonly #instanceId = randomInt(1, 2 ** 31);
   readonly #cursors = new Map<string, number>();
   readonly #cursorTimestamps = new Map<string, string>();
+  /** The commands whose symbol no pair list has had, in call order. An unresolved command for an unknown pair would make a resume fail. */
+  readonly #unlisted = new Set<Command>();
   readonly #queued = new Set<Command>();
   readonly #unresolvedByRequestId = new Map<number, Command>();
   readonly #pairListWaiters: Waiter<Pair[]>[] = [];
@@ -149,20 +153,34 @@ export class TradingClient extends EventEmitter<TradingEvents> {
       // The copy isolates the command from later changes, and throws for a value that JSON cannot represent.
       const copy = JSON.parse(JSON.stringify({ ...fields, type })) as Command["fields"];
       const command = { fields: copy, submitMillis: performance.now(), resolve, reject };
-      if (this.#symbols.has(copy.symbol) && !this.#terminalError) {
-        this.#enqueueCommand(command);
+      if (this.#terminalError) {
+        reject(this.#terminalError);
+      } else if (this.#symbols.has(copy.symbol)) {
+        this.#queued.add(command);
+        this.#sendQueuedCommands();
       } else {
-        this.#addPairListWaiter({ resolve: () => this.#enqueueCommand(command), reject });
+        this.#unlisted.add(command);
+        this.#addPairListWaiter({ resolve: () => this.#refuseIfUnlisted(command), reject });
       }
     });
   }
 
-  /** An unresolved command for an unknown pair would make a resume fail. */
-  #enqueueCommand(command: Command): void {
-    if (this.#symbols.has(command.fields.symbol)) {
-      this.#queued.add(command);
-      this.#sendQueuedCommands();
-    } else {
+  /** Queues every waiting command that pairs lists, also one that followed the request, so that no later call overtakes it. */
+  #onPairList(pairs: Pair[]): void {
+    this.#symbols = new Set(pairs.map((pair) => pair.symbol));
+    for (const command of this.#unlisted) {
+      if (this.#symbols.has(command.fields.symbol)) {
+        this.#unlisted.delete(command);
+        this.#queued.add(command);
+      }
+    }
+    this.#pairListWaiters.splice(0, this.#requestedWaiterCount).forEach((waiter) => waiter.resolve(pairs));
+    this.#requestedWaiterCount = 0;
+    this.#sendQueuedCommands();
+  }
+
+  #refuseIfUnlisted(command: Command): void {
+    if (this.#unlisted.delete(command)) {
       const message = `no such pair: symbol=${command.fields.symbol}`;
       command.resolve({ type: "refused", code: "unknown_pair", retryable: false, field: "symbol", message });
     }
@@ -187,6 +205,7 @@ export class TradingClient extends EventEmitter<TradingEvents> {
     const expired = isOrder && performance.now() - command.submitMillis > MAX_QUEUE_MILLIS;
     if (expired) {
       this.#queued.delete(command);
+      this.#unlisted.delete(command);
       const message = `the client could not send the command within ${MAX_QUEUE_MILLIS} ms`;
       command.resolve({ type: "refused", code: "not_sequenced", retryable: true, message });
     }
@@ -240,9 +259,7 @@ export class TradingClient extends EventEmitter<TradingEvents> {
         this.#onLoginAccepted(message);
         break;
       case "pairs":
-        this.#symbols = new Set(message.pairs.map((pair) => pair.symbol));
-        this.#pairListWaiters.splice(0, this.#requestedWaiterCount).forEach((waiter) => waiter.resolve(message.pairs));
-        this.#requestedWaiterCount = 0;
+        this.#onPairList(message.pairs);
         break;
       case "accepted":
       case "rejected":
@@ -304,12 +321,14 @@ export class TradingClient extends EventEmitter<TradingEvents> {
   }
 
   #onTick(): void {
-    this.#queued.forEach((command) => this.#refuseIfExpired(command));
+    [...this.#queued, ...this.#unlisted].forEach((command) => this.#refuseIfExpired(command));
     this.#requestPairList();
     this.#stalledMillis = this.#loggedIn && this.#unresolvedByRequestId.size > 0 ? this.#stalledMillis + TICK_MILLIS : 0;
-    if (this.#stalledMillis > PROGRESS_TIMEOUT_MILLIS) {
-      this.#stalledMillis = 0;
-      this.#socket.failOver(`no result for ${PROGRESS_TIMEOUT_MILLIS} ms`);
+    // A resume would wait for an unavailable pair, so the client keeps its login until a gateway confirms that every pair can commit.
+    const keepsOrders = this.#options.cancelOnDisconnect !== true || (this.#options.cancelGraceMillis ?? 0) > 0;
+    const isStalled = (): boolean => this.#stalledMillis >= PROGRESS_TIMEOUT_MILLIS;
+    if (keepsOrders && isStalled() && this.#stalledMillis % READINESS_INTERVAL_MILLIS === 0) {
+      this.#socket.moveToReadyServer(`no result for ${this.#stalledMillis} ms`, isStalled);
     }
   }
 

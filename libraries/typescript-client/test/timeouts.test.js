@@ -9,20 +9,6 @@ const LOGIN = { type: "login_accepted", generation: 1, max_unresolved_count: 100
 const ORDER = { symbol: "C-D", side: "buy", price: "1", quantity: "1" };
 const TICK_MILLIS = 100;
 
-class BrokenPromiseError extends Error {}
-
-/** Only a test's final check calls this, so a failed set-up step still fails the build. */
-function checkPromise(condition, message) {
-  if (!condition) {
-    throw new BrokenPromiseError(message);
-  }
-}
-
-/** Fails unless runTest rejects with a BrokenPromiseError, and so also once the bug is fixed. */
-function testExpectedFailure(name, runTest) {
-  test(`expected to fail: ${name}`, (context) => assert.rejects(runTest(context), BrokenPromiseError));
-}
-
 /** Simulates the client's clock and ticks. Returns a function that advances both by one tick, and then yields to the sockets. */
 function simulateClock(context) {
   let nowMillis = 0;
@@ -35,9 +21,9 @@ function simulateClock(context) {
   };
 }
 
-/** Answers logins, and passes every other request to handleRequest. Pings get no answer. */
-async function startServer(context, handleRequest) {
-  const server = new WebSocketServer({ host: "127.0.0.1", port: 0, autoPong: false });
+/** Answers logins, and passes every other request to handleRequest. Pings get an answer only with autoPong. */
+async function startServer(context, handleRequest, autoPong = false) {
+  const server = new WebSocketServer({ host: "127.0.0.1", port: 0, autoPong });
   server.on("connection", (socket) =>
     socket.on("message", (text) => {
       const request = JSON.parse(text);
@@ -97,18 +83,58 @@ async function countConnectionsForPairList(context, fragmentCount) {
   return connectionCount;
 }
 
-testExpectedFailure("keeps the order of commands on a pair that was added after connect", async (context) => {
-  const commands = await cancelSecondOrder(context, ["A-B"]);
-  checkPromise(commands.join() === "new_order 1,new_order 2,cancel 2", `commands=${commands}`);
+/** A cancel gets no result for 15 s, and the server answers readiness_check with readinessAnswer. Returns the causes of lost connections. */
+async function listLossesWhileCancelWaits(context, readinessAnswer, clientOptions = {}) {
+  const advanceTick = simulateClock(context);
+  const answersByType = { list_pairs: { type: "pairs", pairs: [{ symbol: "A-B" }] }, readiness_check: readinessAnswer };
+  const answerRequest = (socket, { type }) => type in answersByType && socket.send(JSON.stringify(answersByType[type]));
+  const client = await TradingClient.connect({ ...(await startServer(context, answerRequest, true)), ...clientOptions });
+  const causes = [];
+  client.on("connectionLost", (cause) => causes.push(cause));
+  const cancel = assert.rejects(client.cancelAllOrders({ symbol: "A-B" }), { code: "closed" });
+  for (let count = 0; count < 150; count++) {
+    await advanceTick();
+  }
+  client.close();
+  await cancel;
+  return causes;
+}
+
+test("keeps its login while a result waits and no gateway is ready", async (context) => {
+  assert.deepEqual(await listLossesWhileCancelWaits(context, { type: "disconnect", code: "unavailable", retryable: true }), []);
+});
+
+test("leaves a gateway without results once a gateway is ready", async (context) => {
+  assert.match((await listLossesWhileCancelWaits(context, { type: "readiness_check" })).join(), /^[^,]*no result for \d+ ms$/);
+});
+
+test("keeps a login with cancelOnDisconnect while a result waits", async (context) => {
+  assert.deepEqual(await listLossesWhileCancelWaits(context, { type: "readiness_check" }, { cancelOnDisconnect: true }), []);
+});
+
+test("refuses an order that waits for the pair list for over 1 s", async (context) => {
+  const advanceTick = simulateClock(context);
+  let listCount = 0;
+  const answerRequest = (socket) => ++listCount === 1 && socket.send(JSON.stringify({ type: "pairs", pairs: [] }));
+  const client = await TradingClient.connect(await startServer(context, answerRequest, true));
+  context.after(() => client.close());
+  const result = client.placeOrder(ORDER);
+  for (let count = 0; count < 11; count++) {
+    await advanceTick();
+  }
+  assert.equal((await Promise.race([result, sleep(5, {})])).code, "not_sequenced");
+});
+
+test("keeps the order of commands on a pair that was added after connect", async (context) => {
+  assert.deepEqual(await cancelSecondOrder(context, ["A-B"]), ["new_order 1", "new_order 2", "cancel 2"]);
 });
 
 test("keeps the order of commands on a listed pair", async (context) => {
   assert.deepEqual(await cancelSecondOrder(context, ["A-B", "C-D"]), ["new_order 1", "new_order 2", "cancel 2"]);
 });
 
-testExpectedFailure("keeps a connection on which a message takes 3 s to arrive", async (context) => {
-  const connectionCount = await countConnectionsForPairList(context, 30);
-  checkPromise(connectionCount === 1, `connectionCount=${connectionCount}`);
+test("keeps a connection on which a message takes 3 s to arrive", async (context) => {
+  assert.equal(await countConnectionsForPairList(context, 30), 1);
 });
 
 test("keeps a connection on which a message takes 1 s to arrive", async (context) => {
