@@ -5,4 +5,4 @@
 - **Cause:** `GatewaySelector` disabled only the return for such a session.
 - **Fix:** It makes no voluntary move with cancel-on-disconnect.
 - **Test:** `GatewaySelectorTest.shouldStayOnASlowGatewayWithCancelOnDisconnect`.
-- **Cost:** Such a session stays on a slow gateway until a heartbeat or progress timeout.
+- **Cost:** Such a session stays on a slow gateway until a heartbeat timeout.

@@ -88,7 +88,7 @@ public final class ClientSession {
         this.cancelOnDisconnect = cancelOnDisconnect;
         this.listener = listener;
         this.link = new FailoverLink(context, gateways, context.settings.idleHeartbeatMillis(), new LinkEvents());
-        departure = new GatewayDeparture(context, link, unresolved);
+        departure = new GatewayDeparture(context, link, unresolved, apiKey);
         selector = new GatewaySelector(context, link, unresolved, canMoveWithOrders());
     }
 
@@ -282,6 +282,7 @@ public final class ClientSession {
     /** Ends the session. The listener receives no further event. */
     public void close() {
         loggedIn = false;
+        departure.cancelMove();
         link.close();
     }
 
@@ -419,7 +420,6 @@ public final class ClientSession {
         @Override
         public void onConnected() {
             hasGatewayInfo = false;
-            departure.cancelMove();
             sendLogin();
         }
 
@@ -433,11 +433,7 @@ public final class ClientSession {
                     onLoginAccepted(Messages.wrapMessage(
                             new LoginAcceptedDecoder(), new UnsafeBuffer(buffer, offset, length), 0));
                 case PairListDecoder.TEMPLATE_ID -> listener.onPairList(Pair.wrapPairList(buffer, offset, length));
-                case GatewayDrainingDecoder.TEMPLATE_ID -> {
-                    if (canMoveWithOrders()) {
-                        departure.scheduleMove();
-                    }
-                }
+                case GatewayDrainingDecoder.TEMPLATE_ID -> departure.scheduleMove();
                 case GatewayInfoDecoder.TEMPLATE_ID -> {
                     hasGatewayInfo = true;
                     context.recordZone(
@@ -462,12 +458,13 @@ public final class ClientSession {
         @Override
         public void onConnectionLost(String cause) {
             loggedIn = false;
+            departure.cancelMove();
             listener.onConnectionLost(cause);
         }
 
         @Override
         public void onTick() {
-            if (loggedIn) {
+            if (loggedIn && canMoveWithOrders()) {
                 departure.onTick();
             }
             // A move ends the login.
@@ -476,10 +473,10 @@ public final class ClientSession {
             }
         }
 
-        /** Only the gateway sees the progress of a login, and it ends one that makes none. */
+        /** The gateway ends a login that makes no progress, and {@link GatewayDeparture} decides about a logged-in session. */
         @Override
         public boolean hasProgressTimeout() {
-            return loggedIn;
+            return false;
         }
 
         @Override

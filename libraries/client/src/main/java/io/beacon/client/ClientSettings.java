@@ -9,6 +9,7 @@ package io.beacon.client;
  * @param heartbeatTimeoutMillis time for a connection attempt, or for any frame after a heartbeat. While a standby
  *     gateway responds, a session without cancel-on-disconnect waits for as little as a tenth of it.
  * @param progressTimeoutMillis time after which a client leaves a server that answers heartbeats but delivers no result.
+ *     A session leaves only once a gateway confirms that it can resume there, and never if that would cancel its orders.
  *     The gateway's login timeout applies to a login instead.
  * @param maxReconnectDelayMillis upper bound of the exponential backoff between connection attempts
  */

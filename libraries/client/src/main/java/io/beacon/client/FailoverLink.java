@@ -10,6 +10,7 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.PeerLiveness;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,7 @@ final class FailoverLink {
         /** Returns whether the server owes the owner a message. */
         boolean isWaiting();
 
-        /** Returns whether the progress timeout applies to the open connection. */
+        /** Returns whether the progress timeout ends the open connection. */
         default boolean hasProgressTimeout() {
             return true;
         }
@@ -74,7 +75,7 @@ final class FailoverLink {
     private long waitNumber;
     private int silentMillis;
     private int millisSinceSend;
-    private int stalledMillis;
+    private long stalledMillis;
     private int unansweredMillis;
     /** Consecutive attempts that timed out. Each doubles the timeout, because a busy server is slow to complete TLS. */
     private int attemptTimeoutCount;
@@ -140,6 +141,14 @@ final class FailoverLink {
         owner.onConnectionLost(cause);
     }
 
+    /** Ends the open connection, and continues on that of standby, whose gateway must have accepted it. */
+    void moveTo(StandbyConnection standby, String cause) {
+        abandonAttempt();
+        addressIndex = addresses.indexOf(Objects.requireNonNull(standby.getAddress()));
+        standby.transferTo(startAttempt());
+        owner.onConnectionLost(cause);
+    }
+
     /** Adds the open connection to its gateway's {@link GatewayMonitor}, until it ends. */
     void startMonitoring(String apiKey, boolean movesEnabled) {
         if (addresses.size() > 1) {
@@ -185,11 +194,12 @@ final class FailoverLink {
         return true;
     }
 
-    boolean hasStandby() {
-        return monitor != null && monitor.getStandby().getAddress() != null;
+    /** Returns whether the owner has waited without progress for longer than the progress timeout. */
+    boolean isStalled() {
+        return stalledMillis > context.settings.progressTimeoutMillis();
     }
 
-    void leaveServer(String cause) {
+    private void leaveServer(String cause) {
         if (!failOverToStandby(cause)) {
             failOver(cause);
         }
@@ -265,9 +275,8 @@ final class FailoverLink {
         ClientSettings settings = context.settings;
         boolean waiting = owner.isWaiting();
         silentMillis += ClientContext.TICK_MILLIS;
-        boolean timed = waiting && (connection == null || owner.hasProgressTimeout());
-        stalledMillis = timed ? stalledMillis + ClientContext.TICK_MILLIS : 0;
-        if (stalledMillis > settings.progressTimeoutMillis()) {
+        stalledMillis = waiting ? stalledMillis + ClientContext.TICK_MILLIS : 0;
+        if (isStalled() && (connection == null || owner.hasProgressTimeout())) {
             failOver("no result from " + getAddress() + " for " + stalledMillis + " ms");
         } else if (awaitingAnswer) {
             unansweredMillis += ClientContext.TICK_MILLIS;

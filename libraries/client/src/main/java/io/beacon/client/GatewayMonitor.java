@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,11 +41,7 @@ final class GatewayMonitor {
         this.context = context;
         address = firstLink.getAddress();
         linkOlderThanStandby = firstLink;
-        int addressCount = firstLink.getAddressCount();
-        List<Address> candidates = IntStream.range(1, addressCount)
-                .mapToObj(offset -> firstLink.getAddress((firstLink.getAddressIndex() + offset) % addressCount))
-                .toList();
-        standby = new StandbyConnection(context, address, candidates, apiKey);
+        standby = StandbyConnection.createForFailover(context, firstLink, apiKey);
     }
 
     /** Without movesEnabled, only the link's own timeouts end its connection. */

@@ -28,7 +28,7 @@ final class GatewayProbe implements ConnectionHandler {
         startNanos = context.clock.getNanos();
     }
 
-    /** Returns whether the gateway has confirmed that it reaches the owner of every pair. */
+    /** Returns whether the gateway has confirmed that the owner of every pair can commit. */
     boolean isReady() {
         return readyNanos != RunClock.NEVER;
     }

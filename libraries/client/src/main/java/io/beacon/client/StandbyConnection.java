@@ -12,31 +12,52 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.PeerLiveness;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** A connection without a login to the first ready gateway of a list, in another zone than the current gateway if possible. */
+/** A connection without a login to the first ready gateway of a list. */
 final class StandbyConnection {
     /** Keeps the handshakes of standby connections out of a burst of logins. */
     private static final long MIN_CONNECT_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
     private static final long MAX_CONNECT_DELAY_NANOS = SECONDS.toNanos(10);
 
+    /** A departure's first attempts have no backoff, because a load balancer may select the draining gateway repeatedly. */
+    private static final int DEPARTURE_ATTEMPT_COUNT = 8;
+
     private final ClientContext context;
     private final Address currentAddress;
     private final List<Address> candidates;
     private final String apiKey;
+    private final boolean prefersOtherZone;
+    private int attemptCountBeforeBackoff;
     private @Nullable Attempt attempt;
     private int nextCandidateIndex;
     private long connectDelayNanos = MIN_CONNECT_DELAY_NANOS;
     private long nextConnectNanos;
 
-    StandbyConnection(ClientContext context, Address currentAddress, List<Address> candidates, String apiKey) {
+    private StandbyConnection(ClientContext context, FailoverLink link, String apiKey, boolean departs) {
         this.context = context;
-        this.currentAddress = currentAddress;
-        this.candidates = candidates;
         this.apiKey = apiKey;
+        currentAddress = link.getAddress();
+        int addressCount = link.getAddressCount();
+        candidates = IntStream.rangeClosed(1, departs ? addressCount : addressCount - 1)
+                .mapToObj(offset -> link.getAddress((link.getAddressIndex() + offset) % addressCount))
+                .toList();
+        prefersOtherZone = !departs;
+        attemptCountBeforeBackoff = departs ? DEPARTURE_ATTEMPT_COUNT : 0;
         scheduleConnect();
+    }
+
+    /** Uses link's other addresses, and among them those of another zone if there are any. */
+    static StandbyConnection createForFailover(ClientContext context, FailoverLink link, String apiKey) {
+        return new StandbyConnection(context, link, apiKey, false);
+    }
+
+    /** Uses all of link's addresses, the current one last. */
+    static StandbyConnection createForDeparture(ClientContext context, FailoverLink link, String apiKey) {
+        return new StandbyConnection(context, link, apiKey, true);
     }
 
     /** Returns null until a gateway has accepted the connection as a standby. */
@@ -89,7 +110,11 @@ final class StandbyConnection {
 
     private void scheduleConnect() {
         nextConnectNanos = context.clock.getNanos() + connectDelayNanos;
-        connectDelayNanos = Math.min(2 * connectDelayNanos, MAX_CONNECT_DELAY_NANOS);
+        if (attemptCountBeforeBackoff > 0) {
+            attemptCountBeforeBackoff--;
+        } else {
+            connectDelayNanos = Math.min(2 * connectDelayNanos, MAX_CONNECT_DELAY_NANOS);
+        }
     }
 
     private void connect() {
@@ -104,7 +129,7 @@ final class StandbyConnection {
     }
 
     private boolean mayBeInOtherZone(Address address) {
-        return !context.isSameZone(address, currentAddress);
+        return !prefersOtherZone || !context.isSameZone(address, currentAddress);
     }
 
     private final class Attempt implements ConnectionHandler {

@@ -9,12 +9,14 @@ import io.beacon.protocol.codec.CancelOrderDecoder;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.ExecutionReportEncoder;
+import io.beacon.protocol.codec.GatewayInfoEncoder;
 import io.beacon.protocol.codec.LoginAcceptedEncoder;
 import io.beacon.protocol.codec.LoginDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalDecoder;
 import io.beacon.protocol.codec.RefusalEncoder;
 import io.beacon.protocol.codec.RefusalReason;
+import io.beacon.protocol.codec.StandbyDecoder;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
@@ -110,8 +112,22 @@ class ClientSessionTest {
         sendCancel(1, 10);
         runForSeconds(9);
         assertThat(events).isEmpty();
-        assertThat(second.awaitMessage(new LoginDecoder(), 2000).unresolvedCount())
+        second.awaitMessage(new StandbyDecoder(), 2000);
+        second.sendMessage(new GatewayInfoEncoder(), info -> info.zone(""));
+        assertThat(second.awaitMessage(new LoginDecoder(), 500).unresolvedCount())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void shouldKeepItsLoginIfTheResultArrivesBeforeAnotherGatewayIsReady() {
+        sendCancel(1, 10);
+        second.awaitMessage(new StandbyDecoder(), 11_000);
+        sendReport(first, OutcomeType.ACCEPTED, 1, createRequestSequence(1, 1), 0, 1);
+        second.sendMessage(new GatewayInfoEncoder(), info -> info.zone(""));
+        runForSeconds(2);
+
+        assertThat(events).containsExactly("ack 10");
+        assertThat(session.canSend()).isTrue();
     }
 
     @Test

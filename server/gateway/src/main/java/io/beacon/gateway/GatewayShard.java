@@ -73,7 +73,7 @@ public final class GatewayShard {
         router = new Router(resources, gateway.createPartitionConnector(environment), catalog, shardIndex == 0);
         resources.feedLinks().attachPartitionLinks(router.getPartitionLinks());
         sessionManager = new SessionManager(resources, router, apiKeys, catalog);
-        handover = new SessionHandover(resources.sessionTable());
+        handover = new SessionHandover(resources.sessionTable(), router.getRegistryChannel());
         binaryAdapter = new BinaryAdapter(sessionManager);
         accessConfirmation = new AccessConfirmation(environment, router.getPartitionLinks(), this::getCatalog);
         peerGateways = new PeerGateways(environment, router, resources.sessionTable(), self, catalog);
@@ -148,6 +148,11 @@ public final class GatewayShard {
     /** Returns the first pair without a reachable owner, or null. Clients are served on all other pairs meanwhile. */
     public @Nullable String getNotReadyReason() {
         return router.getNotReadyReason();
+    }
+
+    /** Returns why a client should not move a working session to this gateway, or null. */
+    public @Nullable String findResumeObstacle() {
+        return binaryAdapter.getNotReadyReason();
     }
 
     public int getConnectionCount() {

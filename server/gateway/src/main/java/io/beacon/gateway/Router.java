@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -155,6 +156,20 @@ final class Router {
             }
         }
         return null;
+    }
+
+    /** Returns why a resume might have to wait, or null. A client asks this before it gives up a working login. */
+    @Nullable
+    String findResumeObstacle() {
+        String reason = getNotReadyReason();
+        if (reason != null || !partitionLinks.hasCommitStall()) {
+            return reason;
+        }
+        return Stream.concat(Stream.of(registryChannel), tradingChannels.stream())
+                .filter(channel -> !channel.canCommit())
+                .map(channel -> "the owner of pairId=" + channel.getPairId() + " cannot commit")
+                .findFirst()
+                .orElse(null);
     }
 
     void reportOfferedCommands() {

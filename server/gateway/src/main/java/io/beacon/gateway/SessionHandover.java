@@ -15,12 +15,14 @@ final class SessionHandover {
     private static final int DEADLINE_TICKS = SPREAD_TICKS + 1000 / SessionManager.TICK_MILLIS;
 
     private final SessionTable sessions;
+    private final PairChannel registryChannel;
     private final ArrayDeque<Session> waitingSessions = new ArrayDeque<>();
     private final List<Session> dueSessions = new ArrayList<>();
     private boolean draining;
     private int elapsedTicks;
 
-    SessionHandover(SessionTable sessions) {
+    SessionHandover(SessionTable sessions, PairChannel registryChannel) {
+        this.registryChannel = registryChannel;
         this.sessions = sessions;
     }
 
@@ -53,10 +55,19 @@ final class SessionHandover {
         if (session.isClosed() || session.getTransport().leavesDrainingGateway() || !session.keepsOrdersInResume()) {
             return true;
         }
-        if (!session.isIdle() && elapsedTicks < DEADLINE_TICKS) {
+        if ((!session.isIdle() && elapsedTicks < DEADLINE_TICKS) || !canResume(session)) {
             return false;
         }
         session.disconnect(DisconnectReason.UNAVAILABLE, "the gateway is draining; resume on another");
         return true;
+    }
+
+    /** A resume that waits for one pair would keep the session from cancelling on the others. */
+    private boolean canResume(Session session) {
+        return isAvailable(registryChannel) && session.getPairs().copyPairs().stream().allMatch(pair -> isAvailable(pair.channel));
+    }
+
+    private static boolean isAvailable(PairChannel channel) {
+        return channel.hasOwner() && channel.canCommit();
     }
 }

@@ -97,6 +97,10 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
                     output.beginMessage("heartbeat").sendMessage(stream);
                     session.recordOutput();
                 }
+                case "readiness_check" -> {
+                    input.requireOnlyFields(EnumSet.of(Field.TYPE));
+                    answerReadinessCheck();
+                }
                 case "list_pairs" -> {
                     input.requireOnlyFields(EnumSet.of(Field.TYPE));
                     answerListPairs();
@@ -240,6 +244,16 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         session.startLogin(adapter.decoder.decodeLogin());
     }
 
+    private void answerReadinessCheck() {
+        String obstacle = adapter.shard.findResumeObstacle();
+        if (obstacle == null) {
+            output.beginMessage("readiness_check").sendMessage(stream);
+            session.recordOutput();
+        } else {
+            session.disconnect(DisconnectReason.UNAVAILABLE, obstacle);
+        }
+    }
+
     private void answerListPairs() throws MessageException {
         if (!session.isAuthenticated()) {
             throw new MessageException(ErrorCode.PROTOCOL_ERROR, null, "list_pairs before login");
@@ -296,7 +310,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
             throw MessageException.createForField(
                     ErrorCode.PROTOCOL_ERROR,
                     Field.TYPE,
-                    "must be login, heartbeat or list_pairs until login_accepted");
+                    "must be login, heartbeat, readiness_check or list_pairs until login_accepted");
         }
         long requestSequence = session.getNextRequestSequence();
         long expectedRequestId = RequestSequences.getCounter(requestSequence);

@@ -26,7 +26,6 @@ import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A Java client's session while one of two journal groups has no quorum, or its gateway drains. Times are simulated. */
 class SessionOutageTest {
@@ -40,9 +39,6 @@ class SessionOutageTest {
     private int lastClientId = 100;
 
     @Test
-    @ExpectedToFail(
-            value = "the progress timeout applies to every session",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepACancelOnDisconnectSessionWhileItsCancelWaits() {
         Trader maker = startTrader(true, 0);
         placeOrder(maker, PAIR_ID);
@@ -58,9 +54,6 @@ class SessionOutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the client blames its gateway for every result that takes 10 s",
-            withExceptions = BrokenPromiseException.class)
     void shouldCancelOnAHealthyPairWhileAnEarlierCancelWaits() {
         Trader trader = startTrader(false, 0);
         long otherOrderCount = countOrdersAfter(SECOND);
@@ -77,9 +70,6 @@ class SessionOutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a gateway reports readiness while the registry cannot commit",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotReturnToTheFirstGatewayDuringAnOutageOfTheRegistry() {
         checkPromise(staysLoggedInWithoutRegistry(true), "the client has left its working gateway, and cannot log in");
     }
@@ -90,11 +80,27 @@ class SessionOutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the client moves only with a standby connection",
-            withExceptions = BrokenPromiseException.class)
     void shouldLeaveADrainingGatewayBehindOneAddress() {
         checkPromise(leavesDrainingGateway(1), "the session is on the draining gateway after 30 s");
+    }
+
+    @Test
+    void shouldStayOnADrainingGatewayUntilTheResumeCanSucceed() {
+        Trader trader = startTrader(false, 0);
+        placeOrder(trader, OTHER_PAIR_ID);
+        run.world.runFor(SECOND);
+        for (Member replica : run.cluster.catalog.getJournalGroup(1).subList(0, 2)) {
+            run.injectFault(replica, NodeFault.KILL, 15 * SECOND);
+        }
+        run.world.runFor(2 * SECOND);
+
+        run.cluster.callAdmin(admin -> admin.setMemberDraining(gateways.get(0).getName(), true));
+        run.world.runFor(12 * SECOND);
+        assertThat(trader.getConnectionLossCount()).isZero();
+
+        run.world.runFor(20 * SECOND);
+        assertThat(trader.canSend()).isTrue();
+        assertThat(trader.session.getGatewayAddress()).isEqualTo(gateways.get(1).getClientAddress());
     }
 
     @Test
@@ -153,7 +159,9 @@ class SessionOutageTest {
         assertThat(run.cluster.callAdmin(AdminService::getUpgradeStatus).nextStep())
                 .contains(gateways.get(0).getName());
         assertThat(session.isLoggedIn()).isTrue();
-        return session.getGeneration() > 1;
+        assertThat(run.cluster.callAdmin(AdminService::getUpgradeStatus).getMember(gateways.get(0).getName()).restartObstacle())
+                .isNull();
+        return session.getGeneration() == 2;
     }
 
     private void stopQuorum(int journalGroupId) {
