@@ -89,7 +89,7 @@ MUTATIONS = [
     Mutation(
         "login-fences-only-named-pairs",
         "gateway/SessionLogin",
-        "request.previousGeneration() != session.getGeneration() - 1",
+        "!continuesLastLogin || replaysUnnamedPairs()",
         "false",
     ),
     Mutation(

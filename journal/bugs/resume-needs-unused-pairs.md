@@ -13,3 +13,5 @@
   clients treat a `LoginAccepted` before it as a protocol violation. The Java client of 0.2.0 has complete cursors, but its login does not identify it.
 - **Test:** `ResumeTest.shouldNotWaitForAnUnusedPairIfTheClientDeclaresCompleteCursors`; `LostLoginTest.shouldRefuseAnUnsequencedOrderWhileAnUnusedPairHasNoOwner`;
   `ResumeTest.shouldRefuseACommandWhileAnUnusedPairIsUnavailable` is expected to fail.
+
+The registry's record of used pairs has since [replaced the search and the declaration](complete-cursors-refuses-executed-order.md).

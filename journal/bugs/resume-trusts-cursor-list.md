@@ -13,3 +13,5 @@ it refuses anything. A resume whose commands were all sequenced still fences onl
 
 **Cost and limits:** A resume with a command that was not sequenced costs as many fences as a login without state
 (see [login generations](../login-generations.md)), and likewise waits while any pair has no owner.
+
+The registry's record of used pairs has since [replaced the search and the declaration](complete-cursors-refuses-executed-order.md).

@@ -36,7 +36,8 @@ final class GatewayDeparture {
 
     void scheduleMove() {
         if (drainStartNanos == NOT_REQUESTED) {
-            drainStartNanos = context.clock.getNanos() + context.environment.getRandom().nextLong(MAX_START_DELAY_NANOS);
+            drainStartNanos =
+                    context.clock.getNanos() + context.environment.getRandom().nextLong(MAX_START_DELAY_NANOS);
         }
     }
 
@@ -75,7 +76,8 @@ final class GatewayDeparture {
                 && standby.getAddress() != null
                 && (isDraining() || link.isStalled())
                 && (unresolved.getCount() == 0 || context.clock.hasElapsed(sendingStopNanos, RESULT_TIMEOUT_MILLIS))) {
-            String cause = link.getAddress() + (isDraining() ? " is draining" : " delivers no result, while a gateway is ready");
+            String cause = link.getAddress()
+                    + (isDraining() ? " is draining" : " delivers no result, while a gateway is ready");
             destination = null;
             cancelMove();
             link.moveTo(standby, cause);

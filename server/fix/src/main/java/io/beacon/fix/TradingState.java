@@ -212,7 +212,6 @@ final class TradingState {
                 0,
                 0,
                 0,
-                false,
                 cancelGraceMillis);
     }
 

@@ -41,7 +41,8 @@ final class BinaryAdapter {
     }
 
     /** A draining gateway still accepts logins, because a client may reach no other. */
-    @Nullable String getNotReadyReason() {
+    @Nullable
+    String getNotReadyReason() {
         return draining ? "the gateway is draining" : sessionManager.getRouter().findResumeObstacle();
     }
 

@@ -221,7 +221,6 @@ final class BinaryDecoder {
                 0,
                 hasInstanceId ? login.instanceId() : 0,
                 hasInstanceId ? login.attemptNumber() : 0,
-                header.blockLength() > LoginDecoder.completeCursorsEncodingOffset() && login.completeCursorsRaw() == 1,
                 header.blockLength() >= LoginDecoder.cancelGraceMillisEncodingOffset() + Integer.BYTES
                         ? login.cancelGraceMillis()
                         : 0);

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param replaySinceNanos unless it is 0, the outcomes since this time are replayed on each pair without a cursor
  * @param instanceId identifies the logins of one client, or is 0
  * @param attemptNumber orders the logins of instanceId, and is 0 without one
- * @param completeCursors whether the client declares that cursors names the pair of every unresolved command
  * @param cancelGraceMillis how long cancelOnDisconnect waits for the next login
  */
 public record LoginRequest(
@@ -25,7 +24,6 @@ public record LoginRequest(
         long replaySinceNanos,
         int instanceId,
         int attemptNumber,
-        boolean completeCursors,
         int cancelGraceMillis) {
     static final int MAX_UNRESOLVED_COUNT = 1 << 24;
 
@@ -47,7 +45,6 @@ public record LoginRequest(
                 replaySinceNanos,
                 0,
                 0,
-                false,
                 0);
     }
 
@@ -62,8 +59,14 @@ public record LoginRequest(
                 timestampNanos,
                 instanceId,
                 attemptNumber,
-                completeCursors,
                 cancelGraceMillis);
+    }
+
+    /** Returns the lowest request sequence whose result a resuming client has not received. */
+    long getFirstUnseenRequestSequence() {
+        return unresolvedCount > 0
+                ? firstUnresolvedRequestSequence
+                : RequestSequences.createRequestSequence(previousGeneration, RequestSequences.MAX_COUNTER);
     }
 
     /** Returns why the fields contradict each other, or null if they do not. */

@@ -20,7 +20,8 @@ final class MissedOutcomes implements FeedLinks.Reader {
     /**
      * The outcomes in (cursor, lastSequence] of a pair, from the first one that is not older than minTimestampNanos. That one
      * follows all that are older than stopTimestampNanos. With exactCursor, cursor must be the sequence of an outcome in the chain.
-     * Unless cursorTimestampNanos is 0, that outcome is read too, and must have this timestamp.
+     * Unless cursorTimestampNanos is 0, that outcome is read too, and must have this timestamp. Unless minFirstRequestSequence is 0,
+     * the chain must start with the ack of that command or of a later one.
      */
     record Range(
             int pairId,
@@ -29,7 +30,21 @@ final class MissedOutcomes implements FeedLinks.Reader {
             long minTimestampNanos,
             long stopTimestampNanos,
             boolean exactCursor,
-            long cursorTimestampNanos) {
+            long cursorTimestampNanos,
+            long minFirstRequestSequence) {
+        /** A chain that starts with an earlier ack has outcomes that the client has received, and only its cursor could tell which. */
+        static Range createUnnamedRange(PairCursor chainEnd, long firstUnseenRequestSequence) {
+            return new Range(
+                    chainEnd.pairId(),
+                    0,
+                    chainEnd.sequence(),
+                    0,
+                    0,
+                    false,
+                    Cursors.NO_TIMESTAMP,
+                    firstUnseenRequestSequence);
+        }
+
         /** fence is the outcome of a SESSION_FENCE, which bounds the decreases of the pair's timestamps. */
         static Range createReplayRange(int pairId, OutcomeDecoder fence, long minTimestampNanos) {
             long decreaseNanos = minTimestampNanos > fence.filledQuantity() ? 0 : fence.remainingQuantity();
@@ -40,7 +55,8 @@ final class MissedOutcomes implements FeedLinks.Reader {
                     minTimestampNanos,
                     minTimestampNanos - decreaseNanos,
                     false,
-                    Cursors.NO_TIMESTAMP);
+                    Cursors.NO_TIMESTAMP,
+                    0);
         }
     }
 
@@ -58,7 +74,7 @@ final class MissedOutcomes implements FeedLinks.Reader {
     private int requestedCount;
 
     private boolean suspended;
-    private boolean cursorInvalid;
+    private @Nullable String cursorError;
 
     MissedOutcomes(ShardResources resources, int sessionId, Range range, int maxSlotCount, Runnable progressListener) {
         slotPool = resources.slotPool();
@@ -76,10 +92,10 @@ final class MissedOutcomes implements FeedLinks.Reader {
         return outcomes.isEmpty() && cursor == range.lastSequence();
     }
 
-    /** Returns the range's exact cursor once the chain is known to lack its outcome, or null. The range then yields no outcome. */
+    /** Returns why the chain contradicts the client's cursor, or null. With an error, the range yields no outcome. */
     @Nullable
-    PairCursor findInvalidCursor() {
-        return cursorInvalid ? new PairCursor(range.pairId(), range.cursor(), range.cursorTimestampNanos()) : null;
+    String getCursorError() {
+        return cursorError;
     }
 
     int getSlotCount() {
@@ -136,8 +152,8 @@ final class MissedOutcomes implements FeedLinks.Reader {
             outcome.wrap(payload.getOutcomes(), outcomeOffset);
             // A refusal rests on the absence of an ack, so the chain links are checked instead of the batch's cursors.
             if (outcome.sequence() > cursor && outcome.previousSessionSequence() <= cursor) {
-                if (contradictsCursor()) {
-                    cursorInvalid = true;
+                cursorError = findCursorError();
+                if (cursorError != null) {
                     progressListener.run();
                     return;
                 }
@@ -163,6 +179,18 @@ final class MissedOutcomes implements FeedLinks.Reader {
         progressListener.run();
     }
 
+    private @Nullable String findCursorError() {
+        if (cursor == 0
+                && range.minFirstRequestSequence() > 0
+                && getAckedRequestSequence() < range.minFirstRequestSequence()) {
+            return "cursors omits a pair on which the session has earlier outcomes; send its cursor, or 0 to replay them all: pairId="
+                    + range.pairId();
+        }
+        return contradictsCursor()
+                ? "cursor is not an outcome of the session: pairId=" + range.pairId() + ", sequence=" + range.cursor()
+                : null;
+    }
+
     /** Returns whether outcome, which is the next of the chain, shows that the range's cursor is from another history. */
     private boolean contradictsCursor() {
         if (cursor < range.cursor()) {
@@ -174,10 +202,15 @@ final class MissedOutcomes implements FeedLinks.Reader {
     private void storeOutcome(OutcomeBatchDecoder batch) {
         Slot slot = slotPool.acquireSlot();
         slot.storeOutcome(range.pairId(), batch.partitionId(), batch.epoch(), outcome.buffer(), outcome.offset());
-        slot.requestSequence = switch (outcome.outcomeType()) {
+        slot.requestSequence = getAckedRequestSequence();
+        outcomes.addLast(slot);
+    }
+
+    /** Returns 0 if outcome is not an ack. */
+    private long getAckedRequestSequence() {
+        return switch (outcome.outcomeType()) {
             case ACCEPTED, REJECTED -> outcome.requestSequence();
             default -> 0;
         };
-        outcomes.addLast(slot);
     }
 }

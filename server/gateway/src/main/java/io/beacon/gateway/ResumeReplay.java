@@ -1,21 +1,17 @@
 package io.beacon.gateway;
 
-import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the missed chains of a resuming session into one ordered stream: each unresolved command gets its original ack
  * or a refusal, in submission order, and each pair's outcomes stay in sequence order. Acks ascend within a chain, so a
- * command was not sequenced once every chain has ended or continues with a later ack. That includes the chains that the
- * client does not name, which are read only if a command is on no other. The pairs must be fenced.
+ * command was not sequenced once every chain has ended or continues with a later ack. Every pair that the session has
+ * used must be fenced.
  */
 final class ResumeReplay {
     enum Result {
@@ -23,8 +19,6 @@ final class ResumeReplay {
         WAITING_FOR_FEED,
         /** See {@link SessionTransport#needsEveryPair(org.agrona.DirectBuffer)}. */
         WAITING_FOR_CATALOG,
-        /** The next command is in no chain so far, and {@link #searchUnnamedPairs} has not been called. */
-        NEEDS_UNNAMED_PAIRS,
         /** The message budget is used up; more messages may be ready. */
         BUDGET_EXHAUSTED
     }
@@ -32,12 +26,6 @@ final class ResumeReplay {
     private final Session session;
     private final SessionTransport transport;
     private final List<MissedOutcomes> chains = new ArrayList<>();
-    /** The elements of chains that the client has not named, until one reaches an unresolved command. */
-    private final Set<MissedOutcomes> unnamedChains = new HashSet<>();
-
-    private final Function<List<MissedOutcomes.Range>, List<MissedOutcomes>> chainFactory;
-    private final Set<Integer> replayedUnnamedPairIds = new HashSet<>();
-    private boolean hasEveryChain;
     private final long endRequestSequence;
     private long nextRequestSequence;
     private int messageBudget;
@@ -50,38 +38,18 @@ final class ResumeReplay {
             Runnable progressListener) {
         this.session = session;
         transport = session.getTransport();
-        hasEveryChain = request.completeCursors() || transport.hasCompleteCursors();
         nextRequestSequence = request.unresolvedCount() == 0 ? 1 : request.firstUnresolvedRequestSequence();
         endRequestSequence = nextRequestSequence + request.unresolvedCount();
         long totalSlotCount = resources.settings().maxSessionBufferBytes() / 4 / Slot.SIZE_BYTES;
-        chainFactory = added -> added.stream()
-                .map(range -> {
-                    int slotCount = (int) Math.max(1, Math.min(totalSlotCount / added.size(), Integer.MAX_VALUE));
-                    return new MissedOutcomes(resources, session.getSessionId(), range, slotCount, progressListener);
-                })
-                .toList();
-        chains.addAll(chainFactory.apply(ranges));
+        for (MissedOutcomes.Range range : ranges) {
+            int slotCount = (int) Math.max(1, Math.min(totalSlotCount / ranges.size(), Integer.MAX_VALUE));
+            chains.add(new MissedOutcomes(resources, session.getSessionId(), range, slotCount, progressListener));
+        }
     }
 
-    /** chainEnds has every pair on which the session has outcomes, and for which the client has sent no cursor. */
-    void searchUnnamedPairs(List<PairCursor> chainEnds) {
-        List<MissedOutcomes> added = chainFactory.apply(chainEnds.stream()
-                .map(end ->
-                        new MissedOutcomes.Range(end.pairId(), 0, end.sequence(), 0, 0, false, Cursors.NO_TIMESTAMP))
-                .toList());
-        chains.addAll(added);
-        unnamedChains.addAll(added);
-        hasEveryChain = true;
-    }
-
-    /** Returns whether the client has received the end of a chain for which it sent no cursor. */
-    boolean hasReplayedChain(PairCursor chainEnd) {
-        return replayedUnnamedPairIds.contains(chainEnd.pairId());
-    }
-
-    Optional<PairCursor> findInvalidCursor() {
+    Optional<String> findCursorError() {
         return chains.stream()
-                .map(MissedOutcomes::findInvalidCursor)
+                .map(MissedOutcomes::getCursorError)
                 .filter(Objects::nonNull)
                 .findFirst();
     }
@@ -101,9 +69,6 @@ final class ResumeReplay {
             chains.forEach(this::sendReadyOutcomes);
             chains.removeIf(MissedOutcomes::isExhausted);
             long lowestPossibleAck = findLowestPossibleAck();
-            if (nextRequestSequence < lowestPossibleAck && !hasEveryChain) {
-                return Result.NEEDS_UNNAMED_PAIRS;
-            }
             for (; nextRequestSequence < lowestPossibleAck && messageBudget > 0; messageBudget--) {
                 transport.sendRefusal(nextRequestSequence++, RefusalReason.NOT_SEQUENCED, true);
             }
@@ -136,14 +101,9 @@ final class ResumeReplay {
                 }
                 if (outcome.requestSequence == nextRequestSequence) {
                     nextRequestSequence++;
-                    if (unnamedChains.remove(chain)) {
-                        replayedUnnamedPairIds.add(outcome.pairId);
-                    }
                 }
             }
-            if (!unnamedChains.contains(chain)) {
-                transport.sendReport(outcome.pairId, outcome.partitionId, outcome.epoch, outcome.record, 0);
-            }
+            transport.sendReport(outcome.pairId, outcome.partitionId, outcome.epoch, outcome.record, 0);
             chain.removeOutcome();
             messageBudget--;
         }

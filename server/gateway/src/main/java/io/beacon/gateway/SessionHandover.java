@@ -64,7 +64,8 @@ final class SessionHandover {
 
     /** A resume that waits for one pair would keep the session from cancelling on the others. */
     private boolean canResume(Session session) {
-        return isAvailable(registryChannel) && session.getPairs().copyPairs().stream().allMatch(pair -> isAvailable(pair.channel));
+        return isAvailable(registryChannel)
+                && session.getPairs().copyPairs().stream().allMatch(pair -> isAvailable(pair.channel));
     }
 
     private static boolean isAvailable(PairChannel channel) {

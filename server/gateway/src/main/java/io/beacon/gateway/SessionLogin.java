@@ -52,10 +52,6 @@ final class SessionLogin {
     /** The history for which the pending fences make usedPairs complete, or NO_HISTORY_ID. */
     private int completedHistoryId = NO_HISTORY_ID;
 
-    private boolean everyUsedPairFenced;
-    /** Whether an unresolved command is on none of the pairs that the client names. */
-    private boolean searchingCommand;
-
     private @Nullable ResumeReplay replay;
 
     /** Whether the scheduler's list of replays contains this login. */
@@ -146,19 +142,24 @@ final class SessionLogin {
     }
 
     /**
-     * A client that held the preceding generation names the pairs on which the session has entries. Otherwise another
-     * login may have used more. Before a command is refused, this method runs again for the pairs that are not named.
+     * Fences the named pairs, and those that the registry has recorded, or every pair if that record is incomplete. The named pairs
+     * suffice only if the gateway itself keeps the cursors, and no other login has intervened.
      */
     void sendFences() {
         Router router = manager.getRouter();
         // Below feature level 2, a restored registry repeats generations, and only a fence keeps the login from reusing
         // one.
         boolean mayRepeatGeneration = usedPairs == null && history.countRestores(session.getSessionId()) > 0;
-        boolean everyUsedPair =
-                searchingCommand || mayRepeatGeneration || request.previousGeneration() != session.getGeneration() - 1;
+        boolean continuesLastLogin =
+                !mayRepeatGeneration && request.previousGeneration() == session.getGeneration() - 1;
+        boolean everyUsedPair = !continuesLastLogin || replaysUnnamedPairs();
         int historyId = history.historyId();
         boolean everyPair = everyUsedPair && recordedHistoryId != historyId;
-        boolean needsEveryPair = everyUsedPair || session.getTransport().needsEveryPair();
+        boolean needsEveryPair = !continuesLastLogin
+                || everyPair
+                || session.getTransport().needsEveryPair()
+                || (everyUsedPair
+                        && !session.getPairs().getUsedPairs().streamPairIds().allMatch(router::hasTradingPair));
         if (router.isCatalogOutdated() || (needsEveryPair && !session.hasEveryPair())) {
             session.runWithEveryPair(() -> manager.getLoginScheduler().scheduleFences(this));
             return;
@@ -167,11 +168,8 @@ final class SessionLogin {
             session.disconnect(DisconnectReason.UNAVAILABLE, "a restore has changed the catalog during the login");
             return;
         }
-        everyUsedPairFenced = everyUsedPair;
         completedHistoryId = everyPair ? historyId : NO_HISTORY_ID;
-        IntStream pairIds = searchingCommand
-                ? IntStream.empty()
-                : request.cursors().stream().mapToInt(PairCursor::pairId);
+        IntStream pairIds = request.cursors().stream().mapToInt(PairCursor::pairId);
         if (everyUsedPair) {
             IntStream usedPairIds = everyPair
                     ? router.getTradingPairs().stream().mapToInt(PairDefinition::pairId)
@@ -195,6 +193,11 @@ final class SessionLogin {
         }
     }
 
+    /** A client has no cursor for a pair if it has received no outcome there, so its resume replays that whole chain. */
+    private boolean replaysUnnamedPairs() {
+        return request.previousGeneration() > 0 && !session.getTransport().hasCompleteCursors();
+    }
+
     void onFenceOutcome(SessionPair sessionPair, OutcomeDecoder fence) {
         int pairId = sessionPair.channel.getPairId();
         PairCursor chainEnd = new PairCursor(pairId, fence.previousSessionSequence(), fence.orderId());
@@ -205,6 +208,9 @@ final class SessionLogin {
         sessionPair.recordFence(fence);
         if (chainEnd.sequence() == 0) {
             session.getPairs().removeUnusedPair(pairId);
+        } else if (cursor == null && replaysUnnamedPairs()) {
+            missedRanges.add(
+                    MissedOutcomes.Range.createUnnamedRange(chainEnd, request.getFirstUnseenRequestSequence()));
         } else if (cursor == null) {
             unnamedCursors.add(chainEnd);
             if (request.replaySinceNanos() > 0) {
@@ -241,7 +247,8 @@ final class SessionLogin {
                     0,
                     0,
                     exactCursor,
-                    readsCursor ? cursor.timestampNanos() : Cursors.NO_TIMESTAMP));
+                    readsCursor ? cursor.timestampNanos() : Cursors.NO_TIMESTAMP,
+                    0));
         }
         return true;
     }
@@ -262,12 +269,9 @@ final class SessionLogin {
         if (replay == null) {
             return false;
         }
-        PairCursor invalidCursor = replay.findInvalidCursor().orElse(null);
-        if (invalidCursor != null) {
-            session.disconnect(
-                    DisconnectReason.PROTOCOL_ERROR,
-                    "cursor is not an outcome of the session: pairId=" + invalidCursor.pairId() + ", sequence="
-                            + invalidCursor.sequence());
+        String cursorError = replay.findCursorError().orElse(null);
+        if (cursorError != null) {
+            session.disconnect(DisconnectReason.PROTOCOL_ERROR, cursorError);
             return false;
         }
         if (!canSendMessages()) {
@@ -277,17 +281,9 @@ final class SessionLogin {
         int messageCount = (int) Math.max(1, Math.min(maxMessageCount, getReplayOutputBytes() / MESSAGE_BYTES));
         ResumeReplay.Result result = replay.sendMessages(messageCount);
         if (result == ResumeReplay.Result.COMPLETE) {
-            unnamedCursors.removeIf(replay::hasReplayedChain);
             acceptLogin();
         } else if (result == ResumeReplay.Result.WAITING_FOR_CATALOG) {
             session.runWithEveryPair(() -> manager.getLoginScheduler().scheduleReplay(this));
-        } else if (result == ResumeReplay.Result.NEEDS_UNNAMED_PAIRS && !searchingCommand) {
-            searchingCommand = true;
-            if (everyUsedPairFenced) {
-                startReplay();
-            } else {
-                manager.getLoginScheduler().scheduleFences(this);
-            }
         }
         return result == ResumeReplay.Result.BUDGET_EXHAUSTED;
     }
@@ -317,13 +313,8 @@ final class SessionLogin {
         if (session.getTransport().isLoginAnswered()) {
             session.getPairs().stopDeadlines();
         }
-        LoginScheduler scheduler = manager.getLoginScheduler();
-        if (replay == null) {
-            replay = new ResumeReplay(resources, session, request, missedRanges, this::onFeedProgress);
-        } else {
-            replay.searchUnnamedPairs(unnamedCursors);
-        }
-        scheduler.scheduleReplay(this);
+        replay = new ResumeReplay(resources, session, request, missedRanges, this::onFeedProgress);
+        manager.getLoginScheduler().scheduleReplay(this);
     }
 
     private void onFeedProgress() {

@@ -1,6 +1,5 @@
 package io.beacon.gateway;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.Messages;
@@ -10,24 +9,19 @@ import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.LoginAcceptedDecoder;
 import io.beacon.protocol.codec.RefusalDecoder;
 import io.beacon.protocol.codec.Side;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A session resumes without a cursor for a pair that the registry has recorded for it. A fix may deliver the outcome or refuse the login. */
+/** A session resumes without a cursor for a pair that the registry has recorded for it. */
 class ResumeCursorTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final TestClient client = TestClient.createLoggedIn(cluster, 1, 0);
 
     @Test
-    @ExpectedToFail(
-            value = "a resume replays nothing for a pair that it does not name",
-            withExceptions = BrokenPromiseException.class)
     void shouldReplayAnotherLoginsAckOnANewPair() {
-        checkDeliveredOrRefused(resumeAfterOtherLogin(2), "ACCEPTED");
+        assertThat(resumeAfterOtherLogin(2)).containsExactly("ACCEPTED", "LOGIN");
     }
 
     @Test
@@ -36,10 +30,7 @@ class ResumeCursorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a resume fences only the pairs that it names",
-            withExceptions = BrokenPromiseException.class)
-    void shouldReplayAFillOnAPairWhoseCursorIsOmitted() {
+    void shouldRefuseAResumeThatOmitsTheCursorOfAReceivedAck() {
         client.sendOrders(1, 1);
         assertThat(client.waitForResults()).containsExactly("ACCEPTED 1");
         client.close();
@@ -47,15 +38,12 @@ class ResumeCursorTest {
         taker.sendOrder(1, Side.SELL, 100, 1);
         assertThat(taker.waitForResults()).contains("FILL 1");
 
-        checkDeliveredOrRefused(resumeWithoutCursor(1), "FILL");
+        assertThat(resumeWithoutCursor(1)).containsExactly("DISCONNECT");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the gateway trusts completeCursors over the registry",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotRefuseAnExecutedOrderWhoseCursorIsOmitted() {
-        checkDeliveredOrRefused(resumeAfterUnreadAck(true), "ACCEPTED");
+        assertThat(resumeAfterUnreadAck(true)).containsExactly("ACCEPTED", "LOGIN");
     }
 
     @Test
@@ -113,9 +101,5 @@ class ResumeCursorTest {
             case DisconnectDecoder.TEMPLATE_ID -> "DISCONNECT";
             default -> throw new AssertionError("templateId=" + Messages.getTemplateId(buffer, offset));
         };
-    }
-
-    private static void checkDeliveredOrRefused(List<String> events, String expectedEvent) {
-        checkPromise(events.contains(expectedEvent) || events.equals(List.of("DISCONNECT")), "events=" + events);
     }
 }

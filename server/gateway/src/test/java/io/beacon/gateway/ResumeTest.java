@@ -57,11 +57,11 @@ class ResumeTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void shouldReturnTheAckOfACommandOnAPairThatTheCursorsOmit(boolean hasLaterLogin) {
-        client.sendOrders(1, 1);
+        client.sendOrders(2, 1);
         client.waitForResults();
         pair.publishing = false;
         client.sendOrders(1, 1);
-        cluster.runForMillis(2);
+        cluster.waitUntil(() -> pair.countEntries(EntryType.NEW_ORDER) == 1);
         cluster.gatewayProcesses[0].kill();
         client.sendOrders(2, 1);
         pair.publishing = true;

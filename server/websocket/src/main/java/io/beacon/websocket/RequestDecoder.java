@@ -119,7 +119,6 @@ final class RequestDecoder {
                 input.getOptionalIdentifier(Field.REPLAY_SINCE_NANOS),
                 (int) input.getOptionalInteger(Field.INSTANCE_ID, Integer.MAX_VALUE),
                 (int) input.getOptionalInteger(Field.ATTEMPT_NUMBER, Integer.MAX_VALUE),
-                input.getOptionalBoolean(Field.COMPLETE_CURSORS),
                 (int) input.getOptionalInteger(Field.CANCEL_GRACE_MILLIS, Records.MAX_CANCEL_GRACE_MILLIS));
     }
 

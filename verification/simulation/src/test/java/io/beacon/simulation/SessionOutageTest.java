@@ -21,7 +21,6 @@ import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionKind;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -159,7 +158,10 @@ class SessionOutageTest {
         assertThat(run.cluster.callAdmin(AdminService::getUpgradeStatus).nextStep())
                 .contains(gateways.get(0).getName());
         assertThat(session.isLoggedIn()).isTrue();
-        assertThat(run.cluster.callAdmin(AdminService::getUpgradeStatus).getMember(gateways.get(0).getName()).restartObstacle())
+        assertThat(run.cluster
+                        .callAdmin(AdminService::getUpgradeStatus)
+                        .getMember(gateways.get(0).getName())
+                        .restartObstacle())
                 .isNull();
         return session.getGeneration() == 2;
     }
