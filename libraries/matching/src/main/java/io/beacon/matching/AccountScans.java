@@ -54,6 +54,15 @@ final class AccountScans {
         cancellationListener = listener;
     }
 
+    boolean hasCancellationListener() {
+        return cancellationListener != null;
+    }
+
+    /** Gives the current entry its full number of steps again. */
+    void renewBudget() {
+        budgetEntrySequence = 0;
+    }
+
     /** Returns whether the current entry has steps left to take. */
     boolean isActive() {
         return runningAccount != NO_RECORD || continuingQueue;
@@ -223,7 +232,8 @@ final class AccountScans {
     private void storeCancellation(int index, int offset, OutcomeReason reason) {
         long cancellation =
                 outcomes.getEntrySequence() << Short.SIZE | outcomes.getEntryType() << Byte.SIZE | reason.value();
-        putLong(extensions.getWritableAddress(index) + offset, cancellation);
+        long field = extensions.getWritableAddress(index) + offset;
+        putLong(field, Math.max(getLong(field), cancellation)); // An expiry outranks the rest of its entry.
         cancellationHash = Hashes.appendValue(cancellationHash + cancellation, (long) index << Byte.SIZE | offset);
     }
 

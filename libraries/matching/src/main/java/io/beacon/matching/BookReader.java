@@ -6,7 +6,7 @@ import static io.beacon.matching.RecordPool.NO_RECORD;
 import java.lang.ref.Reference;
 import java.util.function.LongConsumer;
 
-/** Reads the resting orders of a state without changing it. Used between entries, on the state's thread. */
+/** Reads the resting orders of a state without changing it. Used between entries or {@link #isAfterExpiry after an expiry}, on the state's thread. */
 public final class BookReader {
     public interface OrderVisitor {
         void visitOrder(boolean buy, long price, long remainingQuantity);
@@ -34,6 +34,16 @@ public final class BookReader {
     /** Replaces the state's listener. */
     public void setCancellationListener(CancellationListener listener) {
         state.getScans().setCancellationListener(listener);
+    }
+
+    /** Returns whether the last outcomes are those of deadlines that expire before an entry. */
+    public boolean isBeforeOwnEffect() {
+        return state.getProcessor().isBeforeOwnEffect();
+    }
+
+    /** Returns whether that expiry is complete. A state with a cancellation listener ends a call of applyEntries there. */
+    public boolean isAfterExpiry() {
+        return state.getProcessor().isAfterExpiry();
     }
 
     /** listener receives the order's price for each FILL of an uncross, in their order, while the entry is applied. */

@@ -26,6 +26,8 @@ final class EntryProcessor {
     private final PrecedingReports precedingReports;
     private final ReferenceQuotes quotes;
     private final SessionProcessor sessionProcessor;
+    private final SessionDeadlines deadlines;
+    private final DeadlineExpiry expiry;
     private final SessionRegistry registry;
     private final NewOrderHandler newOrderHandler;
     private final CancelHandler cancelHandler;
@@ -58,6 +60,8 @@ final class EntryProcessor {
         this.scans = scans;
         this.funds = funds;
         this.uncross = uncross;
+        this.deadlines = deadlines;
+        expiry = new DeadlineExpiry(controls, sessions, deadlines, scans, outcomes);
         fundsHandler = new FundsHandler(controls, sessions, book, outcomes, funds);
         precedingReports = new PrecedingReports(controls, sessions, book, scans, fundsHandler);
         quotes = new ReferenceQuotes(controls, book, scans);
@@ -86,11 +90,23 @@ final class EntryProcessor {
     /** Returns whether the last started entry is incomplete. */
     boolean isActive() {
         return precedingReports.isActive()
+                || expiry.isHoldingEntry()
+                || expiry.isActive()
                 || incomingOrder.isActive()
                 || scans.isActive()
                 || sessionProcessor.isActive()
                 || registry.isActive()
                 || uncross.isActive();
+    }
+
+    /** Returns whether the current entry has had no effect yet, except for an expiry. */
+    boolean isBeforeOwnEffect() {
+        return expiry.isHoldingEntry();
+    }
+
+    /** Returns whether that expiry is also complete. */
+    boolean isAfterExpiry() {
+        return expiry.isHoldingEntry() && !expiry.isActive();
     }
 
     /** Applies up to entryCount entries from the address firstEntry, until a short page must grow. Returns the unused budget. */
@@ -119,10 +135,12 @@ final class EntryProcessor {
 
     /** Continues the incomplete entry for at most workBudget steps, and returns the unused budget. */
     int resumeEntry(int workBudget) {
-        int remainingBudget =
-                incomingOrder.resume(precedingReports.isActive() ? resumeHeldCommand(workBudget) : workBudget);
+        int remainingBudget = expiry.isHoldingEntry() ? resumeHeldEntry(workBudget) : workBudget;
+        remainingBudget = incomingOrder.resume(
+                precedingReports.isActive() ? resumeHeldCommand(remainingBudget) : remainingBudget);
         while (remainingBudget > 0 && isActive()) {
             remainingBudget = sessionProcessor.resume(scans.resume(registry.resume(uncross.resume(remainingBudget))));
+            remainingBudget = expiry.resume(remainingBudget);
         }
         return remainingBudget;
     }
@@ -136,7 +154,10 @@ final class EntryProcessor {
             long entry = firstEntry + (long) position * Records.ENTRY_LENGTH;
             int type = EntryRecord.getRawEntryType(entry);
             int sessionIndex = sessions.findCachedSession(EntryRecord.getSessionId(entry));
-            if (type == 0 || type > MAX_ROUTINE_TYPE || sessionIndex == NO_RECORD) {
+            if (type == 0
+                    || type > MAX_ROUTINE_TYPE
+                    || sessionIndex == NO_RECORD
+                    || EntryRecord.getTimestampNanos(entry) >= deadlines.getEarliestNanos()) {
                 return position;
             }
             long session = sessions.getAddress(sessionIndex);
@@ -156,12 +177,38 @@ final class EntryProcessor {
 
     /** Does the constant-time part of any entry, which is not read again afterward. */
     private void startEntry(long entry) {
+        if (EntryRecord.getEntryType(entry) == EntryType.PAIR_CONFIGURATION) {
+            requireSupportedRules(entry);
+        }
+        outcomes.beginEntry(entry);
+        if (!expiry.tryHoldEntry(entry, isCommand(EntryRecord.getRawEntryType(entry)))) {
+            dispatchEntry(entry);
+        }
+    }
+
+    /** Returns 0 unless it has released the entry. A listener reads the expired orders before the entry changes the book. */
+    private int resumeHeldEntry(int workBudget) {
+        int remainingBudget = workBudget;
+        while (remainingBudget > 0 && expiry.isActive()) {
+            remainingBudget = scans.resume(expiry.resume(remainingBudget));
+        }
+        if (remainingBudget == 0 || (remainingBudget < workBudget && scans.hasCancellationListener())) {
+            return 0;
+        }
+        dispatchEntry(expiry.releaseEntry());
+        return remainingBudget - 1;
+    }
+
+    private boolean isCommand(int type) {
+        return type < handlers.length && handlers[type] != null;
+    }
+
+    private void dispatchEntry(long entry) {
         int type = EntryRecord.getRawEntryType(entry);
-        if (type >= handlers.length || handlers[type] == null) {
+        if (!isCommand(type)) {
             startControlEntry(EntryRecord.getEntryType(entry), entry);
             return;
         }
-        outcomes.beginEntry(entry);
         int sessionIndex = sessionProcessor.findOrAddSession(entry);
         long session = sessions.getAddress(sessionIndex);
         if (!sessionProcessor.admitEntry(entry, sessionIndex, session)) {
@@ -203,10 +250,6 @@ final class EntryProcessor {
     }
 
     private void startControlEntry(EntryType type, long entry) {
-        if (type == EntryType.PAIR_CONFIGURATION) {
-            requireSupportedRules(entry);
-        }
-        outcomes.beginEntry(entry);
         switch (type) {
             case SESSION_LOGIN -> registry.applyLogin(entry);
             case SESSION_USE -> registry.applyUse(entry);
@@ -251,7 +294,7 @@ final class EntryProcessor {
             case ENABLE_SESSION -> sessionProcessor.setSessionDisabled(entry, false);
             case ACCESS_REVISION -> controls.applyAccessRevision(entry);
             case CONTINUE_SCANS -> scans.continueQueuedScans();
-            case SESSION_TIMEOUT -> sessionProcessor.applyTimeout(entry);
+            case SESSION_TIMEOUT -> expiry.applyTimeout(entry);
             case SEAL -> {}
             default -> {
                 return OutcomeReason.INVALID_ENTRY_TYPE;

@@ -64,6 +64,11 @@ final class OutcomeWriter {
         return entryType;
     }
 
+    /** Sets the entryType of the current entry's further reports. */
+    void setCurrentEntryType(int type) {
+        entryType = type;
+    }
+
     /** Starts to append to queue, which the caller must not use until detachQueue. */
     void attachQueue(RecordQueue queue) {
         if (queue.getNextSequence() != outcomeSequence + 1) {

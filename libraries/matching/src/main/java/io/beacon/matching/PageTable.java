@@ -109,6 +109,9 @@ class PageTable {
     /** Rebuilds derived data from a page that was loaded from a snapshot. */
     void onPageLoaded(int pageNumber) {}
 
+    /** Zeroes what onPageLoaded rebuilds, in a snapshot's copy of a page. It runs on the encoder's thread. */
+    void clearDerivedBytes(long pageCopy) {}
+
     final int getPageLength() {
         return pageLength;
     }

@@ -224,9 +224,9 @@ public final class PairState implements AutoCloseable {
         return controls.getOwnerPartitionId();
     }
 
-    /** Returns the earliest deadline that needs a SESSION_TIMEOUT, or null. */
+    /** Returns the earliest running deadline, or null. */
     public @Nullable SessionDeadline findNextSessionDeadline() {
-        return deadlines.findNextTimeout();
+        return deadlines.findEarliestRunning();
     }
 
     /** Passes each gatewayId that has a session with cancel-on-disconnect, once. consumer must not apply entries. */
@@ -281,13 +281,17 @@ public final class PairState implements AutoCloseable {
         return uncross;
     }
 
+    EntryProcessor getProcessor() {
+        return processor;
+    }
+
     PageStore getStore() {
         return store;
     }
 
     /** Returns the oldest version that holds all of the state. */
     SnapshotVersion getSnapshotVersion() {
-        if (getRulesVersion() >= 5) {
+        if (getRulesVersion() >= 5 || deadlines.getShiftNanos() != 0) {
             return SnapshotVersion.VERSION_10;
         }
         return getRulesVersion() >= 4
@@ -315,6 +319,9 @@ public final class PairState implements AutoCloseable {
             deadlines.writeFields(fields);
             uncross.writeFields(fields);
         }
+        if (version.isAtLeast(SnapshotVersion.VERSION_10)) {
+            fields.putLong(deadlines.getShiftNanos());
+        }
     }
 
     void readFields(ByteBuffer fields, SnapshotVersion version) {
@@ -330,8 +337,10 @@ public final class PairState implements AutoCloseable {
             funds.readFields(fields);
             pairSets.readFields(fields);
             deadlines.readFields(fields);
-            deadlines.recordGraceStart(outcomeWriter.getTimestampNanos());
             uncross.readFields(fields);
+        }
+        if (version.isAtLeast(SnapshotVersion.VERSION_10)) {
+            deadlines.shiftDeadlines(fields.getLong());
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * @param key the session's position among those of the pair, plus ACCOUNT_FLAG for the cancel deadline of its account
  * @param generation the login that has asked for periodMillis
  * @param deadlineNanos on the clock of the entries' timestamps
- * @param running whether a SESSION_TIMEOUT applies to it
+ * @param running whether it can expire
  */
 public record SessionDeadline(int key, int generation, int periodMillis, long deadlineNanos, boolean running) {
     private static final int ACCOUNT_FLAG = 1 << 30;
@@ -34,16 +34,6 @@ public record SessionDeadline(int key, int generation, int periodMillis, long de
     SessionDeadline withStartNanos(long startNanos) {
         return new SessionDeadline(
                 key, generation, periodMillis, startNanos + TimeUnit.MILLISECONDS.toNanos(periodMillis), running);
-    }
-
-    /** Lengthens the period, if necessary, and keeps deadlineNanos. */
-    SessionDeadline withMaxStartNanos(long maxStartNanos) {
-        if (getStartNanos() <= maxStartNanos) {
-            return this;
-        }
-        long minPeriodMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - maxStartNanos) + 1;
-        return new SessionDeadline(
-                key, generation, (int) Math.min(minPeriodMillis, Integer.MAX_VALUE), deadlineNanos, running);
     }
 
     SessionDeadline withRunning(boolean newRunning) {

@@ -6,8 +6,6 @@ import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.NativeMemory.putLong;
 
 import java.nio.ByteBuffer;
-import java.util.Comparator;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One record for each session that has asked for a grace period on the pair, and for each account that has used CANCEL_ALL_AFTER. */
@@ -21,14 +19,14 @@ final class SessionDeadlines extends RecordPool {
 
     private final HashIndex recordsByKey;
 
-    /** Derived from the records. */
-    private final TreeSet<SessionDeadline> runningDeadlines = new TreeSet<>(
-            Comparator.comparingLong(SessionDeadline::deadlineNanos).thenComparingInt(SessionDeadline::key));
-
+    private final DeadlineHeap runningDeadlines = new DeadlineHeap(this);
     private long stateHash;
 
-    /** No grace period has started later, on the clock that has set its deadline. It is not part of the pair's state. */
-    private long maxGraceStartNanos;
+    /** The sum of all clock steps. A record stores its deadline less this value, so a step changes no record. */
+    private long shiftNanos;
+
+    /** Derived: the earliest running deadline, or Long.MAX_VALUE. */
+    private long earliestNanos = Long.MAX_VALUE;
 
     SessionDeadlines(PageStore store, long hashSeed) {
         super(store, PageAllocator.LINE_LENGTH, PADDING);
@@ -40,9 +38,27 @@ final class SessionDeadlines extends RecordPool {
         return 1;
     }
 
-    /** Returns 0 while there is no record. */
+    /** Returns 0 in the initial state. */
     long getStateHash() {
-        return stateHash;
+        return stateHash + shiftNanos * 0xC2B2AE3D27D4EB4FL;
+    }
+
+    long getShiftNanos() {
+        return shiftNanos;
+    }
+
+    /** Adds stepNanos to every deadline. */
+    void shiftDeadlines(long stepNanos) {
+        shiftNanos += stepNanos;
+        updateEarliest();
+    }
+
+    long getEarliestNanos() {
+        return earliestNanos;
+    }
+
+    boolean hasDeadlineUpTo(long timestampNanos) {
+        return earliestNanos <= timestampNanos && runningDeadlines.getFirstIndex() != NO_RECORD;
     }
 
     @Nullable
@@ -53,22 +69,17 @@ final class SessionDeadlines extends RecordPool {
 
     @Nullable
     SessionDeadline findEarliestRunning() {
-        return runningDeadlines.isEmpty() ? null : runningDeadlines.first();
+        int index = runningDeadlines.getFirstIndex();
+        return index == NO_RECORD ? null : readRecord(index);
     }
 
-    /**
-     * Returns the earliest running deadline, with a start that has passed. A failed login can store a shorter period with a running
-     * deadline, and an owner would take the resulting start in the future for a predecessor's faster clock.
-     */
-    @Nullable
-    SessionDeadline findNextTimeout() {
-        SessionDeadline deadline = findEarliestRunning();
-        return deadline == null || deadline.isForAccount() ? deadline : deadline.withMaxStartNanos(maxGraceStartNanos);
-    }
-
-    /** Call it with the timestamp of each entry that starts or resumes a grace period, and of a loaded snapshot's last entry. */
-    void recordGraceStart(long timestampNanos) {
-        maxGraceStartNanos = Math.max(maxGraceStartNanos, timestampNanos);
+    /** Returns whether the record with index expires before the one with otherIndex. */
+    boolean isEarlier(int index, int otherIndex) {
+        long record = getAddress(index);
+        long other = getAddress(otherIndex);
+        long deadlineNanos = getDeadlineNanos(record);
+        long otherNanos = getDeadlineNanos(other);
+        return deadlineNanos == otherNanos ? getInt(record + KEY) < getInt(other + KEY) : deadlineNanos < otherNanos;
     }
 
     /** Replaces the previous deadline with the same key. */
@@ -79,19 +90,21 @@ final class SessionDeadlines extends RecordPool {
             putInt(getWritableAddress(index) + KEY, deadline.key());
             recordsByKey.addRecord(recordsByKey.locateKey(deadline.key(), 0), index);
         } else {
-            SessionDeadline previous = readRecord(index);
-            runningDeadlines.remove(previous);
+            if (isRunning(index)) {
+                runningDeadlines.removeRecord(index);
+            }
             stateHash -= computeHash(getAddress(index));
         }
         long record = getWritableAddress(index);
         putInt(record + GENERATION, deadline.generation());
         putInt(record + PERIOD_MILLIS, deadline.periodMillis());
-        putLong(record + DEADLINE_NANOS, deadline.deadlineNanos());
+        putLong(record + DEADLINE_NANOS, deadline.deadlineNanos() - shiftNanos);
         putInt(record + RUNNING, deadline.running() ? 1 : 0);
         stateHash += computeHash(record);
         if (deadline.running()) {
-            runningDeadlines.add(deadline);
+            runningDeadlines.addRecord(index);
         }
+        updateEarliest();
     }
 
     @Override
@@ -111,11 +124,30 @@ final class SessionDeadlines extends RecordPool {
     @Override
     void onPageLoaded(int pageNumber) {
         for (int line = 1; line < PageAllocator.LINES_PER_PAGE; line++) {
-            SessionDeadline deadline = readRecord(pageNumber * PageAllocator.LINES_PER_PAGE + line);
-            if (deadline.running()) {
-                runningDeadlines.add(deadline);
+            int index = pageNumber * PageAllocator.LINES_PER_PAGE + line;
+            if (isRunning(index)) {
+                runningDeadlines.addRecord(index);
             }
         }
+        updateEarliest();
+    }
+
+    @Override
+    void clearDerivedBytes(long pageCopy) {
+        DeadlineHeap.clearPage(pageCopy);
+    }
+
+    private void updateEarliest() {
+        int index = runningDeadlines.getFirstIndex();
+        earliestNanos = index == NO_RECORD ? Long.MAX_VALUE : getDeadlineNanos(getAddress(index));
+    }
+
+    private long getDeadlineNanos(long record) {
+        return getLong(record + DEADLINE_NANOS) + shiftNanos;
+    }
+
+    private boolean isRunning(int index) {
+        return getInt(getAddress(index) + RUNNING) != 0;
     }
 
     private int findRecord(int key) {
@@ -128,8 +160,8 @@ final class SessionDeadlines extends RecordPool {
                 getInt(record + KEY),
                 getInt(record + GENERATION),
                 getInt(record + PERIOD_MILLIS),
-                getLong(record + DEADLINE_NANOS),
-                getInt(record + RUNNING) != 0);
+                getDeadlineNanos(record),
+                isRunning(index));
     }
 
     private static long computeHash(long record) {

@@ -7,7 +7,6 @@ import static io.beacon.protocol.RequestSequences.getGeneration;
 
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeReason;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +21,6 @@ final class SessionProcessor {
     private int[] lostSessionIndexes = new int[0];
 
     private int disconnectedSessionCount;
-
-    /** Whether the last SESSION_TIMEOUT entry has a deadline up to expiryNanos left. */
-    private boolean expiring;
-
-    private long expiryNanos;
 
     SessionProcessor(
             PairControls controls,
@@ -88,25 +82,16 @@ final class SessionProcessor {
         disconnectedSessionCount = 0;
     }
 
-    void applyTimeout(long entry) {
-        expiryNanos = EntryRecord.getPrice(entry);
-        expiring = hasExpiredDeadline();
-    }
-
-    /** Returns whether a GATEWAY_LOST or SESSION_TIMEOUT entry has sessions left to visit. */
+    /** Returns whether a GATEWAY_LOST entry has sessions left to visit. */
     boolean isActive() {
-        return expiring || disconnectedSessionCount < lostSessionIndexes.length;
+        return disconnectedSessionCount < lostSessionIndexes.length;
     }
 
     /** Visits sessions until one has orders to scan or workBudget is used, and returns the unused budget. */
     int resume(int workBudget) {
         int remainingBudget = workBudget;
         for (; isActive() && !scans.isActive() && remainingBudget > 0; remainingBudget--) {
-            if (expiring) {
-                expireEarliestDeadline();
-            } else {
-                disconnectLostSession(lostSessionIndexes[disconnectedSessionCount++]);
-            }
+            disconnectLostSession(lostSessionIndexes[disconnectedSessionCount++]);
         }
         return remainingBudget;
     }
@@ -166,7 +151,6 @@ final class SessionProcessor {
         if (deadline == null) {
             scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);
         } else {
-            deadlines.recordGraceStart(outcomes.getTimestampNanos());
             deadlines.storeDeadline(
                     (newPeriod ? deadline.withStartNanos(outcomes.getTimestampNanos()) : deadline).withRunning(true));
         }
@@ -202,22 +186,6 @@ final class SessionProcessor {
             deadlines.storeDeadline(running.withRunning(false));
         }
         return running != null && (graceMillis == 0 || running.deadlineNanos() <= nowNanos);
-    }
-
-    private void expireEarliestDeadline() {
-        SessionDeadline deadline = Objects.requireNonNull(deadlines.findEarliestRunning());
-        deadlines.storeDeadline(deadline.withRunning(false));
-        if (deadline.isForAccount()) {
-            scans.cancelAccountOrders(deadline.getSessionIndex(), EntryRecord.NO_SIDE, OutcomeReason.CANCEL_ALL_AFTER);
-        } else {
-            scans.cancelSessionOrders(deadline.getSessionIndex(), OutcomeReason.DISCONNECTED);
-        }
-        expiring = hasExpiredDeadline();
-    }
-
-    private boolean hasExpiredDeadline() {
-        SessionDeadline deadline = deadlines.findEarliestRunning();
-        return deadline != null && deadline.deadlineNanos() <= expiryNanos;
     }
 
     private void clearCancelOnDisconnect(int index) {

@@ -182,5 +182,6 @@ public final class Snapshot implements AutoCloseable {
 
     private void copyFrozenPage(long destination) {
         undoLog.copyNextPage(pageAddresses[tableIndex][pageNumber++], destination);
+        store.getTables().get(tableIndex).clearDerivedBytes(destination);
     }
 }

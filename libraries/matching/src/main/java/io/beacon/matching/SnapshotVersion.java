@@ -16,7 +16,7 @@ enum SnapshotVersion {
     /** Adds the fields of matching rules 4, and the registry's table of used pairs. */
     VERSION_9(9, 15),
 
-    /** Adds the fields of matching rules 5. */
+    /** Adds the sum of the clock steps of matching rules 5. */
     VERSION_10(10, 15);
 
     final int number;

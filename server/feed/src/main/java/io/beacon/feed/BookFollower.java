@@ -7,6 +7,7 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.matching.BookReader;
 import io.beacon.matching.HistoryBounds;
 import io.beacon.matching.PairState;
+import io.beacon.matching.SessionDeadline;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
@@ -94,7 +95,7 @@ public final class BookFollower {
             }
             return true;
         }
-        if (!replay.cancellations.isEmpty() && isBetweenEntries()) {
+        if (!replay.cancellations.isEmpty() && (isBetweenEntries() || replay.reader.isAfterExpiry())) {
             replay.cancellations.reportCancelledOrders(SCAN_SLICE_ORDER_COUNT);
             return true;
         }
@@ -234,9 +235,13 @@ public final class BookFollower {
         headEntryType = outcome.entryTypeRaw();
     }
 
-    /** An earlier entry's report precedes the head outcome of the entry that yields it, or has another entryType. */
+    /**
+     * An earlier entry's report precedes the head outcome of the entry that yields it, or has another entryType. An expiry yields
+     * only its own reports, in slices that have no other outcomes.
+     */
     private boolean isPendingReport() {
-        return outcome.entrySequence() != headEntrySequence || outcome.entryTypeRaw() != headEntryType;
+        return !Objects.requireNonNull(replay).reader.isBeforeOwnEffect()
+                && (outcome.entrySequence() != headEntrySequence || outcome.entryTypeRaw() != headEntryType);
     }
 
     /** The preceding ack was counted for the requesting session, but the order belongs to that of this report. */
@@ -304,17 +309,20 @@ public final class BookFollower {
 
         /**
          * No outcome has the price that a replaced order had, so a replace starts a slice and it is read first. An entry that
-         * may cancel several orders ends a slice, because they are read after it.
+         * may cancel several orders ends a slice, because they are read after it. An entry that may follow an expiry starts one.
          */
         @Override
         public int limitSlice(DirectBuffer entries, int offset, int entryCount) {
             if (isReplace(entries, offset) && state.isBetweenEntries()) {
                 reader.visitOrder(entry.accountId(), entry.clientOrderId(), this);
             }
+            SessionDeadline deadline = state.findNextSessionDeadline();
+            long deadlineNanos = deadline == null ? Long.MAX_VALUE : deadline.deadlineNanos();
             int count = 1;
             while (count < Math.min(entryCount, SLICE_WORK_BUDGET)
                     && isSingleOrderCommand(entries, offset + (count - 1) * ENTRY_LENGTH)
-                    && !isReplace(entries, offset + count * ENTRY_LENGTH)) {
+                    && !isReplace(entries, offset + count * ENTRY_LENGTH)
+                    && entry.wrap(entries, offset + count * ENTRY_LENGTH).timestampNanos() < deadlineNanos) {
                 count++;
             }
             return count;

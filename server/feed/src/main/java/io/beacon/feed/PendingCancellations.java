@@ -86,7 +86,7 @@ final class PendingCancellations implements BookReader.CancellationListener {
         return selectionsByAccountId.isEmpty();
     }
 
-    /** Takes at most maxStepCount steps. The cancelling entry must be complete, counted, and the last one applied. */
+    /** Takes at most maxStepCount steps. The cancelling entry or expiry must be complete, counted, and the last one applied. */
     void reportCancelledOrders(int maxStepCount) {
         for (int stepCount = 0; stepCount < maxStepCount && !isEmpty(); stepCount++) {
             Selection selection = selectionsByAccountId.values().iterator().next();

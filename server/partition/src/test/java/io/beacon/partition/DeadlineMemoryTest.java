@@ -10,20 +10,15 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.lang.management.ManagementFactory;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition's budget covers only the pages of its pairs, so input must not grow a pair's heap. */
 class DeadlineMemoryTest {
     private static final int ACCOUNT_COUNT = 500_000;
 
     @Test
-    @ExpectedToFail(
-            value = "each running deadline takes about 100 bytes of heap",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepRunningDeadlinesOffTheHeap() {
         try (PairState state = new PairState(1, new PageAllocator())) {
             RecordQueue outcomes = new RecordQueue(new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, 16), 1);

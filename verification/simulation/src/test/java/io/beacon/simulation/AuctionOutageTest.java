@@ -8,11 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Traders cannot cancel during an outage of 9 s or more around an auction's end time, so the auction has to continue. */
 class AuctionOutageTest {
@@ -21,9 +19,6 @@ class AuctionOutageTest {
     private final ScriptedRun run = new ScriptedRun(1);
 
     @Test
-    @ExpectedToFail(
-            value = "the owner does not count its own pause as an outage",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotOpenIfTheOwnerContinuesJustAfterTheEndTime() {
         String status = runOutage(Role.PARTITION, 9_000, 300);
 
@@ -31,9 +26,6 @@ class AuctionOutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a queued entry opens the pair however late it commits",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotOpenIfTheJournalFailsJustBeforeTheEndTime() {
         String status = runOutage(Role.JOURNAL, 20, 10_000);
 

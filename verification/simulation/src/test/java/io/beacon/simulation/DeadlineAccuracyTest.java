@@ -17,15 +17,13 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A maker has the only bid, and a timeout for it. Each expected failure has a control without its trigger. Times are simulated. */
+/** A maker has the only bid, and a timeout for it. Each case has a control without its trigger. Times are simulated. */
 class DeadlineAccuracyTest {
     private static final int MAKER_ID = 900;
     private static final long MAX_LATENESS_NANOS = 25 * MILLISECOND;
@@ -54,9 +52,6 @@ class DeadlineAccuracyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the owner journals no timeout until the previous one is applied",
-            withExceptions = BrokenPromiseException.class)
     void shouldFillNoExpiredOrderAfterTwoDeadlinesInAJournalStall() {
         checkPromise(!fillsLateInJournalStall(true), "an order was filled over 25 ms after its deadline");
     }
@@ -67,9 +62,6 @@ class DeadlineAccuracyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the owner can queue commands before its overdue tick",
-            withExceptions = BrokenPromiseException.class)
     void shouldFillNoExpiredOrderAfterAPauseOfTheOwner() {
         checkPromise(
                 !fillsLateAfterFault(
@@ -83,9 +75,6 @@ class DeadlineAccuracyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each newer deadline resets the clock's offset",
-            withExceptions = BrokenPromiseException.class)
     void shouldExpireOnTimeAfterAMigrationToASlowerClock() {
         checkPromise(expiresBesideRenewals(-20 * SECOND), "the order rests 1 s after its deadline");
     }
@@ -96,9 +85,6 @@ class DeadlineAccuracyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the owner compares the deadline with its wall clock",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotExpireEarlyAfterAMigrationToAFasterClock() {
         placeBid(30_000);
 
@@ -109,9 +95,6 @@ class DeadlineAccuracyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the owner compares the deadline with its wall clock",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotExpireEarlyAfterAForwardStepOfTheOwnersClock() {
         placeBid(30_000);
         run.world.runFor(SECOND);

@@ -19,7 +19,6 @@ import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Connection;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Long2LongHashMap;
@@ -33,8 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Ingress {
     private static final Logger LOG = LoggerFactory.getLogger(Ingress.class);
-    /** Longer than an ordinary takeover. */
-    private static final long MAX_AUCTION_END_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final PartitionContext context;
     private final PairReplica replica;
@@ -44,7 +41,7 @@ public final class Ingress {
     private final Publisher publisher;
     private final CursorVerifier cursors;
     private final GatewayLossDetector gatewayLossDetector;
-    private final SessionTimeouts sessionTimeouts;
+    private final AuctionTimer auctionTimer;
     /** Null on the session registry. */
     private final @Nullable AccessReconciler access;
 
@@ -76,7 +73,7 @@ public final class Ingress {
         this.settings = settings;
         this.publisher = publisher;
         cursors = new CursorVerifier(context.getJournal(replica.getDefinition()), context.getLosses(), replica);
-        sessionTimeouts = new SessionTimeouts(context.getEnvironment(), replica, sequencer);
+        auctionTimer = new AuctionTimer(context.getEnvironment(), replica, sequencer);
         gatewayLossDetector =
                 new GatewayLossDetector(context, replica, routes, publisher, sequencer, disconnectedMillis);
         access = replica.getDefinition().isTradingPair()
@@ -90,7 +87,6 @@ public final class Ingress {
         Runnable task = () -> {
             open = true;
             submitLostStatus();
-            sessionTimeouts.checkDeadlines(); // Orders that expired without an owner must not trade.
             onOpen.run();
         };
         if (access == null) {
@@ -187,6 +183,7 @@ public final class Ingress {
                 return;
             }
             queuedStatusRevision = entry.revision();
+            auctionTimer.onStatusQueued();
         } else if (!sequencer.hasCapacity()) {
             return;
         }
@@ -208,7 +205,7 @@ public final class Ingress {
 
     public boolean needsTick() {
         return gatewayLossDetector.hasAbsentGateways()
-                || sessionTimeouts.needsTick()
+                || replica.findNextSessionDeadline() != null
                 || replica.getAuctionEndNanos() > 0;
     }
 
@@ -237,7 +234,7 @@ public final class Ingress {
         gatewayLossDetector.updateContacts();
         if (serving) {
             gatewayLossDetector.checkGateways();
-            sessionTimeouts.checkDeadlines();
+            sequencer.checkDeadlines();
         }
     }
 
@@ -245,24 +242,21 @@ public final class Ingress {
      * It must not undo a later status, so it waits until every status in the log and in the queue is applied. After an outage, in which
      * nobody could cancel or halt, it only removes the end time.
      */
-    public void endAuctionIfDue(long commitStallNanos) {
+    public void endAuctionIfDue() {
         long revision = replica.getStatusRevision();
-        long delayNanos = context.getEnvironment().getEpochNanos() - replica.getAuctionEndNanos();
+        long endNanos = replica.getAuctionEndNanos();
         boolean hasLastStatus = open
                 && replica.getAppliedSequence() >= epochStartSequence
                 && revision >= queuedStatusRevision
                 && revision > endedAuctionRevision;
-        if (!hasLastStatus || delayNanos < 0) {
+        TradingStatus status = hasLastStatus && endNanos > 0 ? auctionTimer.checkEnd(endNanos) : null;
+        if (status == null) {
             return;
         }
-        TradingStatus status = TradingStatus.OPEN;
-        if (Math.max(delayNanos, commitStallNanos) > MAX_AUCTION_END_DELAY_NANOS) {
+        if (status == TradingStatus.AUCTION) {
             LOG.warn(
                     "the pair was unavailable at the end of its auction, which continues until `pair resume`: pairId={}",
                     replica.getPairId());
-            status = TradingStatus.AUCTION;
-        } else if (commitStallNanos > MAX_AUCTION_END_DELAY_NANOS / 10) {
-            return;
         }
         endedAuctionRevision = revision;
         sequencer.enqueueEntries(sequencer.getControlEntries().encodeTradingStatus(status, revision), 0, 1);

@@ -2,6 +2,7 @@ package io.beacon.partition.lifecycle;
 
 import io.beacon.journal.client.LogWriter;
 import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.sequencer.EntryClock;
 import io.beacon.partition.sequencer.WriterEvents;
 import org.agrona.collections.Int2IntHashMap;
 
@@ -16,5 +17,6 @@ record EpochStart(
         PairReplica replica,
         LogWriter writer,
         WriterEvents events,
+        EntryClock clock,
         Int2IntHashMap disconnectedMillis,
         Runnable onActive) {}

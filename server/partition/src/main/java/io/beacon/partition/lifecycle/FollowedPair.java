@@ -10,10 +10,12 @@ import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.migration.MigrationTarget;
 import io.beacon.partition.migration.TargetMigration;
+import io.beacon.partition.sequencer.EntryClock;
 import io.beacon.partition.sequencer.WriterEvents;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RecordQueue;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
@@ -54,6 +56,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     private final Transitions transitions;
     private final CheckpointSchedule checkpoints;
     private final PartitionContext context;
+    private final EpochEntryDecoder receivedEntry = new EpochEntryDecoder();
     /** A standby on a spare must be current within milliseconds of the start of a surge. */
     private final boolean onSpare;
 
@@ -72,6 +75,8 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     private Int2IntHashMap inheritedDisconnectedMillis = new Int2IntHashMap(0);
     private EntryMark observedEntry = EntryMark.NONE;
     private Environment.@Nullable Cancellable lossReport;
+    private long lastTimestampNanos;
+    private long lastReceiptNanos;
     private boolean readerPaused;
     private boolean caughtUp;
     private boolean takingBack;
@@ -106,6 +111,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     /** Starts to read the journal after the replica's entries, which must all be committed. */
     void followReplica(PairReplica loaded) {
         replica = loaded;
+        recordTimestamp(loaded.getLastEntryMark().timestampNanos());
         loaded.setBackground(takeoverMinimumEpoch == NO_TAKEOVER && migration == null);
         transitions.scheduleRound();
         reader = context.getJournal(definition).read(getPairId(), loaded.getLastEntryMark(), this);
@@ -217,6 +223,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
             long sourceEpoch,
             long committedSequence,
             RecordQueue tail,
+            long earliestSealNanos,
             Int2IntHashMap disconnectedMillis,
             Runnable onActive) {
         PairReplica current = replica;
@@ -227,6 +234,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         migration = null;
         RecordQueue entries = current.getEntries();
         entries.appendLaterRecords(tail);
+        recordTimestamp(current.getLastEntryMark().timestampNanos());
         current.advanceCommittedSequence(committedSequence);
         WriterEvents events = new WriterEvents(this, committedSequence, () -> {});
         LogWriter handoffWriter = context.getJournal(definition)
@@ -240,7 +248,8 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                         tail,
                         events);
         entries.appendRecords(events.getEpochStartEntry(), 0, 1);
-        transitions.becomeOwner(new EpochStart(current, handoffWriter, events, disconnectedMillis, onActive));
+        transitions.becomeOwner(new EpochStart(
+                current, handoffWriter, events, createClock(earliestSealNanos), disconnectedMillis, onActive));
         return true;
     }
 
@@ -253,6 +262,24 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         }
         current.getEntries().appendRecords(buffer, offset, entryCount);
         current.advanceCommittedSequence(firstSequence + entryCount - 1);
+        for (int index = entryCount - 1; index >= 0; index--) {
+            receivedEntry.wrap(buffer, offset + index * Records.ENTRY_LENGTH);
+            if (receivedEntry.entryType() != EntryType.EPOCH_START) {
+                recordTimestamp(receivedEntry.timestampNanos());
+                return;
+            }
+        }
+    }
+
+    private void recordTimestamp(long timestampNanos) {
+        lastTimestampNanos = timestampNanos;
+        lastReceiptNanos = context.getEnvironment().getMonotonicNanos();
+    }
+
+    private EntryClock createClock(long earliestNanos) {
+        return new EntryClock(
+                context.getEnvironment(),
+                new EntryClock.LastEntry(lastTimestampNanos, earliestNanos, lastReceiptNanos));
     }
 
     @Override
@@ -342,7 +369,13 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                 getPairId(),
                 Epochs.formatEpoch(writerEvents.getEpoch()),
                 writerEvents.getEpochStartSequence());
-        transitions.becomeOwner(new EpochStart(current, writer, writerEvents, inheritedDisconnectedMillis, () -> {}));
+        transitions.becomeOwner(new EpochStart(
+                current,
+                writer,
+                writerEvents,
+                createClock(EntryClock.LastEntry.UNKNOWN_NANOS),
+                inheritedDisconnectedMillis,
+                () -> {}));
         return true;
     }
 

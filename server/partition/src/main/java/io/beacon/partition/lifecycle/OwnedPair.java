@@ -92,7 +92,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         epochStartSequence = events.getEpochStartSequence();
         confirmer = new OwnerConfirmer(context, replica, writer, epochStartSequence);
         credits = new CreditUpdater(admission, replica, context, services.sizes());
-        sequencer = new Sequencer(context, replica, writer, admission);
+        sequencer = new Sequencer(context, replica, writer, admission, start.clock());
         scanContinuation = new ScanContinuation(replica, sequencer);
         uncrossSchedule = new UncrossSchedule(replica, sequencer);
         settingsReconciler = new SettingsReconciler(replica, sequencer);
@@ -123,6 +123,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
 
     /** Opens the ingress and announces the route. */
     void start() {
+        sequencer.checkDeadlines();
         settingsReconciler.enqueueIfDue(context.getCatalog());
         ingress.open(
                 () -> services.publishing().getRoutes().announceRoute(getPairId(), context.getPartitionId(), epoch));
@@ -223,6 +224,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         confirmer.startRoundIfDue();
         if (active && !sealed) {
             scanContinuation.enqueueIfDue();
+            ingress.endAuctionIfDue();
             continueUncross();
         }
         return hasWork || (!sealed && sequencer.getSequenceableCount() > 0);
@@ -246,9 +248,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         }
 
         settingsReconciler.enqueueIfDue(context.getCatalog());
-        if (replica.getAuctionEndNanos() > 0) {
-            ingress.endAuctionIfDue(getCommitStallNanos());
-        }
+        ingress.endAuctionIfDue();
         continueUncross();
         publisherSchedule.onTick(checkpoints.getNewestSequence());
         if (!migration.isRunning()) {

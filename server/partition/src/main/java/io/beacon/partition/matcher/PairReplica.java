@@ -294,7 +294,7 @@ public final class PairReplica {
         return progress.sizeBytes;
     }
 
-    static long getTimestampNanos(RecordQueue records, long sequence) {
+    public static long getTimestampNanos(RecordQueue records, long sequence) {
         return records.getBuffer(sequence)
                 .getLong(records.getOffset(sequence) + TIMESTAMP_OFFSET, ByteOrder.LITTLE_ENDIAN);
     }

@@ -32,12 +32,14 @@ public interface MigrationTarget {
      * Becomes the owner with one append and no fence round, which is safe because tail completes the source's log.
      *
      * @param tail the entries up to the SEAL, starting no later than committedSequence + 1
+     * @param earliestSealNanos a local monotonic time at which the source had not sealed yet
      * @return false if the journal shows that sourceEpoch has already been superseded
      */
     boolean acceptHandoff(
             long sourceEpoch,
             long committedSequence,
             RecordQueue tail,
+            long earliestSealNanos,
             Int2IntHashMap disconnectedMillis,
             Runnable onActive);
 

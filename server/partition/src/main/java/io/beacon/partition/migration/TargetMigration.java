@@ -52,6 +52,8 @@ public final class TargetMigration implements ConnectionHandler {
     private boolean accepted;
     private boolean ended;
     private long stepCount;
+    private long earliestSealNanos;
+    private long lastProbeSequence = -1;
     private long awaitedProbeSequence = -1;
 
     public TargetMigration(
@@ -69,6 +71,7 @@ public final class TargetMigration implements ConnectionHandler {
         sizeBytes = offer.sizeBytes();
         checkpointSequence = offer.checkpointSequence();
         extraWorkCount = offer.extraWorkCount();
+        earliestSealNanos = context.getEnvironment().getMonotonicNanos();
         timer = context.getEnvironment().scheduleRepeating(REPORT_INTERVAL_NANOS, this::onTimer);
     }
 
@@ -199,7 +202,12 @@ public final class TargetMigration implements ConnectionHandler {
         }
     }
 
+    /** The source seals only after a response to its last probe. The first probe, or a repeated one, may have been answered before. */
     private void onProbe(long sequence) {
+        if (lastProbeSequence >= 0 && sequence != lastProbeSequence) {
+            earliestSealNanos = context.getEnvironment().getMonotonicNanos();
+        }
+        lastProbeSequence = sequence;
         PairReplica replica = pair.getReplica();
         if (replica != null) {
             replica.setProbe(sequence);
@@ -267,7 +275,12 @@ public final class TargetMigration implements ConnectionHandler {
             pair.onMigrationLost();
         } else if (JournalClient.endsWithSeal(tail, Epochs.getNextHandoffEpoch(sourceEpoch), context.getIncarnation())
                 && pair.acceptHandoff(
-                        sourceEpoch, handoffDecoder.committedSequence(), tail, disconnectedMillis, confirmation)) {
+                        sourceEpoch,
+                        handoffDecoder.committedSequence(),
+                        tail,
+                        earliestSealNanos,
+                        disconnectedMillis,
+                        confirmation)) {
             end();
         } else {
             LOG.warn("refused a stale handoff: pairId={}, epoch={}", pair.getPairId(), Epochs.formatEpoch(sourceEpoch));

@@ -81,11 +81,12 @@ public final class ControlEntries {
         return buffer;
     }
 
-    public DirectBuffer encodeSessionTimeout(long expiryNanos) {
+    DirectBuffer encodeSessionTimeout(long expiryNanos, long stepNanos) {
         new EntryEncoder()
                 .wrap(clearBuffer(), 0)
                 .entryType(EntryType.SESSION_TIMEOUT)
-                .price(expiryNanos);
+                .price(expiryNanos)
+                .quantity(stepNanos);
         return buffer;
     }
 

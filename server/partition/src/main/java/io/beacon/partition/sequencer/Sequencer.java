@@ -7,6 +7,8 @@ import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
 import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
 
@@ -22,6 +24,12 @@ public final class Sequencer {
     private final LogWriter writer;
     private final PairAdmission admission;
     private final ControlEntries controlEntries = new ControlEntries();
+    /** The entry of a caller may be in controlEntries when a timeout must precede it. */
+    private final ControlEntries timeoutEntries = new ControlEntries();
+
+    private final EntryClock clock;
+    private final SessionTimeouts timeouts;
+    private int rulesVersion;
     private long commandCount;
     private long commitWaitStartNanos;
     /** The last entry of the one append whose commit is being timed, or 0. */
@@ -29,7 +37,14 @@ public final class Sequencer {
 
     private long timedAppendNanos;
 
-    public Sequencer(PartitionContext context, PairReplica replica, LogWriter writer, PairAdmission admission) {
+    public Sequencer(
+            PartitionContext context,
+            PairReplica replica,
+            LogWriter writer,
+            PairAdmission admission,
+            EntryClock clock) {
+        this.clock = clock;
+        timeouts = new SessionTimeouts(replica);
         this.admission = admission;
         this.context = context;
         this.replica = replica;
@@ -56,11 +71,62 @@ public final class Sequencer {
         return replica.canQueueEntries(context.getSettings().maxQueuedEntryCount() - 1);
     }
 
-    /** Copies entries to the queue and gives them their timestamp. */
+    public EntryClock getClock() {
+        return clock;
+    }
+
+    /** Sets the matching rules of the entries that are queued from now on. */
+    void setRulesVersion(int version) {
+        rulesVersion = version;
+    }
+
+    /** Copies entries to the queue and gives them their timestamp. A SESSION_TIMEOUT may precede them. */
     public void enqueueEntries(DirectBuffer buffer, int offset, int entryCount) {
+        if (entryCount > 0) {
+            long timestampNanos = synchronizeClock();
+            if (timeouts.isDueBeforeEntry(timestampNanos, rulesVersion)) {
+                enqueueTimeout(timestampNanos, 0);
+            }
+            copyEntries(buffer, offset, entryCount, timestampNanos);
+        }
+    }
+
+    /** Journals a step of the clock, and the expiry of a deadline that has passed. */
+    public void checkDeadlines() {
+        long timestampNanos = synchronizeClock();
+        if (timeouts.isTimerDue(timestampNanos, rulesVersion)) {
+            enqueueTimeout(timestampNanos, 0);
+        }
+    }
+
+    /** Queues a SESSION_TIMEOUT, which changes nothing unless a deadline has passed, and returns its sequence. */
+    public long enqueueProbe() {
+        enqueueTimeout(synchronizeClock(), 0);
+        return entries.getNextSequence() - 1;
+    }
+
+    /** Returns the current timestamp. */
+    private long synchronizeClock() {
+        long stepNanos = clock.measureStepNanos();
+        clock.applyStep(stepNanos);
+        long timestampNanos = clock.getTimestampNanos();
+        if (stepNanos != 0 && rulesVersion >= 5) {
+            enqueueTimeout(timestampNanos, stepNanos);
+        } else if (stepNanos != 0) {
+            timeouts.recordUnjournaledStep(timestampNanos - stepNanos, stepNanos);
+        }
+        return timestampNanos;
+    }
+
+    private void enqueueTimeout(long timestampNanos, long stepNanos) {
+        long expiryNanos = timeouts.computeExpiryNanos(timestampNanos, rulesVersion);
+        timeouts.recordTimeout(timestampNanos);
+        copyEntries(timeoutEntries.encodeSessionTimeout(expiryNanos, stepNanos), 0, 1, timestampNanos);
+    }
+
+    private void copyEntries(DirectBuffer buffer, int offset, int entryCount, long timestampNanos) {
         long sequence = entries.getNextSequence();
         entries.appendRecords(buffer, offset, entryCount);
-        long timestampNanos = context.getEnvironment().getEpochNanos();
         for (; sequence < entries.getNextSequence(); sequence++) {
             entries.getBuffer(sequence)
                     .putLong(
@@ -88,10 +154,17 @@ public final class Sequencer {
                 - getLastSequence();
     }
 
-    /** Drops the waiting entries, which their gateways resend to the next owner, and appends seal. */
+    /** Drops the waiting entries, which their gateways resend to the next owner, and appends seal. Its timestamp omits the steps that the log lacks. */
     public void appendSeal(DirectBuffer seal) {
+        EntryDecoder dropped = new EntryDecoder();
+        for (long sequence = writer.getNextSequence(); sequence < entries.getNextSequence(); sequence++) {
+            dropped.wrap(entries.getBuffer(sequence), entries.getOffset(sequence));
+            if (dropped.entryType() == EntryType.SESSION_TIMEOUT) {
+                clock.applyStep(-dropped.quantity());
+            }
+        }
         entries.removeFrom(writer.getNextSequence());
-        enqueueEntries(seal, 0, 1);
+        copyEntries(seal, 0, 1, clock.getTimestampNanos());
         appendThrough(entries.getNextSequence() - 1);
     }
 

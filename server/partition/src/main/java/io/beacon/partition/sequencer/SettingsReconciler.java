@@ -31,6 +31,7 @@ public final class SettingsReconciler {
         this.sequencer = sequencer;
         definition = replica.getDefinition();
         enqueuedRulesVersion = findLastRulesVersion(replica);
+        sequencer.setRulesVersion(enqueuedRulesVersion);
     }
 
     @SuppressWarnings("ReferenceEquality") // A catalog is immutable.
@@ -50,6 +51,7 @@ public final class SettingsReconciler {
 
             sequencer.enqueueEntries(
                     sequencer.getControlEntries().encodeConfiguration(definition, enqueuedRulesVersion), 0, 1);
+            sequencer.setRulesVersion(enqueuedRulesVersion);
             if (revised && funds != null) {
                 enqueueFundsRules(funds);
             }

@@ -1,0 +1,80 @@
+package io.beacon.partition.ingress;
+
+import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.sequencer.Sequencer;
+import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.Environment;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how a timed auction ends. In its last seconds the owner journals probes. Each that commits shows that a cancel would have,
+ * so the gaps between them reveal every outage: of the journal, of this owner, or before its epoch.
+ */
+final class AuctionTimer {
+    /** Longer than an ordinary takeover. */
+    private static final long MAX_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** After an outage that ends within this window, the waiting cancels have at least a second. */
+    private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** After a longer gap the pair serves for another interval before it opens, so that the waiting cancels are first. */
+    private static final long MAX_LAST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final Environment environment;
+    private final PairReplica replica;
+    private final Sequencer sequencer;
+
+    /** The last wall clock time at which the pair is known to have served. */
+    private long servedNanos;
+    /** The probe that has not committed, or 0. */
+    private long probeSequence;
+
+    private long probeNanos;
+    private long nextProbeNanos;
+
+    AuctionTimer(Environment environment, PairReplica replica, Sequencer sequencer) {
+        this.environment = environment;
+        this.replica = replica;
+        this.sequencer = sequencer;
+        servedNanos = environment.getEpochNanos() - sequencer.getClock().getInheritedIdleNanos();
+    }
+
+    /** An outage before a new status does not count against its end time. */
+    void onStatusQueued() {
+        servedNanos = environment.getEpochNanos();
+        probeSequence = 0;
+        nextProbeNanos = 0;
+    }
+
+    /** Returns OPEN if the auction is over, AUCTION if it must lose its end time, and otherwise null. */
+    @Nullable
+    TradingStatus checkEnd(long endNanos) {
+        long nowNanos = environment.getEpochNanos();
+        if (nowNanos < endNanos - WINDOW_NANOS) {
+            return null;
+        }
+        long gapNanos = nowNanos - Math.max(servedNanos, endNanos - WINDOW_NANOS);
+        if (Math.max(gapNanos, nowNanos - endNanos) > MAX_OUTAGE_NANOS) {
+            return TradingStatus.AUCTION;
+        }
+        if (probeSequence > replica.getCommittedSequence()) {
+            return null;
+        }
+        if (probeSequence != 0) {
+            if (probeNanos >= endNanos && gapNanos <= MAX_LAST_GAP_NANOS) {
+                return TradingStatus.OPEN;
+            }
+            probeSequence = 0;
+            servedNanos = probeNanos;
+            nextProbeNanos = gapNanos <= MAX_LAST_GAP_NANOS
+                    ? Math.min(nowNanos + PROBE_INTERVAL_NANOS, endNanos)
+                    : nowNanos + PROBE_INTERVAL_NANOS;
+        }
+        if (nowNanos >= nextProbeNanos) {
+            probeNanos = nowNanos;
+            probeSequence = sequencer.enqueueProbe();
+        }
+        return null;
+    }
+}
