@@ -1,4 +1,4 @@
-"""The sections "Grace periods" and "CANCEL_ALL_AFTER" of docs/matching-rules.md."""
+"""The sections "Grace periods", "Deadlines" and "CANCEL_ALL_AFTER" of docs/matching-rules.md."""
 
 from __future__ import annotations
 
@@ -8,6 +8,8 @@ MAX_GRACE_MILLIS = 60_000
 NANOS_PER_MILLI = 1_000_000
 # At equal times, the deadlines of sessions expire first.
 SESSION, ACCOUNT = range(2)
+# From rules version 5 on, deadlines expire before these, and before each admitted entry of a session.
+EXPIRING_CONTROL_TYPES = p.GATEWAY_LOST, p.TRADING_STATUS, p.UNCROSS
 
 
 class Deadlines:
@@ -56,6 +58,10 @@ class Deadlines:
         if entry.quantity:
             self.running_keys.add(key)
             self.deadline_nanos[key] = entry.timestamp_nanos + entry.quantity * NANOS_PER_MILLI
+
+    def shift_deadlines(self, step_nanos: int) -> None:
+        if step_nanos:
+            self.deadline_nanos = {key: nanos + step_nanos for key, nanos in self.deadline_nanos.items()}
 
     def find_due_keys(self, nanos: int) -> list[tuple[int, int]]:
         return [key for key in self.running_keys if self.deadline_nanos[key] <= nanos]

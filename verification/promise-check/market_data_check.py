@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import protocol as p
 from auction import AUCTION_FILL
-from deadlines import Deadlines
+from deadlines import EXPIRING_CONTROL_TYPES, Deadlines
 from matcher import DELISTED, OPEN
 from recording import RECEIVED, SENT
 from session_check import DELIVERY_TIMEOUT_SECONDS
@@ -30,7 +30,7 @@ class StreamBook:
         self.account_orders = defaultdict(dict)  # accountId: {orderId: sessionId}
         self.session_heads = defaultdict(p.Outcome)  # sessionId: the head outcome of its last applied entry
         self.cancelled_order_ids = set()  # Those whose CANCELLED is pending.
-        self.deadlines, self.status = Deadlines(), OPEN
+        self.deadlines, self.status, self.rules_version = Deadlines(), OPEN, 1
 
     def change_level(self, level, quantity):
         self.levels[level] += quantity
@@ -44,9 +44,16 @@ class StreamBook:
                 self.cancelled_order_ids.add(order_id)
                 self.change_level(level, -quantity)
 
+    def expire_deadlines(self, nanos: int) -> None:
+        for account_id, session_id in self.deadlines.expire_deadlines(nanos):
+            self.cancel_orders(account_id, session_id=session_id)
+
     def apply_cancellation(self, outcome):
         """Removes the orders that the entry of `outcome` cancels at once, whenever their reports follow."""
         kind, previous_head = (outcome.outcome_type, outcome.entry_type), self.session_heads[outcome.session_id]
+        is_session_head = kind[0] in (p.ACCEPTED, p.REJECTED) or kind in ((p.CONTROL, p.SESSION_FENCE), (p.CONTROL, p.SESSION_END))
+        if self.rules_version >= 5 and (is_session_head or kind[0] == p.CONTROL and kind[1] in EXPIRING_CONTROL_TYPES):
+            self.expire_deadlines(outcome.timestamp_nanos)
         if kind == (p.ACCEPTED, p.MASS_CANCEL):
             self.cancel_orders(outcome.account_id, outcome.side)
         elif kind == (p.CONTROL, p.CANCEL_ACCOUNT):
@@ -56,11 +63,13 @@ class StreamBook:
             for account_id in self.account_orders if self.status == DELISTED else ():
                 self.cancel_orders(account_id)
         elif kind == (p.CONTROL, p.SESSION_TIMEOUT):
-            for account_id, session_id in self.deadlines.expire_deadlines(outcome.price):
-                self.cancel_orders(account_id, session_id=session_id)
+            self.deadlines.shift_deadlines(outcome.quantity if self.rules_version >= 5 else 0)
+            self.expire_deadlines(outcome.price)
+        elif kind == (p.CONTROL, p.PAIR_CONFIGURATION):
+            self.rules_version = outcome.side
         elif self.apply_login_change(outcome, previous_head):
             self.cancel_orders(previous_head.account_id, session_id=outcome.session_id)
-        if kind[0] in (p.ACCEPTED, p.REJECTED) or kind in ((p.CONTROL, p.SESSION_FENCE), (p.CONTROL, p.SESSION_END)):
+        if is_session_head:
             self.session_heads[outcome.session_id] = outcome
             self.deadlines.add_session(outcome.session_id, outcome.account_id)
         if kind == (p.ACCEPTED, p.CANCEL_ALL_AFTER):

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import protocol as p
 from auction import Uncross
-from deadlines import Deadlines
+from deadlines import EXPIRING_CONTROL_TYPES, Deadlines
 from funds import INSUFFICIENT_FUNDS, FUNDS_NOT_RECONCILED, Funds
 from price_band import BandReference
 from protocol import Outcome
@@ -59,6 +59,7 @@ class Order:
     quote_amount: int = 0  # The remaining budget of a QUOTE_MARKET order.
     priority: tuple = ()
     pending_cancellation: tuple = ()  # Its reason and entryType.
+    cancellation_rank: tuple[int, bool, bool] = 0, False, False
     listing_session_id: int = 0  # The session that has a pending OPEN_ORDER.
 
     @property
@@ -130,7 +131,23 @@ class Matcher:
                           account_id=order.account_id, gateway_id=self.sessions[session_id].gateway_id,
                           **order.get_fields(**overrides))
 
+    def expire_deadlines(self, nanos: int) -> None:
+        for account_id, session_id in self.deadlines.expire_deadlines(nanos):
+            if session_id is None:
+                self.cancel_orders(account_id, CANCEL_ALL_AFTER, lambda order: True)
+            else:
+                self.cancel_session_orders(session_id)
+
+    def expire_before_entry(self, entry: Outcome) -> None:
+        if self.rules_version >= 5 and self.deadlines.find_due_keys(entry.timestamp_nanos):
+            self.entry = entry._replace(entry_type=p.SESSION_TIMEOUT)
+            self.expire_deadlines(entry.timestamp_nanos)
+            self.entry = entry
+            self.scans.start_entry(has_step_limit=True)
+
     def apply_control_entry(self, entry):
+        if entry.entry_type in EXPIRING_CONTROL_TYPES:
+            self.expire_before_entry(entry)
         is_known = p.NEW_ORDER <= entry.entry_type <= LAST_ENTRY_TYPES_BY_VERSION[max(1, self.rules_version)]
         self.emit_outcome(entry, False, outcome_type=p.CONTROL, reason=0 if is_known else INVALID_ENTRY_TYPE)
         if entry.entry_type == p.PAIR_CONFIGURATION:
@@ -146,11 +163,8 @@ class Matcher:
         elif entry.entry_type == p.UNCROSS:
             self.uncross.take_steps()
         elif entry.entry_type == p.SESSION_TIMEOUT and is_known:
-            for account_id, session_id in self.deadlines.expire_deadlines(entry.price):
-                if session_id is None:
-                    self.cancel_orders(account_id, CANCEL_ALL_AFTER, lambda order: True)
-                else:
-                    self.cancel_session_orders(session_id)
+            self.deadlines.shift_deadlines(entry.quantity if self.rules_version >= 5 else 0)
+            self.expire_deadlines(entry.price)
         elif entry.entry_type == p.TRADING_RULES and is_known:
             self.price_increment, self.quantity_increment = max(1, entry.request_sequence), max(1, entry.client_order_id)
             self.band_basis_points = entry.price & 0xFFFFFFFF
@@ -230,6 +244,7 @@ class Matcher:
             if session.request_sequence & p.MAX_COUNTER == p.MAX_COUNTER and self.rules_version >= 2:
                 self.emit_login_end(entry.session_id)
             return
+        self.expire_before_entry(entry)
         previous_login = session.request_sequence, session.cancel_on_disconnect
         session.request_sequence, session.gateway_id = entry.request_sequence, entry.gateway_id
         session.cancel_on_disconnect = entry.cancel_on_disconnect == 1
@@ -408,7 +423,10 @@ class Matcher:
 
     def cancel_orders(self, account_id, reason, is_selected):
         for order in filter(is_selected, self.account_orders[account_id].values()):
-            order.pending_cancellation = reason, self.entry.entry_type
+            # Within one entry, a cancel deadline outranks a grace period, which outranks the entry's own reason.
+            rank = self.entry_sequence, self.entry.entry_type == p.SESSION_TIMEOUT, reason == CANCEL_ALL_AFTER
+            if rank >= order.cancellation_rank:
+                order.pending_cancellation, order.cancellation_rank = (reason, self.entry.entry_type), rank
         self.scans.request_pass(account_id)
 
     def cancel_session_orders(self, session_id, reason=DISCONNECTED):

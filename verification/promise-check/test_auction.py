@@ -5,7 +5,7 @@ from deadlines import NANOS_PER_MILLI
 from market_data_check import StreamBook
 from matcher import AUCTION, CANCEL_ALL_AFTER, DISCONNECTED, OPEN, PAIR_UNCROSSING
 from scans import MAX_STEP_COUNT
-from stream_check import TICK_NANOS
+from stream_check import TICK_NANOS, recover_entry
 from test_matcher import MAKER, TAKER, MatcherTestCase, get_outcome_types
 
 
@@ -63,6 +63,16 @@ class DeadlineTest(MatcherTestCase):
         self.apply_command(TAKER, p.CANCEL_ALL_AFTER, quantity=100)
         self.assertEqual([], self.expire_deadlines(99))
         self.assertEqual([CANCEL_ALL_AFTER, DISCONNECTED], self.expire_deadlines(200))
+        self.assert_violations()
+
+    def test_shifted_deadline_expires_before_a_command(self) -> None:
+        self.apply_entry(**recover_entry(self.stream[0])._replace(side=5)._asdict())
+        self.place_order(MAKER, p.SELL, 100)
+        self.apply_command(MAKER, p.CANCEL_ALL_AFTER, quantity=100)
+        self.apply_entry(p.SESSION_TIMEOUT, quantity=NANOS_PER_MILLI)
+        for millis, expected_reasons in (100, [0]), (101, [CANCEL_ALL_AFTER, 0]):
+            outcomes = self.apply_command(TAKER, p.MASS_CANCEL, timestamp_nanos=millis * NANOS_PER_MILLI)
+            self.assertEqual(expected_reasons, [outcome.reason for outcome in outcomes])
         self.assert_violations()
 
     def test_owner_ignores_a_deadline(self) -> None:

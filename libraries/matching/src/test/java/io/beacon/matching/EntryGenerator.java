@@ -205,7 +205,7 @@ final class EntryGenerator {
                 .price(orderType == OrderType.MARKET ? 0 : price)
                 .quantity(1 + random.nextInt(random.nextInt(30) == 0 ? maxQuantity : 20))
                 .relatedId(random.nextBoolean() ? 0 : createClientOrderId())
-                .timestampNanos(random.nextLong());
+                .timestampNanos(random.nextLong() >> 2);
     }
 
     private long createClientOrderId() {

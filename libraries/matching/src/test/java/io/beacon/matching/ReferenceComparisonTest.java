@@ -155,6 +155,7 @@ class ReferenceComparisonTest {
     }
 
     private void compareJournal(SplittableRandom random) throws SnapshotException {
+        Journals.addClockSteps(journal, random);
         entryCount = journal.capacity() / Records.ENTRY_LENGTH;
         computeExpectedResults();
         PageAllocator allocator = new PageAllocator(random.nextLong());

@@ -149,13 +149,13 @@ class SnapshotTest {
         List<byte[]> extended = new ArrayList<>(chunks);
         extended.add(chunks.get(1));
         byte[] newerVersion = chunks.get(0).clone();
-        new UnsafeBuffer(newerVersion).putInt(SnapshotFormat.VERSION_OFFSET, 10);
+        new UnsafeBuffer(newerVersion).putInt(SnapshotFormat.VERSION_OFFSET, 11);
 
         assertRejected(PAIR_ID + 1, chunks, "pairId differs");
         assertRejected(PAIR_ID, swapped, "chunkIndex differs");
         assertRejected(PAIR_ID, mixed, "previousChecksum differs");
         assertRejected(PAIR_ID, extended, "complete or closed");
-        assertRejected(PAIR_ID, List.of(newerVersion), "version differs: expected=[8, 9], actual=10");
+        assertRejected(PAIR_ID, List.of(newerVersion), "version differs: expected=[8, 9, 10], actual=11");
     }
 
     /** The checksums cannot detect memory that was damaged before it was encoded. */

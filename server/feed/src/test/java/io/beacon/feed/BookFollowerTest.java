@@ -153,6 +153,31 @@ class BookFollowerTest {
         verifyLevels(Map.of());
     }
 
+    /** Some commands have the deadline as their timestamp. The account has over 1,024 orders in every other round. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void shouldRemoveTheOrdersThatExpireBeforeACommand(long seed) {
+        random = new SplittableRandom(seed);
+        fixture.addEntries(1);
+        startFollower();
+        for (int round = 0; round < 12; round++) {
+            applyEntries(round % 2 == 0 ? 4000 : 100, entry -> encodeCommand(entry, EntryType.NEW_ORDER, 1));
+            applyEntries(1, entry -> {
+                encodeCommand(entry, EntryType.CANCEL_ALL_AFTER, 1);
+                entry.quantity(1);
+            });
+            applyEntries(50, entry -> {
+                encodeCommand(entry, selectType(COMMAND_TYPES), -2);
+                entry.timestampNanos(random.nextInt(5) == 0 ? 1_000_000 : 0);
+            });
+            assertThat(fixture.partition.getState().findNextSessionDeadline()).isNull();
+            Levels expected = new Levels(new HashMap<>());
+            new BookReader(fixture.partition.getState()).visitNextOrders(Integer.MAX_VALUE, expected::onQuantityChange);
+            verifyLevels(expected.totals());
+            applyEntries(round % 3, entry -> entry.entryType(EntryType.CONTINUE_SCANS));
+        }
+    }
+
     private void applyStatus(TradingStatus status) {
         applyEntries(1, entry -> new StatusEntryEncoder()
                 .wrap(entry.buffer(), entry.offset())

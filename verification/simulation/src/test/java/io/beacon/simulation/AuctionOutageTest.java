@@ -38,6 +38,27 @@ class AuctionOutageTest {
         assertThat(runOutage(role, millisBeforeEnd, millisAfterEnd)).isEqualTo("AUCTION");
     }
 
+    @ParameterizedTest
+    @CsvSource({"PARTITION, 9000, -2000", "PARTITION, 500, 500", "JOURNAL, 500, 500"})
+    void shouldOpenAfterAnEarlyOrShortOutage(Role role, int millisBeforeEnd, int millisAfterEnd) {
+        assertThat(runOutage(role, millisBeforeEnd, millisAfterEnd)).isEqualTo("OPEN");
+    }
+
+    @Test
+    void shouldNotOpenIfAnotherOwnerStartsJustBeforeTheEndTime() {
+        run.simulation.restrictions.startAuction(
+                PAIR_ID, run.world.getHost(run.source.host()).getEpochNanos() + AUCTION_NANOS);
+        run.world.runFor(SECOND);
+
+        run.cluster
+                .catalog
+                .getMembers(Role.PARTITION)
+                .forEach(member -> run.injectFault(member, NodeFault.KILL, 8_500 * MILLISECOND));
+        run.world.runFor(AUCTION_NANOS + 5 * SECOND);
+
+        assertThat(getTradingStatus()).isEqualTo("AUCTION");
+    }
+
     /** Pauses every member of role, and returns the pair's status once the cluster has recovered. */
     private String runOutage(Role role, int millisBeforeEnd, int millisAfterEnd) {
         run.simulation.restrictions.startAuction(

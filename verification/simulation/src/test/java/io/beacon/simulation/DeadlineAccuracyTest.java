@@ -7,10 +7,13 @@ import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
+import io.beacon.protocol.codec.HandoffDecoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
@@ -20,23 +23,34 @@ import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A maker has the only bid, and a timeout for it. Each case has a control without its trigger. Times are simulated. */
 class DeadlineAccuracyTest {
+    enum Event {
+        MIGRATION,
+        MIGRATION_WITH_PAUSE,
+        TAKEOVER,
+        STEP,
+        FINALIZATION
+    }
+
     private static final int MAKER_ID = 900;
     private static final long MAX_LATENESS_NANOS = 25 * MILLISECOND;
 
-    private final ScriptedRun run = new ScriptedRun(1);
     private final List<Long> fillTimestampsNanos = new ArrayList<>();
+    private ScriptedRun run;
     private Trader maker;
     private Trader otherMaker;
     private long lastClientOrderId;
     private int cancellationCount;
 
-    @BeforeEach
-    void startMakers() {
+    /** Level 2 has matching rules 4, as before the finalization of an upgrade from release 0.4.0. */
+    private void startMakers(int featureLevel) {
+        run = new ScriptedRun(1, MixedReleases.startAtLevel(ClusterPlan.createFixed(), featureLevel));
         for (Trader trader : run.simulation.workload.getLiveTraders()) {
             trader.sendCommand(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.MASS_CANCEL, Side.NONE, 0));
         }
@@ -51,18 +65,23 @@ class DeadlineAccuracyTest {
         });
     }
 
-    @Test
-    void shouldFillNoExpiredOrderAfterTwoDeadlinesInAJournalStall() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, Feature.NEWEST_LEVEL})
+    void shouldFillNoExpiredOrderAfterTwoDeadlinesInAJournalStall(int featureLevel) {
+        startMakers(featureLevel);
         checkPromise(!fillsLateInJournalStall(true), "an order was filled over 25 ms after its deadline");
     }
 
     @Test
     void shouldFillNoExpiredOrderAfterOneDeadlineInAJournalStall() {
+        startMakers(Feature.NEWEST_LEVEL);
         assertThat(fillsLateInJournalStall(false)).isFalse();
     }
 
-    @Test
-    void shouldFillNoExpiredOrderAfterAPauseOfTheOwner() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, Feature.NEWEST_LEVEL})
+    void shouldFillNoExpiredOrderAfterAPauseOfTheOwner(int featureLevel) {
+        startMakers(featureLevel);
         checkPromise(
                 !fillsLateAfterFault(
                         () -> run.injectFault(run.cluster.findOwner(PAIR_ID), NodeFault.PAUSE, 200 * MILLISECOND)),
@@ -71,21 +90,25 @@ class DeadlineAccuracyTest {
 
     @Test
     void shouldFillNoExpiredOrderWithoutAPause() {
+        startMakers(Feature.NEWEST_LEVEL);
         assertThat(fillsLateAfterFault(() -> {})).isFalse();
     }
 
     @Test
     void shouldExpireOnTimeAfterAMigrationToASlowerClock() {
+        startMakers(Feature.NEWEST_LEVEL);
         checkPromise(expiresBesideRenewals(-20 * SECOND), "the order rests 1 s after its deadline");
     }
 
     @Test
     void shouldExpireOnTimeAfterAMigrationToAnEqualClock() {
+        startMakers(Feature.NEWEST_LEVEL);
         assertThat(expiresBesideRenewals(0)).isTrue();
     }
 
     @Test
     void shouldNotExpireEarlyAfterAMigrationToAFasterClock() {
+        startMakers(Feature.NEWEST_LEVEL);
         placeBid(30_000);
 
         migrateToClock(60 * SECOND);
@@ -96,6 +119,7 @@ class DeadlineAccuracyTest {
 
     @Test
     void shouldNotExpireEarlyAfterAForwardStepOfTheOwnersClock() {
+        startMakers(Feature.NEWEST_LEVEL);
         placeBid(30_000);
         run.world.runFor(SECOND);
         assertThat(cancellationCount).isZero();
@@ -104,6 +128,47 @@ class DeadlineAccuracyTest {
         run.world.runFor(SECOND);
 
         checkPromise(cancellationCount == 0, "the order was cancelled within 3 s of timeoutMillis=30000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "MIGRATION, 3, 60000",
+        "MIGRATION, 3, 500",
+        "MIGRATION, 3, -500",
+        "MIGRATION, 2, -60000",
+        "MIGRATION_WITH_PAUSE, 3, 0",
+        "TAKEOVER, 3, 0",
+        "STEP, 3, 60000",
+        "STEP, 3, -60000",
+        "STEP, 2, -60000",
+        "FINALIZATION, 2, 0"
+    })
+    void shouldExpireAfterTheElapsedTime(Event event, int featureLevel, int skewMillis) {
+        startMakers(featureLevel);
+        placeBid(5_000);
+        long deadlineNanos = run.world.getMonotonicNanos() + 5 * SECOND;
+        run.world.runFor(SECOND);
+
+        switch (event) {
+            case MIGRATION -> migrateToClock(skewMillis * MILLISECOND);
+            case MIGRATION_WITH_PAUSE -> {
+                run.runAtSend(
+                        run.source,
+                        HandoffDecoder.TEMPLATE_ID,
+                        () -> run.injectFault(run.target, NodeFault.PAUSE, 100 * MILLISECOND));
+                migrateToClock(0);
+            }
+            case TAKEOVER -> run.injectFault(run.source, NodeFault.KILL, 10 * SECOND);
+            case STEP -> run.world.getHost(run.source.host()).setClockSkewNanos(skewMillis * MILLISECOND);
+            case FINALIZATION ->
+                assertThat(run.cluster.callAdmin(AdminService::finalizeUpgrade)).isNotNull();
+        }
+
+        // The ack and the report each take up to a few milliseconds.
+        run.world.runFor(deadlineNanos - 5 * MILLISECOND - run.world.getMonotonicNanos());
+        assertThat(cancellationCount).isZero();
+        run.world.runFor(MAX_LATENESS_NANOS + 10 * MILLISECOND);
+        assertThat(cancellationCount).isOne();
     }
 
     /** The order of the commit, the taker's order and the owner's tick varies, so each round has another stall duration. */
