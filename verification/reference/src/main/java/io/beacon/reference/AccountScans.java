@@ -36,13 +36,16 @@ final class AccountScans {
     private EntryType entryType = EntryType.NULL_VAL;
     private int rulesVersion;
     private long remainingStepCount;
+    private long entrySequence;
 
     AccountScans(OrderBook book, OutcomePublisher publisher) {
         this.book = book;
         this.publisher = publisher;
     }
 
-    void beginEntry(EntryType entryType, int rulesVersion) {
+    /** The expiry of deadlines before an entry begins as a SESSION_TIMEOUT with that entry's sequence. */
+    void beginEntry(long entrySequence, EntryType entryType, int rulesVersion) {
+        this.entrySequence = entrySequence;
         this.entryType = entryType;
         this.rulesVersion = rulesVersion;
         remainingStepCount = rulesVersion >= 2 ? MAX_STEPS_PER_ENTRY : Long.MAX_VALUE;
@@ -67,10 +70,19 @@ final class AccountScans {
 
     void cancelOrders(int accountId, Predicate<Order> filter, OutcomeReason reason) {
         book.listOrders(accountId).stream().filter(filter).forEach(order -> {
-            order.cancelReason = reason;
-            order.cancelEntryType = entryType;
+            if (order.expiryEntrySequence != entrySequence || reason == OutcomeReason.CANCEL_ALL_AFTER) {
+                order.cancelReason = reason;
+                order.cancelEntryType = entryType;
+            }
+            if (entryType == EntryType.SESSION_TIMEOUT) {
+                order.expiryEntrySequence = entrySequence;
+            }
         });
         requestScan(accountId);
+    }
+
+    void cancelSessionOrders(Session session, OutcomeReason reason) {
+        cancelOrders(session.accountId, order -> order.session == session, reason);
     }
 
     void listOrders(Session requester) {

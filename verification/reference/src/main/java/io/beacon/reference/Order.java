@@ -45,6 +45,10 @@ final class Order {
     OutcomeReason cancelReason = OutcomeReason.NONE;
 
     EntryType cancelEntryType = EntryType.NULL_VAL;
+
+    /** The last entry in which a deadline cancelled the order. */
+    long expiryEntrySequence = -1;
+
     /** The recipient of a pending OPEN_ORDER. */
     @Nullable
     Session listingRequester;

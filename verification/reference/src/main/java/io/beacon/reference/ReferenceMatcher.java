@@ -14,10 +14,7 @@ import io.beacon.protocol.codec.RulesEntryDecoder;
 import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -34,12 +31,14 @@ public final class ReferenceMatcher {
     private final FundsCommands funds = new FundsCommands(entry, allowances, scans, publisher);
     private final CommandProcessor commands = new CommandProcessor(entry, book, allowances, funds, scans, publisher);
     private final Auction auction = new Auction(book, allowances, funds, scans, commands, publisher);
-    private final Map<Integer, Long> cancelDeadlineNanosByAccountId = new HashMap<>();
     private final SessionRegistry registry = new SessionRegistry(entry, publisher);
     private final Int2ObjectHashMap<Session> sessionsById = new Int2ObjectHashMap<>();
     /** In the order in which the pair first saw them. */
     private final List<Session> sessions = new ArrayList<>();
 
+    private final Deadlines deadlines = new Deadlines(sessions, scans);
+
+    private long currentEntrySequence;
     private TimestampHistory timestamps = TimestampHistory.EMPTY;
     private int rulesVersion;
     private int rulesRevision;
@@ -59,7 +58,8 @@ public final class ReferenceMatcher {
     public void applyEntry(long entrySequence, DirectBuffer buffer, int offset, OutcomeListener listener) {
         entry.wrap(buffer, offset);
         publisher.beginEntry(entrySequence, listener);
-        scans.beginEntry(entry.entryType(), rulesVersion);
+        currentEntrySequence = entrySequence;
+        scans.beginEntry(entrySequence, entry.entryType(), rulesVersion);
         long previousOutcomeSequence = getOutcomeSequence();
         switch (entry.entryType()) {
             case NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL, LIST_ORDERS -> applyCommand(entrySequence);
@@ -133,6 +133,7 @@ public final class ReferenceMatcher {
     }
 
     private void applyUncross() {
+        expireDueDeadlines();
         publisher.publishControl(rulesVersion < 4 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
         if (rulesVersion >= 4) {
             auction.continueUncross();
@@ -152,10 +153,9 @@ public final class ReferenceMatcher {
         } else if (entry.quantity() < 0 || entry.quantity() > 3_600_000) {
             reason = OutcomeReason.INVALID_TIMEOUT;
         } else if (entry.quantity() == 0) {
-            cancelDeadlineNanosByAccountId.remove(session.accountId);
+            deadlines.stopCancelDeadline(session.accountId);
         } else {
-            cancelDeadlineNanosByAccountId.put(
-                    session.accountId, entry.timestampNanos() + entry.quantity() * 1_000_000);
+            deadlines.startCancelDeadline(session.accountId, entry.timestampNanos() + entry.quantity() * 1_000_000);
         }
         publisher
                 .beginHead(reason == OutcomeReason.NONE ? OutcomeType.ACCEPTED : OutcomeType.REJECTED)
@@ -185,6 +185,7 @@ public final class ReferenceMatcher {
             }
             return false;
         }
+        expireDueDeadlines();
         session.highestRequestSequence = entry.requestSequence();
         session.gatewayId = entry.gatewayId();
         session.cancelOnDisconnect = entry.cancelOnDisconnect() == BooleanType.TRUE;
@@ -222,7 +223,7 @@ public final class ReferenceMatcher {
                         wasRunning ? session.deadlineNanos : entry.timestampNanos() + session.graceNanos;
             }
             if (cancelsOrders) {
-                cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
+                scans.cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
             }
         }
     }
@@ -236,6 +237,7 @@ public final class ReferenceMatcher {
     }
 
     private void applyGatewayLost() {
+        expireDueDeadlines();
         publisher.publishControl(OutcomeReason.NONE);
         for (Session session : sessions) {
             if (session.gatewayId != entry.gatewayId() || !session.cancelOnDisconnect) {
@@ -254,26 +256,20 @@ public final class ReferenceMatcher {
 
     private void applySessionTimeout() {
         publisher.publishControl(rulesVersion < 4 ? OutcomeReason.INVALID_ENTRY_TYPE : OutcomeReason.NONE);
-        record Expiry(long deadlineNanos, Runnable action) {}
-        List<Expiry> expiries = new ArrayList<>();
-        for (Session session : sessions) {
-            if (rulesVersion >= 4 && session.deadlineRunning && session.deadlineNanos <= entry.price()) {
-                session.deadlineRunning = false;
-                expiries.add(new Expiry(
-                        session.deadlineNanos, () -> cancelSessionOrders(session, OutcomeReason.DISCONNECTED)));
-            }
+        if (rulesVersion >= 5) {
+            deadlines.shiftDeadlines(entry.quantity());
         }
-        for (Session session : sessions) {
-            Long deadlineNanos = cancelDeadlineNanosByAccountId.get(session.accountId);
-            if (rulesVersion >= 4 && deadlineNanos != null && deadlineNanos <= entry.price()) {
-                cancelDeadlineNanosByAccountId.remove(session.accountId);
-                expiries.add(new Expiry(
-                        deadlineNanos,
-                        () -> scans.cancelOrders(session.accountId, order -> true, OutcomeReason.CANCEL_ALL_AFTER)));
-            }
+        if (rulesVersion >= 4) {
+            deadlines.expireDeadlines(entry.price());
         }
-        expiries.sort(Comparator.comparingLong(Expiry::deadlineNanos));
-        expiries.forEach(expiry -> expiry.action().run());
+    }
+
+    private void expireDueDeadlines() {
+        if (rulesVersion >= 5) {
+            scans.beginEntry(currentEntrySequence, EntryType.SESSION_TIMEOUT, rulesVersion);
+            deadlines.expireDeadlines(entry.timestampNanos());
+            scans.beginEntry(currentEntrySequence, entry.entryType(), rulesVersion);
+        }
     }
 
     private void applyContinueScans() {
@@ -297,7 +293,7 @@ public final class ReferenceMatcher {
         Session session = getOrCreateSession();
         session.revoked = true;
         session.cancelOnDisconnect = false;
-        cancelSessionOrders(session, OutcomeReason.KEY_REVOKED);
+        scans.cancelSessionOrders(session, OutcomeReason.KEY_REVOKED);
     }
 
     private void applyAccessEntry() {
@@ -311,18 +307,13 @@ public final class ReferenceMatcher {
         if (session.cancelOnDisconnect) {
             session.cancelOnDisconnect = false;
             if (!session.hasGracePeriod()) {
-                cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
+                scans.cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
                 return;
             }
-            session.deadlineRunning = true;
-            if (entry.entryType() == EntryType.GATEWAY_LOST || entry.relatedId() == 0) {
-                session.deadlineNanos = entry.timestampNanos() + session.graceNanos;
-            }
+            boolean restarts = entry.entryType() == EntryType.GATEWAY_LOST || entry.relatedId() == 0;
+            deadlines.startGracePeriod(
+                    session, restarts ? entry.timestampNanos() + session.graceNanos : session.deadlineNanos);
         }
-    }
-
-    private void cancelSessionOrders(Session session, OutcomeReason reason) {
-        scans.cancelOrders(session.accountId, order -> order.session == session, reason);
     }
 
     private void applyConfiguration(ConfigurationEntryDecoder configuration) {
@@ -338,6 +329,7 @@ public final class ReferenceMatcher {
     }
 
     private void applyTradingStatus(StatusEntryDecoder statusEntry) {
+        expireDueDeadlines();
         TradingStatus status = statusEntry.tradingStatus();
         publisher.publishControl(OutcomeReason.NONE);
         boolean isKnown = status == TradingStatus.OPEN
