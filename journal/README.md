@@ -80,6 +80,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Commands for all pairs, recent fills and the drop copy](trader-features.md)
 - [A pool of order credits for each partition](credit-pool.md)
 - [A grace period before cancel-on-disconnect](grace-periods.md)
+- [Deadlines as part of the log](deadlines.md)
 
 ## Feeds
 

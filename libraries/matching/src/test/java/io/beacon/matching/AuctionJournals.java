@@ -12,6 +12,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Converts a part of a random journal to auctions, uncrosses and cancel deadlines. */
 final class AuctionJournals {
+    /** No command has a later timestamp, so a deadline that starts there does not empty the book during an auction. */
+    private static final long LATEST_TIMESTAMP_NANOS = 1L << 61;
+
     private AuctionJournals() {}
 
     /** Changes journal in place. An auction takes the first auctionLength of every cycleLength entries. */
@@ -47,9 +50,10 @@ final class AuctionJournals {
         } else if (permille < 35) {
             entry.entryType(EntryType.CANCEL_ALL_AFTER)
                     .quantity(random.nextInt(-1, 3) + (random.nextBoolean() ? 0L : Records.MAX_CANCEL_ALL_AFTER_MILLIS))
-                    .timestampNanos(random.nextInt(2));
+                    .timestampNanos(random.nextInt(2) + (inAuction ? LATEST_TIMESTAMP_NANOS : 0));
         } else if (permille < 42 && !inAuction) {
-            entry.entryType(EntryType.SESSION_TIMEOUT).price(random.nextBoolean() ? 1_000_000 : 1L << 50);
+            entry.entryType(EntryType.SESSION_TIMEOUT)
+                    .price(random.nextBoolean() ? 1_000_000 : 2 * LATEST_TIMESTAMP_NANOS);
         }
     }
 }

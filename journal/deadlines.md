@@ -1,0 +1,37 @@
+# Deadlines as part of the log
+
+## Problem
+
+A timer beside the log decided when a grace period or a `cancel_all_after` ended. It knew only the applied state and the wall clock. Orders traded seconds after their deadline in a journal stall, a pause or
+after a migration, and others were cancelled a minute early. The options below were compared by argument.
+
+## Where a deadline expires
+
+Under matching rules 5, the deadlines up to an entry's timestamp expire before the entry has any effect. No race with a timer remains. Duplicates expire nothing, so an entry with outcomes still has a head.
+The expiry is sliced like any other work. The feed reads the cancelled orders before the entry goes on, because its search assumes that a cancellation covers a session's newest orders.
+
+## Which time
+
+| Option | Result |
+|---|---|
+| A second time in each entry | An entry has 3 spare bytes, and every codec and stored journal has its length. |
+| Timestamps that follow only the monotonic clock | A clock that was wrong at the start would date every later trade. |
+| **Wall clock timestamps, and an entry for each step** | Chosen. A `SESSION_TIMEOUT` carries the step, which shifts every deadline. A pair stores only the steps' sum, and correct clocks cause no entry. |
+
+An owner derives its timestamps from the monotonic clock, and steps when the wall clock differs by over 1 ms. A seal drops the waiting entries, so it also undoes their steps.
+
+## The time between two owners
+
+Counting only from the arrival of the last entry is never early. But with correct clocks it would let orders trade late whenever a target pauses, or a successor loads a checkpoint. So the wall clock decides, unless a
+monotonic bound contradicts it. The arrival of the last entry is a lower bound. A migration also has an upper one, because the source seals only after the answer to its last probe. A takeover has none: an
+entry that arrives a minute after its timestamp may have waited for a quorum. Trusting the clock there can cancel early, which is the safer error.
+
+## Before the finalization
+
+Rules 4 expire only with a `SESSION_TIMEOUT`. The sequencer puts one before other entries, at most every 10 ms, while a deadline has passed or an entry that may set one has waited for 10 ms.
+Deadlines of two clocks cannot be told apart in that state, so only the earlier remedy for a slower clock remains.
+
+## The order of the deadlines
+
+A `TreeSet` took 100 bytes of uncharged heap for each deadline. A binary heap now lives in 8 spare bytes of the records, and takes no memory. Snapshots zero those bytes and the loader rebuilds them. So
+release 0.4.0 still reads and writes the same bytes, and the fix needs no finalization.
