@@ -20,6 +20,7 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A maker has the only bid, and a timeout for it. Each case has a control without its trigger. Times are simulated. */
 class DeadlineAccuracyTest {
@@ -128,6 +130,22 @@ class DeadlineAccuracyTest {
         run.world.runFor(SECOND);
 
         checkPromise(cancellationCount == 0, "the order was cancelled within 3 s of timeoutMillis=30000");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the wall clock bounds the time since the failed owner's last entry",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotExpireEarlyAfterATakeoverByAFasterClock() {
+        startMakers(Feature.NEWEST_LEVEL);
+        placeBid(30_000);
+        run.world.getHost(run.target.host()).setClockSkewNanos(60 * SECOND);
+
+        run.injectFault(run.source, NodeFault.KILL, 10 * SECOND);
+        run.world.runFor(5 * SECOND);
+
+        assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.target);
+        checkPromise(cancellationCount == 0, "the order was cancelled within 6 s of timeoutMillis=30000");
     }
 
     @ParameterizedTest

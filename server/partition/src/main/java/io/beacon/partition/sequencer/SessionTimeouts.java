@@ -58,9 +58,10 @@ final class SessionTimeouts {
      */
     long computeExpiryNanos(long nowNanos, int rulesVersion) {
         SessionDeadline deadline = replica.findNextSessionDeadline();
-        boolean passedOnEarlierClock = rulesVersion < 5
-                && deadline != null
-                && deadline.getStartNanos() > nowNanos
+        if (deadline == null || rulesVersion >= 5) {
+            return nowNanos;
+        }
+        boolean passedOnEarlierClock = deadline.getStartNanos() > nowNanos
                 && deadline.getStartNanos() <= stepStartNanos
                 && deadline.deadlineNanos() <= nowNanos + backwardStepNanos;
         return passedOnEarlierClock ? deadline.deadlineNanos() : nowNanos;
