@@ -110,7 +110,10 @@ public final class Leader {
             pairSizes.updateRecord();
             newestEntries.updateRecord();
             newestEntries.sendRequiredEntries(this::getMaxGeneration);
-            lossAcceptances.updateRecord();
+            if (lossAcceptances.updateRecord()) {
+                // Old disks have the wider acceptance, which covers their own loss. The nodes' copies then reveal them.
+                catalogs.storeCatalog(catalogs.getLatest(), () -> {});
+            }
             requests.expireRequests();
             keys.updateSessionIdLimit();
             accessChanges.replaceLostRevision();

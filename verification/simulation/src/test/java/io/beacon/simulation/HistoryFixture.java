@@ -15,10 +15,12 @@ import io.beacon.coordinator.admin.AdminMessages.AccessSummary;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.admin.AdminMessages.ConfirmAccessRequest;
 import io.beacon.coordinator.api.AdminService;
+import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.recovery.LostReplicaDeclaration;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.simulatedruntime.SimulatedDisk;
+import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -153,6 +155,16 @@ final class HistoryFixture {
 
     void enableFundsCheck() {
         changeSetting(PairSettings.FUNDS_CHECK_KEY, 1);
+    }
+
+    long readHistoryGeneration(int group) {
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        SimulatedProcess reader = run.world.startProcess(
+                "reader", environment -> new JournalClient(environment, run.cluster.catalog, group)
+                        .readHistoryGeneration(result::complete));
+        run.simulation.waitUntil("the generation", () -> result.isDone() ? null : "no quorum has answered");
+        reader.kill();
+        return result.join();
     }
 
     void waitUntilOwned() {

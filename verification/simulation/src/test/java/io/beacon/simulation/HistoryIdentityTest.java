@@ -12,6 +12,7 @@ import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -100,6 +101,24 @@ class HistoryIdentityTest {
         fixture.run.world.runFor(10 * SECOND);
 
         assertThat(fixture.run.simulation.findClusterProblem()).contains("has lost committed entries");
+    }
+
+    /** A simulated member stores no copy of the catalog, so an idle partition keeps one by running on. */
+    @Test
+    void shouldStartAHistoryAtThatSecondLossIfACopyOfTheCatalogSurvives() {
+        HistoryFixture fixture = new HistoryFixture(1, 0);
+        var images = acceptFirstLoss(fixture);
+        long firstGeneration = fixture.readHistoryGeneration(0);
+        sendOrderWithASlowClock(fixture);
+
+        Member idlePartition = fixture.run.cluster.getMember(Role.PARTITION, 1);
+        fixture.stopMembers(member -> !member.equals(idlePartition), SECOND);
+        images.forEach((replica, image) -> fixture.run.cluster.getDisk(replica).restoreImage(image));
+        fixture.run.cluster.ensemble.restoreRecords(Map.of());
+        fixture.run.world.runFor(10 * SECOND);
+
+        assertThat(areLoginsSuspended(fixture)).isTrue();
+        assertThat(fixture.readHistoryGeneration(0)).isGreaterThan(firstGeneration);
     }
 
     @Test
@@ -207,17 +226,25 @@ class HistoryIdentityTest {
 
     /** Accepts only the first loss. */
     private static void loseEntriesTwiceWithASlowClock(HistoryFixture fixture) {
+        var images = acceptFirstLoss(fixture);
+        sendOrderWithASlowClock(fixture);
+        fixture.exchangeDisks(images);
+    }
+
+    /** Returns the disks of group 0 after the acceptance. */
+    private static Map<Member, SimulatedDisk.Image> acceptFirstLoss(HistoryFixture fixture) {
         var images = fixture.copyDisks(0);
         fixture.sendCommand(TRADER, ScriptedRun.createRestingOrder(1));
         fixture.exchangeDisks(images);
         fixture.acceptLoss();
         fixture.confirmAccess();
         fixture.waitUntilOwned();
+        return fixture.copyDisks(0);
+    }
 
-        images = fixture.copyDisks(0);
+    private static void sendOrderWithASlowClock(HistoryFixture fixture) {
         fixture.setClockSkew(Role.PARTITION, -HOUR);
         fixture.sendCommand(TRADER, ScriptedRun.createRestingOrder(1));
-        fixture.exchangeDisks(images);
     }
 
     private static boolean areLoginsSuspended(HistoryFixture fixture) {

@@ -9,12 +9,10 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
-import io.beacon.journal.client.JournalClient;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.simulatedruntime.SimulatedDisk;
-import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Random backups, restores, accepted losses and clock steps on a cluster with funds. After each loss the group has a generation
  * that no earlier history had, logins are suspended once, and no transfer takes effect before the reconciliation of that history.
- * The system property historySeedCount sets the number of seeds.
+ * A feed resumes every stored cursor of the current history, and none of a discarded one. The system property historySeedCount sets the number of seeds.
  */
 class HistorySimulationTest {
     private enum Event {
@@ -67,6 +65,7 @@ class HistorySimulationTest {
         private final SplittableRandom random;
         private final HistoryFixture fixture;
         private final ScriptedRun run;
+        private final StreamCursors cursors;
         private final List<String> descriptions = new ArrayList<>();
         private final List<Map<Member, SimulatedDisk.Image>> backups = new ArrayList<>();
         /** For each group, the generations of all its histories, the discarded ones included. */
@@ -74,11 +73,15 @@ class HistorySimulationTest {
         /** The groups that have had a loss. */
         private final Set<Integer> changedGroups = new HashSet<>();
 
+        private int lossCount;
+
         Scenario(long seed) {
             random = new SplittableRandom(seed);
             fixture = new HistoryFixture(seed, random.nextInt(2));
             run = fixture.run;
+            cursors = new StreamCursors(fixture);
             fixture.stopTraders();
+            cursors.storeCursor();
             createBackup();
         }
 
@@ -116,16 +119,22 @@ class HistorySimulationTest {
         private void restoreBackup() {
             int index = random.nextInt(backups.size());
             descriptions.add("backupIndex=" + index);
+            sendFundsCommand(getPair(PAIR_ID), EntryType.GRANT_FUNDS, 1, 1);
+            cursors.storeCursor();
             fixture.restoreBackup(backups.get(index));
             fixture.confirmAccess();
             verifyNewHistory(0);
             verifyNewHistory(1);
+            // Nothing identifies a cursor without a timestamp of a history that ran between a backup and its restore, from
+            // an older backup.
+            cursors.verifyResumes(lossCount++ == 0);
         }
 
         private void acceptOldDisks() {
             PairDefinition pair = selectPair();
             var images = fixture.copyDisks(pair.journalGroup());
             sendFundsCommand(pair, EntryType.GRANT_FUNDS, 1, 1);
+            cursors.storeCursor();
             fixture.exchangeDisks(images);
             fixture.acceptLoss();
             completeLoss(pair.journalGroup());
@@ -144,6 +153,7 @@ class HistorySimulationTest {
                 fixture.confirmAccess();
             }
             verifyNewHistory(group);
+            cursors.verifyResumes(lossCount++ == 0 || group == getPair(PAIR_ID).journalGroup());
         }
 
         private void stepClock() {
@@ -184,7 +194,7 @@ class HistorySimulationTest {
                     .filter(pair -> pair.journalGroup() == group)
                     .toList();
             if (group == 0 || !pairs.isEmpty()) {
-                long generation = readHistoryGeneration(group);
+                long generation = fixture.readHistoryGeneration(group);
                 assertThat(usedGenerations.get(group))
                         .as("the used generations of group " + group)
                         .doesNotContain(generation);
@@ -203,7 +213,7 @@ class HistorySimulationTest {
                     .as("the rejections of a transfer before the reconciliation")
                     .containsOnlyKeys(OutcomeReason.FUNDS_NOT_RECONCILED);
             setTradingStatus(pair, TradingStatus.HALTED);
-            long generation = readHistoryGeneration(pair.journalGroup());
+            long generation = fixture.readHistoryGeneration(pair.journalGroup());
             assertThat(sendFundsCommand(pair, EntryType.RECONCILE_FUNDS, 0, generation)
                             .getRejectionCounts())
                     .as("the rejections of the reconciliation")
@@ -227,16 +237,6 @@ class HistorySimulationTest {
             CompletableFuture<?> result = run.cluster.callAdmin(admin -> admin.setTradingStatus(pair.pairId(), status));
             run.world.runFor(2 * SECOND);
             assertThat(result).isCompleted();
-        }
-
-        private long readHistoryGeneration(int group) {
-            CompletableFuture<Long> result = new CompletableFuture<>();
-            SimulatedProcess reader = run.world.startProcess(
-                    "reader", environment -> new JournalClient(environment, run.cluster.catalog, group)
-                            .readHistoryGeneration(result::complete));
-            run.simulation.waitUntil("the generation", () -> result.isDone() ? null : "no quorum has answered");
-            reader.kill();
-            return result.join();
         }
 
         private PairDefinition selectPair() {

@@ -157,15 +157,18 @@ public final class LossAcceptances {
         });
     }
 
-    /** Stores each acceptance whose lastTimestampNanos has decreased. */
-    public void updateRecord() {
+    /** Stores each acceptance whose lastTimestampNanos has decreased, and returns whether there was one. */
+    public boolean updateRecord() {
+        boolean narrowed = false;
         for (Map.Entry<Integer, Acceptance> stored : acceptancesByGroup.entrySet()) {
             Acceptance current = context.losses.getAcceptance(stored.getKey());
             if (current.supersedes(stored.getValue())) {
                 stored.setValue(current);
                 record.writeDocument();
                 storeCopy.writeDocument();
+                narrowed = true;
             }
         }
+        return narrowed;
     }
 }
