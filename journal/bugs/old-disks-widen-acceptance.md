@@ -6,5 +6,7 @@
   log, which the old disks rolled back. Its record of a group's newest entry did not follow a slower clock either.
 - **Fix:** ZooKeeper has a copy of the lowered bound. Within one log, the higher sequence is the newer entry.
 - **Test:** `HistoryIdentityTest.shouldNotCoverASecondLossByTheFirstAcceptanceIfTheOwnersClockIsBehind`.
-- **Limit:** If ZooKeeper's data is lost together with those disks, a feed's evidence is still taken as accepted. Only stored outcomes and checkpoints that name their history generation would remove that comparison of clocks.
+- **Second fix:** If ZooKeeper's data was lost together with those disks, nothing noticed the loss. Lowering the bound now also gives the catalog a new version, so any member's `.catalog` reveals the old disks.
+  Every group then gets a new history, and logins are suspended (`shouldStartAHistoryAtThatSecondLossIfACopyOfTheCatalogSurvives`).
+- **Limit:** That case is reported as a restore, and a feed discards its evidence without an `accept-loss`. If no copy survives, nothing is reported. Only stored outcomes and checkpoints that name their history generation would remove that comparison of clocks.
   `shouldReportThatSecondLossWithoutZooKeepersRecords` shows it, and is expected to fail.

@@ -119,6 +119,28 @@ class StateAfterRestoreTest {
         assertThat(countOrdersInGroup1(run)).isZero();
     }
 
+    @Test
+    void shouldNotFillTheOrderOfALostKeyBeforeItsOwnerLearnsOfTheConfirmation() throws IOException {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
+        loseKeyWithAnOrderInGroup1(run);
+        List<Member> coordinators = run.cluster.catalog.getMembers(Role.COORDINATOR);
+        run.cluster.catalog.getMembers(Role.PARTITION).forEach(partition -> run.injectFault(partition, NodeFault.CUT, 5 * SECOND, coordinators));
+        var unused = run.cluster.callAdmin(AdminService::confirmAccess);
+
+        Trader seller = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(78, 78, false));
+        assertThat(run.world.runUntil(seller::canSend, 3 * SECOND)).isTrue();
+        seller.sendCommand(createOrderInGroup1(Side.SELL));
+        assertThat(run.world.runUntil(() -> seller.getAcceptedCount() == 1, SECOND)).isTrue();
+        run.world.runFor(10 * SECOND);
+
+        assertThat(countOrdersInGroup1(run)).as("the seller's resting orders").isOne();
+    }
+
+    private static Trader.Command createOrderInGroup1(Side side) {
+        return new Trader.Command(
+                2, EntryType.NEW_ORDER, side, OrderType.GOOD_TILL_CANCELLED, SelfTradePrevention.CANCEL_TAKER, 1, 1, 1, 0);
+    }
+
     private record LostKey(int sessionId, List<SimulatedDisk.Image> newerDisks) {}
 
     private static LostKey loseKeyWithAnOrderInGroup1(ScriptedRun run) throws IOException {
@@ -127,16 +149,7 @@ class StateAfterRestoreTest {
                 completeRequest(run, admin -> admin.createKey(77, false)).sessionId();
         Trader trader = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(sessionId, 77, false));
         run.simulation.waitUntil("a login", () -> trader.canSend() ? null : "it is pending");
-        trader.sendCommand(new Trader.Command(
-                2,
-                EntryType.NEW_ORDER,
-                Side.BUY,
-                OrderType.GOOD_TILL_CANCELLED,
-                SelfTradePrevention.CANCEL_TAKER,
-                1,
-                1,
-                1,
-                0));
+        trader.sendCommand(createOrderInGroup1(Side.BUY));
         run.world.runFor(3 * SECOND);
         assertThat(countOrdersInGroup1(run)).isOne();
         List<SimulatedDisk.Image> newerDisks = copyDisks(run);
