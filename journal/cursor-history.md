@@ -42,6 +42,9 @@ the new history. The coordinator's order carries the acceptance, because a takeo
 - A restore under 0.3.0 wrote no mark. The bound is then the pair's first epoch after the upgrade.
 - Order identifiers and FIX `ExecID`s are still reused. They are not positions, and `export order` prints the time and account of what it finds.
 
+Unique order identifiers were examined again, and not built. An `orderId` is the sequence of its entry, which the protocol documents, and `export order`, the matcher's scans and the checkers rely on. It has 48 bits
+in the book. No node knows how far a discarded history went, so a new history would have to jump by a clock or at random, and 48 bits leave room for neither to be safe. Cursors without a timestamp need the same jump.
+
 ## A failed attempt
 
 `LoginAccepted` first always ended with the timestamps. The protocol allows new block fields and messages, but not new groups, and two of the bug scripts' clients

@@ -60,9 +60,9 @@ Two cases were examined again, and have no evidence:
 ## The random simulation
 
 `HistorySimulationTest` draws 12 events per seed: backups, restores of any earlier backup, old disks with `accept-loss`, declared losses, clock steps of up to 2 h on the coordinators, replicas or partitions, a funds
-check, a funded pair in an unused group, and a leader's failure. CI runs 12 seeds, and `-DhistorySeedCount` more. It has no FIX sessions or resuming clients, and no faults during an event.
+check, a funded pair in an unused group, and a leader's failure. CI runs 12 seeds, and `-DhistorySeedCount` more. After each loss it resumes a stream from every cursor that any history has produced. It has no FIX sessions or resuming order entry sessions, and no faults during an event.
 
-Seeds 1 to 100 pass. Seed 55 had found [one further bug](bugs/old-disks-widen-acceptance.md). With one fix removed at a time:
+Seeds 1 to 100 passed before the cursors were added. Seed 55 had found [one further bug](bugs/old-disks-widen-acceptance.md). With one fix removed at a time:
 
 | Removed | Failing seeds of the first 12 |
 |---|---|
@@ -70,4 +70,6 @@ Seeds 1 to 100 pass. Seed 55 had found [one further bug](bugs/old-disks-widen-ac
 | The reconciliation of a check that is turned on later | 9 |
 | The new history of an unused group | 5 |
 | The disks' generation in an acceptance | 0, and 7 of the first 100; `HistoryIdentityTest` has that case |
+| The feed's comparison of a cursor's timestamp | 12 |
+| The bound for cursors without a timestamp | 11 |
 | The random bits | 0; `DiscardedHistoryTest` fails |

@@ -14,4 +14,6 @@ Feature level 1 cannot write that field. There, each login of a key from before 
 
 **Test:** `UsedPairsTest.shouldNotRepeatTheGenerationsThatTheRegistryHasLost`.
 
-**Limit:** More than 524,288 lost logins of one key, or more than 127 restores in its lifetime.
+**Limit:** A generation still repeats after more than 524,288 lost logins of one key, or more than 127 restores in its lifetime. A resume whose client held the preceding generation then fenced only its own pairs,
+so a command on another was dropped as a duplicate. Now every login of such a key fences every pair, until one has completed in the present history, and a repeated generation fails the login
+(`ManyRestoresTest.shouldAcceptNoLoginWithTheGenerationOfALostOne`). The key's logins then fail once for each lost one.

@@ -147,9 +147,10 @@ final class SessionLogin {
      */
     void sendFences() {
         Router router = manager.getRouter();
-        // Below feature level 2, a restored registry repeats generations, and only a fence keeps the login from reusing
-        // one.
-        boolean mayRepeatGeneration = usedPairs == null && history.countRestores(session.getSessionId()) > 0;
+        // A restored registry can repeat generations: below feature level 2, or if it has skipped too few. Only a fence
+        // of every pair excludes that.
+        boolean mayRepeatGeneration = (usedPairs == null || recordedHistoryId != history.historyId())
+                && history.countRestores(session.getSessionId()) > 0;
         boolean continuesLastLogin =
                 !mayRepeatGeneration && request.previousGeneration() == session.getGeneration() - 1;
         boolean everyUsedPair = !continuesLastLogin || replaysUnnamedPairs();

@@ -27,6 +27,24 @@ class ManyRestoresTest {
         assertThat(executesCancelAfterRestore(126)).isTrue();
     }
 
+    /** The client holds the generation before a lost login's, so it names none of that login's pairs. */
+    @Test
+    void shouldAcceptNoLoginWithTheGenerationOfALostOne() {
+        recordRestores(127);
+        TestClient lost = TestClient.createLoggedIn(cluster, 1, 0);
+        lost.sendOrder(1, Side.BUY, 100, 1);
+        assertThat(lost.waitForResults()).startsWith("ACCEPTED 1");
+        lost.close();
+        cluster.loseRegistry();
+        recordRestores(128);
+
+        TestClient resumed = new TestClient(cluster, 1);
+        resumed.generation = lost.generation - 1;
+        resumed.logIn(1);
+
+        assertThat(resumed.generation).isNotEqualTo(lost.generation);
+    }
+
     private boolean executesCancelAfterRestore(int earlierRestoreCount) {
         recordRestores(earlierRestoreCount);
         TestClient earlier = TestClient.createLoggedIn(cluster, 1, 0);

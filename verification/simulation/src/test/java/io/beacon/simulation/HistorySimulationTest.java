@@ -125,7 +125,8 @@ class HistorySimulationTest {
             fixture.confirmAccess();
             verifyNewHistory(0);
             verifyNewHistory(1);
-            // Nothing identifies a cursor without a timestamp of a history that ran between a backup and its restore, from
+            // Nothing identifies a cursor without a timestamp of a history that ran between a backup and its restore,
+            // from
             // an older backup.
             cursors.verifyResumes(lossCount++ == 0);
         }

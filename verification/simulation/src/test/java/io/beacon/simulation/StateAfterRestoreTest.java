@@ -124,13 +124,17 @@ class StateAfterRestoreTest {
         ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
         loseKeyWithAnOrderInGroup1(run);
         List<Member> coordinators = run.cluster.catalog.getMembers(Role.COORDINATOR);
-        run.cluster.catalog.getMembers(Role.PARTITION).forEach(partition -> run.injectFault(partition, NodeFault.CUT, 5 * SECOND, coordinators));
+        run.cluster
+                .catalog
+                .getMembers(Role.PARTITION)
+                .forEach(partition -> run.injectFault(partition, NodeFault.CUT, 5 * SECOND, coordinators));
         var unused = run.cluster.callAdmin(AdminService::confirmAccess);
 
         Trader seller = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(78, 78, false));
         assertThat(run.world.runUntil(seller::canSend, 3 * SECOND)).isTrue();
         seller.sendCommand(createOrderInGroup1(Side.SELL));
-        assertThat(run.world.runUntil(() -> seller.getAcceptedCount() == 1, SECOND)).isTrue();
+        assertThat(run.world.runUntil(() -> seller.getAcceptedCount() == 1, SECOND))
+                .isTrue();
         run.world.runFor(10 * SECOND);
 
         assertThat(countOrdersInGroup1(run)).as("the seller's resting orders").isOne();
@@ -138,7 +142,15 @@ class StateAfterRestoreTest {
 
     private static Trader.Command createOrderInGroup1(Side side) {
         return new Trader.Command(
-                2, EntryType.NEW_ORDER, side, OrderType.GOOD_TILL_CANCELLED, SelfTradePrevention.CANCEL_TAKER, 1, 1, 1, 0);
+                2,
+                EntryType.NEW_ORDER,
+                side,
+                OrderType.GOOD_TILL_CANCELLED,
+                SelfTradePrevention.CANCEL_TAKER,
+                1,
+                1,
+                1,
+                0);
     }
 
     private record LostKey(int sessionId, List<SimulatedDisk.Image> newerDisks) {}

@@ -66,7 +66,8 @@ final class StreamCursors {
                     + ", current=" + current + ", lastSequence=" + history.size();
             assertThat(subscriber.received)
                     .as("the outcomes after " + description)
-                    .isEqualTo(current ? history.subList((int) subscriber.start.sequence(), history.size()) : List.of());
+                    .isEqualTo(
+                            current ? history.subList((int) subscriber.start.sequence(), history.size()) : List.of());
             assertThat(subscriber.refusal != null)
                     .as("refusal=" + subscriber.refusal + ", " + description)
                     .isEqualTo(!current);
