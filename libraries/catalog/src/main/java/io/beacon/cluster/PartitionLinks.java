@@ -45,8 +45,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionLinks {
     public interface OwnerHeartbeatListener {
-        /** Every active subscription to the partition is complete, except those of the stalled journal groups and pairs. */
-        void onOwnerHeartbeat(int partitionId, IntHashSet stalledGroups, IntHashSet stalledPairIds);
+        /**
+         * Every active subscription to the partition was complete at most maxAgeNanos ago, except those of the stalled journal groups
+         * and pairs. Only regular pings keep maxAgeNanos low.
+         */
+        void onOwnerHeartbeat(int partitionId, long maxAgeNanos, IntHashSet stalledGroups, IntHashSet stalledPairIds);
     }
 
     /** The owner of a pair in the highest epoch that any partition has named. */
@@ -81,7 +84,8 @@ public final class PartitionLinks {
     private final OutcomeBatchDecoder outcomeBatchDecoder = new OutcomeBatchDecoder();
     private final SubscriptionRejectedDecoder rejectionDecoder = new SubscriptionRejectedDecoder();
     private final OutcomeCodec.Decoder outcomeDecoder = new OutcomeCodec.Decoder();
-    private OwnerHeartbeatListener ownerHeartbeatListener = (partitionId, stalledGroups, stalledPairIds) -> {};
+    private OwnerHeartbeatListener ownerHeartbeatListener =
+            (partitionId, maxAgeNanos, stalledGroups, stalledPairIds) -> {};
     private int lastSubscriptionId;
     private long activeEpochsHash;
 
@@ -358,7 +362,7 @@ public final class PartitionLinks {
         private final Link link;
         private final CommitEvidence commitEvidence =
                 new CommitEvidence(environment.getMonotonicNanos(), this::requestCommitStatus);
-        private boolean pingOutstanding;
+        private final FrameAge frameAge = new FrameAge(environment);
 
         PartitionLink(int partitionId, Address address) {
             this.partitionId = partitionId;
@@ -368,7 +372,7 @@ public final class PartitionLinks {
 
         @Override
         public void onOpen(Connection connection) {
-            pingOutstanding = false;
+            frameAge.recordOpen();
             message.beginMessage(new ConsumerHelloEncoder())
                     .gatewayId(gatewayId)
                     .feedIndex(feedIndex)
@@ -408,7 +412,7 @@ public final class PartitionLinks {
                     onCatalogVersion(Messages.wrapMessage(new CatalogVersionDecoder(), buffer, offset));
                 case OwnerConfirmedDecoder.TEMPLATE_ID ->
                     onOwnerConfirmed(Messages.wrapMessage(new OwnerConfirmedDecoder(), buffer, offset));
-                case PingEncoder.TEMPLATE_ID -> pingOutstanding = false;
+                case PingEncoder.TEMPLATE_ID -> frameAge.recordPingResponse();
                 case OwnerHeartbeatDecoder.TEMPLATE_ID ->
                     onOwnerHeartbeat(Messages.wrapMessage(new OwnerHeartbeatDecoder(), buffer, offset));
 
@@ -437,7 +441,7 @@ public final class PartitionLinks {
             heartbeat.stalledGroups().forEach(row -> stalledGroups.add(row.journalGroup()));
             IntHashSet stalledPairIds = new IntHashSet();
             heartbeat.stalledPairs().forEach(row -> stalledPairIds.add(row.pairId()));
-            ownerHeartbeatListener.onOwnerHeartbeat(partitionId, stalledGroups, stalledPairIds);
+            ownerHeartbeatListener.onOwnerHeartbeat(partitionId, frameAge.getMaxNanos(), stalledGroups, stalledPairIds);
         }
 
         private void requestCommitStatus() {
@@ -446,8 +450,7 @@ public final class PartitionLinks {
         }
 
         private void sendPing() {
-            if (!pingOutstanding) {
-                pingOutstanding = true;
+            if (frameAge.tryStartPing()) {
                 message.beginMessage(pingEncoder);
                 link.send(message.getBuffer(), message.getLength());
             }

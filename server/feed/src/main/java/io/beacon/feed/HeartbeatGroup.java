@@ -11,6 +11,8 @@ final class HeartbeatGroup {
     private final long maxStalenessNanos;
     private final Set<LiveSource> sources = new LinkedHashSet<>();
     private long heartbeatNanos = RunClock.NEVER;
+    private long earliestSendNanos = RunClock.NEVER;
+    private boolean lagging;
 
     /** A heartbeat shows that each source was complete at most maxStalenessNanos earlier. */
     HeartbeatGroup(RunClock clock, long maxStalenessNanos) {
@@ -18,8 +20,23 @@ final class HeartbeatGroup {
         this.maxStalenessNanos = maxStalenessNanos;
     }
 
-    void recordHeartbeat() {
+    /** The heartbeat has been under way for at most maxAgeNanos. */
+    void recordHeartbeat(long maxAgeNanos) {
         heartbeatNanos = clock.getNanos();
+        earliestSendNanos = heartbeatNanos - maxAgeNanos;
+    }
+
+    /** Returns a time before which the last heartbeat was not sent. */
+    long getEarliestSendNanos() {
+        return earliestSendNanos;
+    }
+
+    /** Notifies the sources when the heartbeats start or cease to arrive too late. Call it in each tick. */
+    void reportLagChange() {
+        if (lagging != clock.getNanos() - earliestSendNanos > LiveSource.MAX_STALENESS_NANOS) {
+            lagging = !lagging;
+            List.copyOf(sources).forEach(LiveSource::onLagChange);
+        }
     }
 
     long getHeartbeatNanos() {

@@ -8,6 +8,7 @@ import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Records;
 import io.beacon.runtime.PeerLiveness;
+import io.beacon.runtime.RunClock;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -31,7 +32,7 @@ final class LiveSource implements PairSubscription.Listener {
         /** See {@link PairSubscription.Listener#onCursorLost}. */
         void onCursorLost();
 
-        /** {@link #isCovered} has changed, or the source has stopped being stale. */
+        /** {@link #isCovered} has changed, {@link #isLagging} has changed for a covered source, or the source has stopped being stale. */
         void onContactChange();
     }
 
@@ -70,6 +71,10 @@ final class LiveSource implements PairSubscription.Listener {
     private long contactNanos;
 
     private long completeNanos;
+
+    /** Like completeNanos, but without the evidence of batches, which can be of any age. */
+    private long confirmedNanos = RunClock.NEVER;
+
     private long firstAmbiguousSequence = Cursors.UNKNOWN_SEQUENCE;
 
     /** lastEntry caused the outcome cursor. */
@@ -135,12 +140,26 @@ final class LiveSource implements PairSubscription.Listener {
         return currentTickCount > 1;
     }
 
+    /** Returns whether neither a recent heartbeat nor the journal rules out a backlog on the way from the owner. */
+    boolean isLagging() {
+        long nanos = group == null ? confirmedNanos : Math.max(confirmedNanos, group.getEarliestSendNanos());
+        return services.clock().getNanos() - nanos > MAX_STALENESS_NANOS;
+    }
+
+    void onLagChange() {
+        announceEnd();
+        listener.onContactChange();
+    }
+
     /** Runs only while the source is in the {@link StreamMonitor}. */
     void onTick() {
         if (getSilenceNanos() > HEARTBEAT_TIMEOUT_NANOS) {
             services.relay().stopRelay(pair.pairId());
         }
         long followerStalenessNanos = follower == null ? Long.MAX_VALUE : follower.computeStalenessNanos();
+        if (followerStalenessNanos <= MAX_STALENESS_NANOS) {
+            confirmedNanos = Math.max(confirmedNanos, services.clock().getNanos() - followerStalenessNanos);
+        }
         if (followerStalenessNanos < getStalenessNanos()) {
             recordCompleteness(services.clock().getNanos() - followerStalenessNanos);
         }
@@ -304,6 +323,7 @@ final class LiveSource implements PairSubscription.Listener {
         if (group != null) {
             contactNanos = Math.max(contactNanos, lastContact.applyAsLong(group));
             completeNanos = Math.max(completeNanos, group.getCompleteNanos());
+            confirmedNanos = Math.max(confirmedNanos, group.getEarliestSendNanos());
             group.removeSource(this);
             group = null;
             links.takeTakeoverProgress(pair.pairId()); // Discards a report of unknown age.

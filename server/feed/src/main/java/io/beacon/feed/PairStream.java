@@ -150,6 +150,11 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
         return source != null && source.isCurrent();
     }
 
+    /** See {@link LiveSource#isLagging}. */
+    boolean isLagging() {
+        return source == null || source.isLagging();
+    }
+
     /** Returns how far the stream may trail the pair while no owner is heard, or -1 while one is. */
     private long getLagNanos() {
         return source != null && source.isOwnerSilent() ? source.getStalenessNanos() : -1;
@@ -255,7 +260,9 @@ final class PairStream implements LiveSource.Listener, StreamVerifier.Listener {
 
     @Override
     public void onOwnerBatch(StreamBatch batch) {
-        if (firstFeed) {
+        if (firstFeed && isLagging()) {
+            services.relay().stopRelay(pair.pairId());
+        } else if (firstFeed) {
             services.relay().forwardBatch(peers, batch);
         }
     }

@@ -51,6 +51,7 @@ final class PairStreams {
         links = PartitionLinks.createFeedLinks(environment, catalog, member.index());
         links.setOwnerHeartbeatListener(this::onOwnerHeartbeat);
         links.updateCatalog(catalog);
+        environment.scheduleRepeating(LiveSource.TICK_NANOS, links::pingAllPartitions);
         assignStreams();
     }
 
@@ -145,14 +146,15 @@ final class PairStreams {
         });
     }
 
-    private void onOwnerHeartbeat(int partitionId, IntHashSet stalledGroups, IntHashSet stalledPairIds) {
+    private void onOwnerHeartbeat(
+            int partitionId, long maxAgeNanos, IntHashSet stalledGroups, IntHashSet stalledPairIds) {
         stalledPairIds.forEachInt(pairId -> {
             PairStream stream = streamsByPairId.get(pairId);
             if (stream != null) {
                 stream.onOwnerStalled(partitionId);
             }
         });
-        services.monitor().onOwnerHeartbeat(partitionId, stalledGroups, stalledPairIds);
+        services.monitor().onOwnerHeartbeat(partitionId, maxAgeNanos, stalledGroups, stalledPairIds);
     }
 
     private Stream<PairStream> listUnreadyStreams() {

@@ -1,11 +1,13 @@
 package io.beacon.feed;
 
+import io.beacon.cluster.FrameAge;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ReadStoredOutcomesEncoder;
 import io.beacon.protocol.codec.RelayHelloEncoder;
 import io.beacon.protocol.codec.RelayStoppedDecoder;
@@ -14,6 +16,7 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Link;
 import io.beacon.runtime.RunClock;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
@@ -31,10 +34,14 @@ final class PeerFeed implements ConnectionHandler {
     /** A relay that has timed out is used again after 3 s without a timeout, because each change costs the owners a message per pair. */
     private static final int MIN_STABLE_TICK_COUNT = 75;
 
+    /** A relay whose link has a longer backlog counts as timed out. */
+    private static final long MAX_FRAME_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final int ownFeedIndex;
     private final int feedIndex;
     private final IntFunction<@Nullable PairStream> streams;
     private final Link link;
+    private final FrameAge frameAge;
     private final Environment.Cancellable timer;
     private final HeartbeatGroup relayedSources;
     private final Int2ObjectHashMap<Consumer<StreamBatch>> readListenersByRequestId = new Int2ObjectHashMap<>();
@@ -55,9 +62,15 @@ final class PeerFeed implements ConnectionHandler {
         ownFeedIndex = self.index();
         feedIndex = peer.index();
         relayedSources = new HeartbeatGroup(clock, LiveSource.HEARTBEAT_TIMEOUT_NANOS + LiveSource.TICK_NANOS);
+        frameAge = new FrameAge(environment);
         link = new Link(environment, peer.getInternalAddress(), this);
         timer = environment.scheduleRepeating(RelaySender.HEARTBEAT_NANOS, () -> {
-            if (relayedSources.getSilenceNanos() >= RELAY_TIMEOUT_NANOS) {
+            if (frameAge.tryStartPing()) {
+                message.beginMessage(new PingEncoder());
+                link.send(message.getBuffer(), message.getLength());
+            }
+            if (relayedSources.getSilenceNanos() >= RELAY_TIMEOUT_NANOS
+                    || frameAge.getMaxNanos() > MAX_FRAME_AGE_NANOS) {
                 timedOut = true;
                 stableTickCount = 0;
                 relayedSources.releaseSources();
@@ -102,7 +115,8 @@ final class PeerFeed implements ConnectionHandler {
     @Override
     public void onOpen(Connection connection) {
         relayedSources.releaseSources();
-        relayedSources.recordHeartbeat();
+        frameAge.recordOpen();
+        relayedSources.recordHeartbeat(0);
         sendHello();
     }
 
@@ -120,6 +134,10 @@ final class PeerFeed implements ConnectionHandler {
     @Override
     public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
         int templateId = Messages.getTemplateId(buffer, offset);
+        if (templateId == PingEncoder.TEMPLATE_ID) {
+            frameAge.recordPingResponse();
+            return; // Only the relay's own frames cover its pairs.
+        }
         if (templateId == RelayStoppedDecoder.TEMPLATE_ID) {
             PairStream stream = streams.apply(Messages.wrapMessage(new RelayStoppedDecoder(), buffer, offset)
                     .pairId());
@@ -127,7 +145,7 @@ final class PeerFeed implements ConnectionHandler {
                 stream.onRelayStopped(this);
             }
         }
-        relayedSources.recordHeartbeat();
+        relayedSources.recordHeartbeat(frameAge.getMaxNanos());
         if (templateId == OutcomeBatchDecoder.TEMPLATE_ID) {
             onBatch(buffer, offset, length);
         }

@@ -63,7 +63,11 @@ final class StatisticsReader {
     /** Returns null unless the statistics have every trade of a current stream. */
     @Nullable
     TradeStatistics findCurrentStatistics() {
-        return !unverified && stream.isServable() && stream.isCurrent() && cursor >= stream.getLastSequence()
+        return !unverified
+                        && stream.isServable()
+                        && stream.isCurrent()
+                        && !stream.isLagging()
+                        && cursor >= stream.getLastSequence()
                 ? statistics
                 : null;
     }

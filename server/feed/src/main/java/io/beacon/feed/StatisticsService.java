@@ -110,7 +110,7 @@ final class StatisticsService {
         if (runStep(reader, false) != StatisticsReader.Progress.IDLE && !loadingReaders.contains(reader)) {
             queuedReaders.add(reader);
         }
-        return stream.isHealthy() && stream.isCurrent();
+        return stream.isHealthy() && stream.isCurrent() && !stream.isLagging();
     }
 
     private StatisticsReader.Progress runStep(StatisticsReader reader, boolean mayLoad) {

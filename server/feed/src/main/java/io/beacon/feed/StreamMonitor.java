@@ -68,10 +68,10 @@ final class StreamMonitor {
     }
 
     /** The sources of stalledPairIds must have left their groups. */
-    void onOwnerHeartbeat(int partitionId, IntHashSet stalledGroups, IntHashSet stalledPairIds) {
+    void onOwnerHeartbeat(int partitionId, long maxAgeNanos, IntHashSet stalledGroups, IntHashSet stalledPairIds) {
         ownerGroups.forEach((key, group) -> {
             if (key.partitionId() == partitionId && !stalledGroups.contains(key.journalGroup())) {
-                group.recordHeartbeat();
+                group.recordHeartbeat(maxAgeNanos);
             }
         });
         for (LiveSource source : List.copyOf(uncoveredSources)) {
@@ -81,7 +81,7 @@ final class StreamMonitor {
                     && !stalledPairIds.contains(source.getPair().pairId())) {
                 HeartbeatGroup group = ownerGroups.computeIfAbsent(
                         new OwnerKey(partitionId, journalGroup), unused -> new HeartbeatGroup(clock, 0));
-                group.recordHeartbeat();
+                group.recordHeartbeat(maxAgeNanos);
                 source.joinGroup(group);
                 source.announceEnd();
             }
@@ -97,6 +97,7 @@ final class StreamMonitor {
             if (group.getSilenceNanos() > LiveSource.HEARTBEAT_TIMEOUT_NANOS) {
                 group.releaseSources();
             }
+            group.reportLagChange();
         }
         List.copyOf(uncoveredSources).forEach(LiveSource::onTick);
         if (++tickCount % DELIVERY_WINDOW_TICK_COUNT == 0) {

@@ -19,6 +19,7 @@ import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.OutcomeEncoder;
 import io.beacon.protocol.codec.OwnerConfirmedEncoder;
 import io.beacon.protocol.codec.OwnerHeartbeatEncoder;
+import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
@@ -164,6 +165,11 @@ final class TestPartition implements LogWriter.Listener {
                     .pairCount(0)
                     .appliedSequence(writer.getCommittedSequence() - unappliedEntryCount)
                     .committedSequence(writer.getCommittedSequence());
+            connection.send(message.getBuffer(), message.getLength());
+            return;
+        }
+        if (Messages.getTemplateId(buffer, offset) == PingEncoder.TEMPLATE_ID) {
+            message.beginMessage(new PingEncoder());
             connection.send(message.getBuffer(), message.getLength());
             return;
         }

@@ -1,16 +1,15 @@
 package io.beacon.websocket;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.beacon.cluster.Role;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A ticker or a depth message is as current as it claims, and its subscriber learns when it no longer is. */
 class TickerFreshnessTest {
@@ -76,26 +75,38 @@ class TickerFreshnessTest {
     }
 
     @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
     void shouldNotServeOldStatisticsBehindASlowLink() {
-        checkPromise(
-                isTickerCurrentOrEnded(500),
-                "8 s after a trade, the subscription continues, and its ticker lacks the trade");
+        assertThat(isTickerCurrentOrEnded(1, List.of("partition-0", "partition-1"), 500))
+                .isTrue();
+    }
+
+    @Test
+    void shouldNotServeOldStatisticsThatALaggingFeedRelays() {
+        assertThat(isTickerCurrentOrEnded(2, List.of("partition-0", "partition-1"), 500))
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void shouldNotServeOldStatisticsBehindASlowRelay(int feedIndex) {
+        assertThat(isTickerCurrentOrEnded(feedIndex, List.of("feed-" + (3 - feedIndex)), 500))
+                .isTrue();
     }
 
     @Test
     void shouldServeCurrentStatisticsBehindAFastLink() {
-        assertThat(isTickerCurrentOrEnded(0)).isTrue();
+        assertThat(isTickerCurrentOrEnded(1, List.of(), 0)).isTrue();
     }
 
-    /** For 40 s, the delay from the partitions to the feeds grows as it does behind a backlog, so the links are never silent. */
-    private boolean isTickerCurrentOrEnded(int addedDelayMillisPerSecond) {
-        JsonClient subscriber = subscribe("'symbol':'BTC-USD','channel':'ticker'");
+    /** For 40 s, the delay from each of senderHosts to the feeds grows as it does behind a backlog, so the links are never silent. */
+    private boolean isTickerCurrentOrEnded(int feedIndex, List<String> senderHosts, int addedDelayMillisPerSecond) {
+        JsonClient subscriber = venue.connectClient(Role.FEED, feedIndex);
+        subscriber.sendText("{'type':'subscribe','symbol':'BTC-USD','channel':'ticker'}");
         for (int step = 1; step <= 400; step++) {
             long delayNanos = TimeUnit.MILLISECONDS.toNanos(addedDelayMillisPerSecond) * step / 10;
-            for (String partition : List.of("partition-0", "partition-1")) {
+            for (String sender : senderHosts) {
                 for (String feed : List.of("feed-1", "feed-2")) {
-                    venue.world.getNetwork().setLinkDelayNanos(partition, feed, delayNanos);
+                    venue.world.getNetwork().setLinkDelayNanos(sender, feed, delayNanos);
                 }
             }
             venue.runForMillis(100);
