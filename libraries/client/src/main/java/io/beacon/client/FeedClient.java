@@ -137,7 +137,7 @@ public final class FeedClient implements AutoCloseable {
             }
         };
         OutcomeSubscriber subscriber = new OutcomeSubscriber(
-                context, feeds, apiKey, pairId, firstSequence, dropCopy, new Events(filter, subscription));
+                context, feeds, apiKey, pairId, firstSequence, dropCopy, new Events(pairId, filter, subscription));
         subscriber.setPreviousTimestampNanos(previousTimestampNanos);
         environment.execute(subscriber::start);
         subscription.whenComplete((unused, failure) -> environment.execute(subscriber::close));
@@ -156,7 +156,7 @@ public final class FeedClient implements AutoCloseable {
         environment.close();
     }
 
-    private record Events(Consumer<Report> listener, CompletableFuture<Void> subscription)
+    private record Events(int subscribedPairId, Consumer<Report> listener, CompletableFuture<Void> subscription)
             implements OutcomeSubscriber.Listener {
         @Override
         public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
@@ -167,6 +167,11 @@ public final class FeedClient implements AutoCloseable {
             } catch (Exception e) {
                 subscription.completeExceptionally(e);
             }
+        }
+
+        @Override
+        public void onUnserved(String cause) {
+            LOG.warn("no feed of the client's list serves pairId={}, retrying: {}", subscribedPairId, cause);
         }
 
         @Override

@@ -28,6 +28,9 @@ public final class OutcomeSubscriber {
         /** The connection has ended. The subscriber continues by itself. */
         default void onConnectionLost(String cause) {}
 
+        /** The feeds have ended each connection for about 10 s. The subscriber keeps trying, and repeats this call. */
+        default void onUnserved(String cause) {}
+
         /** The feed skipped or repeated an outcome. The subscriber continues on the next feed. */
         default void onProtocolViolation(String description) {}
 
@@ -37,6 +40,8 @@ public final class OutcomeSubscriber {
 
     /** Unlike a session, a subscriber does not know that a message is due, so only a heartbeat reveals a failed feed. */
     static final int MAX_HEARTBEAT_MILLIS = 1000;
+
+    private static final long UNSERVED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ClientContext context;
     private final String apiKey;
@@ -55,6 +60,10 @@ public final class OutcomeSubscriber {
 
     /** A paused feed cannot tell how long a request has waited in its socket, so a request for "now" follows a heartbeat. */
     private boolean awaitingHeartbeat;
+
+    private boolean failing;
+    private long firstFailureNanos;
+    private long lastFailureNanos;
 
     /**
      * @param feeds client addresses of the feeds that store the pair, tried in order and cyclically
@@ -157,6 +166,7 @@ public final class OutcomeSubscriber {
             nextSequence = outcome.sequence() + 1;
             previousTimestampNanos = outcome.timestampNanos();
             link.recordProgress();
+            failing = false;
             listener.onOutcome(pairId, partitionId, epoch, outcome);
         }
     }
@@ -217,9 +227,20 @@ public final class OutcomeSubscriber {
             }
         }
 
+        /** The link tries the feeds in turn. Failures that follow each other closely mean that none serves the pair. */
         @Override
         public void onConnectionLost(String cause) {
             listener.onConnectionLost(cause);
+            long nowNanos = context.environment.getMonotonicNanos();
+            if (!failing || nowNanos - lastFailureNanos > UNSERVED_TIMEOUT_NANOS) {
+                firstFailureNanos = nowNanos;
+            }
+            failing = true;
+            lastFailureNanos = nowNanos;
+            if (nowNanos - firstFailureNanos > UNSERVED_TIMEOUT_NANOS && !link.isClosed()) {
+                firstFailureNanos = nowNanos;
+                listener.onUnserved(cause);
+            }
         }
 
         @Override

@@ -4,17 +4,18 @@ import io.beacon.client.FeedClient;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.HostPort;
 
 /** Limits each client's requests, and checks keys. Thread safe. */
 final class AccessControl {
-    private final FeedClient client;
+    private final Supplier<FeedClient> client;
     private final ApiServer.Settings settings;
     private final Map<String, Integer> requestCountsByAddress = new ConcurrentHashMap<>();
 
-    AccessControl(FeedClient client, ApiServer.Settings settings) {
+    AccessControl(Supplier<FeedClient> client, ApiServer.Settings settings) {
         this.client = client;
         this.settings = settings;
     }
@@ -48,7 +49,7 @@ final class AccessControl {
 
     /** Returns the key's account. No result is cached, so a revocation applies to the next request. */
     int authenticateKey(String apiKey) {
-        return ApiException.awaitFeedResponse(client.checkKey(apiKey))
+        return ApiException.awaitFeedResponse(client.get().checkKey(apiKey))
                 .orElseThrow(() -> new ApiException(
                         401, "authentication_failed", "the key is not a key of this venue, or is revoked"));
     }

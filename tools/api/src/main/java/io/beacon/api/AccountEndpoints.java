@@ -26,6 +26,7 @@ final class AccountEndpoints {
     ObjectNode listOpenOrders(int accountId, Parameters parameters) {
         return readPage(
                 ORDERS + " AND status = 'OPEN'",
+                "SELECT max(order_id) FROM beacon.orders WHERE pair_id = ?",
                 accountId,
                 parameters,
                 (row, items) -> Rows.writeOrder(row, items.addObject()));
@@ -34,6 +35,7 @@ final class AccountEndpoints {
     ObjectNode listFills(int accountId, Parameters parameters) {
         return readPage(
                 "(SELECT *, trade_sequence AS row_key FROM beacon.fills) items WHERE account_id = ?",
+                TradeEndpoints.SELECT_MAX_TRADE_KEY,
                 accountId,
                 parameters,
                 (row, items) -> Rows.writeFill(row, items.addObject()));
@@ -88,15 +90,16 @@ final class AccountEndpoints {
                 database.readRows(query, pair, accountId, row -> Rows.writeAllowance(row, allowances.addObject())));
     }
 
-    private ObjectNode readPage(String source, int accountId, Parameters parameters, Page.RowWriter writer) {
+    private ObjectNode readPage(
+            String source, String selectMaxKey, int accountId, Parameters parameters, Page.RowWriter writer) {
         Pair pair = findPair(parameters);
         Query query = new Query()
                 .append(SELECT_WITH_SYMBOL)
                 .append(source, accountId)
                 .appendIfPresent("AND pair_id = ?", pair == null ? null : pair.pairId());
-        Page page = new Page(query, parameters);
+        Page page = new Page(query, pair == null ? null : new Query().append(selectMaxKey, pair.pairId()), parameters);
         return page.getResponse()
-                .set("sequences", database.readRows(query, pair, accountId, row -> page.addRow(row, writer)));
+                .set("sequences", database.readRows(page.getQuery(), pair, accountId, row -> page.addRow(row, writer)));
     }
 
     private @Nullable Pair findPair(Parameters parameters) {

@@ -8,6 +8,7 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.runtime.Address;
 import io.beacon.websocketprotocol.ErrorCode;
 import io.beacon.websocketprotocol.Field;
 import io.beacon.websocketprotocol.JsonInput;
@@ -16,9 +17,12 @@ import io.beacon.websocketprotocol.Labels;
 import io.beacon.websocketprotocol.MessageException;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.websocket.api.Callback;
 import org.eclipse.jetty.websocket.api.Session;
@@ -33,11 +37,11 @@ public final class AccountStream implements Session.Listener {
 
     private static final long LOGIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final long REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long FEED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MAX_QUEUED_BYTES = 256 << 10;
 
     private final StreamServices services;
     private final Map<Integer, OutcomeSubscriber> subscribersByPairId = new HashMap<>();
+    private final Set<Address> usedFeeds = new HashSet<>();
     private @Nullable Session session;
     private @Nullable String apiKey;
     private long queuedBytes;
@@ -112,16 +116,15 @@ public final class AccountStream implements Session.Listener {
                     if (!ApiKeys.isReadOnly(key)) {
                         throw new ApiException(401, "authentication_failed", "api_key must be a read-only key");
                     }
-                    return new Login(
-                            accountId,
-                            resumes
-                                    ? cursors.entrySet().stream()
-                                            .map(cursor -> services.createPosition(
-                                                    cursor.getKey(),
-                                                    cursor.getValue(),
-                                                    timestamps.getOrDefault(cursor.getKey(), 0L)))
-                                            .toList()
-                                    : services.listPositions(accountId, new int[0], false));
+                    CompletableFuture<List<Position>> positions = resumes
+                            ? CompletableFuture.completedFuture(cursors.entrySet().stream()
+                                    .map(cursor -> services.createPosition(
+                                            cursor.getKey(),
+                                            cursor.getValue(),
+                                            timestamps.getOrDefault(cursor.getKey(), 0L)))
+                                    .toList())
+                            : services.listPositions(accountId, new int[0], false);
+                    return positions.thenApply(listed -> new Login(accountId, listed));
                 },
                 this::acceptLogin,
                 this::disconnect);
@@ -146,6 +149,10 @@ public final class AccountStream implements Session.Listener {
         if (closed) {
             return;
         }
+        if (!services.prepareFeedAddresses().containsAll(usedFeeds)) {
+            disconnect(ApiException.createUnavailable("a feed has been removed from the cluster"));
+            return;
+        }
         String key = Objects.requireNonNull(apiKey);
         int[] knownPairIds = subscribersByPairId.keySet().stream()
                 .mapToInt(Integer::intValue)
@@ -167,9 +174,11 @@ public final class AccountStream implements Session.Listener {
             return;
         }
         int pairId = position.pair().getPairId();
+        List<Address> feeds = services.prepareFeedAddresses();
+        usedFeeds.addAll(feeds);
         var subscriber = new OutcomeSubscriber(
                 services.context,
-                services.feeds.addresses(),
+                feeds,
                 Objects.requireNonNull(apiKey),
                 pairId,
                 position.sequence() + 1,
@@ -219,9 +228,6 @@ public final class AccountStream implements Session.Listener {
 
     private final class PairListener implements OutcomeSubscriber.Listener {
         private final DecimalPair pair;
-        private boolean failing;
-        private long firstFailureNanos;
-        private long lastFailureNanos;
 
         PairListener(DecimalPair pair) {
             this.pair = pair;
@@ -229,7 +235,6 @@ public final class AccountStream implements Session.Listener {
 
         @Override
         public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
-            failing = false;
             sendMessage(services.encoder.writeReport(pair, partitionId, epoch, outcome.buffer(), outcome.offset()));
             if (queuedBytes > MAX_QUEUED_BYTES) {
                 paused = true;
@@ -248,18 +253,9 @@ public final class AccountStream implements Session.Listener {
             }
         }
 
-        /** The subscriber tries the feeds in turn. Failures that follow each other closely mean that none serves the pair. */
         @Override
-        public void onConnectionLost(String cause) {
-            long nowNanos = services.environment.getMonotonicNanos();
-            if (!failing || nowNanos - lastFailureNanos > FEED_TIMEOUT_NANOS) {
-                firstFailureNanos = nowNanos;
-            }
-            failing = true;
-            lastFailureNanos = nowNanos;
-            if (nowNanos - firstFailureNanos > FEED_TIMEOUT_NANOS) {
-                disconnect(ApiException.createUnavailable("no feed serves " + pair.getSymbol()));
-            }
+        public void onUnserved(String cause) {
+            disconnect(ApiException.createUnavailable("no feed serves " + pair.getSymbol()));
         }
 
         @Override

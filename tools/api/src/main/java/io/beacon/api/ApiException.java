@@ -38,11 +38,19 @@ final class ApiException extends RuntimeException {
             throw createUnavailable("the server is stopping");
         } catch (ExecutionException | TimeoutException e) {
             response.cancel(false);
-            throw createUnavailable(
-                    e.getCause() instanceof ClientException refusal && refusal.isHistoryDiscarded()
-                            ? "the database has a discarded history"
-                            : "no feed has responded");
+            throw convertFeedFailure(e);
         }
+    }
+
+    /** failure is the exception of a future, which wraps its cause. */
+    static ApiException convertFeedFailure(Throwable failure) {
+        if (failure.getCause() instanceof ApiException cause) {
+            return cause;
+        }
+        return createUnavailable(
+                failure.getCause() instanceof ClientException refusal && refusal.isHistoryDiscarded()
+                        ? "the database has a discarded history"
+                        : "no feed has responded");
     }
 
     ObjectNode createBody() {

@@ -1,9 +1,9 @@
 package io.beacon.api;
 
-import io.beacon.client.FeedClient;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.security.ServerTls;
 import io.beacon.sink.Database;
+import io.beacon.sink.FeedAccessMonitor;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -32,29 +32,20 @@ public final class ApiServer {
 
     /** Passes the server's origin to startListener, and then blocks. */
     public static void serveRequests(
-            Database database, FeedAccess feeds, Settings settings, Consumer<String> startListener) throws Exception {
+            Database database, FeedAccessMonitor monitor, Settings settings, Consumer<String> startListener)
+            throws Exception {
         Server server = new Server();
         ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-        try (FeedClient client = feeds.createClient()) {
-            HistoryVerifier verifier = new HistoryVerifier(client);
-            PairDirectory pairs = new PairDirectory(client::listPairs, System::nanoTime);
-            MarketStates states = new MarketStates(feeds);
-            AccessControl access = new AccessControl(client, settings);
-            var unused = timer.scheduleAtFixedRate(
-                    () -> {
-                        access.resetRequestCounts();
-                        states.removeClosedSubscriptions();
-                        verifier.closeUnusedWatches();
-                    },
-                    1,
-                    1,
-                    TimeUnit.SECONDS);
-            try (HistoryDatabase history = new HistoryDatabase(database, verifier);
+        try (FeedConnections feeds = new FeedConnections(monitor)) {
+            PairDirectory pairs = new PairDirectory(() -> feeds.getClient().listPairs(), System::nanoTime);
+            AccessControl access = new AccessControl(feeds::getClient, settings);
+            var unused = timer.scheduleAtFixedRate(access::resetRequestCounts, 1, 1, TimeUnit.SECONDS);
+            try (HistoryDatabase history = new HistoryDatabase(database, feeds::getVerifier);
                     StreamServices services = new StreamServices(feeds, access, pairs, history)) {
                 WebSocketUpgradeHandler handler = createStreamHandler(server, services);
                 handler.setHandler(new RequestLimiter(new RestHandler(
                         access,
-                        new MarketEndpoints(pairs, states),
+                        new MarketEndpoints(pairs, feeds::getStates),
                         new TradeEndpoints(pairs, history),
                         new AccountEndpoints(pairs, history))));
                 server.setHandler(handler);

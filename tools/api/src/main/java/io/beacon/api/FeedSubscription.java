@@ -122,7 +122,7 @@ final class FeedSubscription implements WebSocket.Listener {
         }
     }
 
-    private synchronized void close() {
+    synchronized void close() {
         closed = true;
         if (socket != null) {
             socket.abort();

@@ -12,7 +12,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,10 +28,10 @@ final class HistoryDatabase implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryDatabase.class);
 
     private final HikariDataSource pool = new HikariDataSource();
-    private final HistoryVerifier verifier;
+    private final Supplier<HistoryVerifier> verifier;
 
     /** Fails at once if the database is unreachable. Later outages fail only their requests. */
-    HistoryDatabase(Database database, HistoryVerifier verifier) {
+    HistoryDatabase(Database database, Supplier<HistoryVerifier> verifier) {
         this.verifier = verifier;
         try {
             database.openConnection().close();
@@ -56,6 +58,11 @@ final class HistoryDatabase implements AutoCloseable {
 
     /** Runs query, and returns the sequence of pair in the same snapshot. If pair is null, it returns that of each pair that accountId has used. */
     ObjectNode readRows(Query query, @Nullable Pair pair, int accountId, RowHandler handler) {
+        return ApiException.awaitFeedResponse(startRead(query, pair, accountId, handler));
+    }
+
+    /** As {@link #readRows}, but it blocks only for the database. The rows are valid once the result has completed. */
+    CompletableFuture<ObjectNode> startRead(Query query, @Nullable Pair pair, int accountId, RowHandler handler) {
         ObjectNode sequences = JsonNodeFactory.instance.objectNode();
         List<StoredPosition> storedPositions = new ArrayList<>();
         Query positions =
@@ -81,8 +88,7 @@ final class HistoryDatabase implements AutoCloseable {
             LOG.warn("a query failed: sqlState={}: {}", e.getSQLState(), e.getMessage());
             throw ApiException.createUnavailable("the database is unavailable, or the sink has not prepared it");
         }
-        verifier.verifyPositions(storedPositions);
-        return sequences;
+        return verifier.get().verifyPositions(storedPositions).thenApply(unused -> sequences);
     }
 
     @Override

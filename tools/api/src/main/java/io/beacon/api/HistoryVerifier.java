@@ -12,7 +12,8 @@ import java.util.concurrent.TimeUnit;
 final class HistoryVerifier {
     record StoredPosition(int pairId, long sequence, long timestampNanos) {}
 
-    private record Entry(PositionWatch watch, long usedNanos) {}
+    private record Entry(
+            PositionWatch watch, StoredPosition position, CompletableFuture<Void> confirmation, long usedNanos) {}
 
     private static final long MAX_UNUSED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -23,11 +24,12 @@ final class HistoryVerifier {
         this.client = client;
     }
 
-    void verifyPositions(List<StoredPosition> positions) {
-        ApiException.awaitFeedResponse(CompletableFuture.allOf(positions.stream()
+    /** The result completes or fails within {@link ApiException#TIMEOUT_SECONDS}. */
+    CompletableFuture<Void> verifyPositions(List<StoredPosition> positions) {
+        return CompletableFuture.allOf(positions.stream()
                 .filter(position -> position.sequence > 0)
-                .map(position -> getWatch(position).getConfirmation())
-                .toArray(CompletableFuture<?>[]::new)));
+                .map(this::confirmPosition)
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     synchronized void closeUnusedWatches() {
@@ -37,13 +39,25 @@ final class HistoryVerifier {
         entriesByPairId.values().removeIf(entry -> entry.watch.isClosed());
     }
 
-    /** An open watch also covers the sink's later positions, because the history has not changed since it was confirmed. */
-    private synchronized PositionWatch getWatch(StoredPosition position) {
+    /** An open watch shows that the venue's history has not changed. The database can change, so each new position needs a confirmation. */
+    private synchronized CompletableFuture<Void> confirmPosition(StoredPosition position) {
         Entry entry = entriesByPairId.get(position.pairId);
-        PositionWatch watch = entry == null || entry.watch.isClosed()
-                ? client.watchPosition(position.pairId, position.sequence, position.timestampNanos)
-                : entry.watch;
-        entriesByPairId.put(position.pairId, new Entry(watch, System.nanoTime()));
-        return watch;
+        PositionWatch watch;
+        CompletableFuture<Void> confirmation;
+        if (entry == null || entry.watch.isClosed()) {
+            watch = client.watchPosition(position.pairId, position.sequence, position.timestampNanos);
+            confirmation = limitWait(watch.getConfirmation());
+        } else {
+            watch = entry.watch;
+            confirmation = entry.position.equals(position) && !entry.confirmation.isCompletedExceptionally()
+                    ? entry.confirmation
+                    : limitWait(watch.confirmPosition(position.sequence, position.timestampNanos));
+        }
+        entriesByPairId.put(position.pairId, new Entry(watch, position, confirmation, System.nanoTime()));
+        return confirmation;
+    }
+
+    private static CompletableFuture<Void> limitWait(CompletableFuture<Void> confirmation) {
+        return confirmation.orTimeout(ApiException.TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 }

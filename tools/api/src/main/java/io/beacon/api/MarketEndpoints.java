@@ -12,6 +12,7 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The responses that come from the feeds, with the field names of ccxt. */
@@ -19,9 +20,9 @@ final class MarketEndpoints {
     private static final int PPM_SCALE = 6;
 
     private final PairDirectory pairs;
-    private final MarketStates states;
+    private final Supplier<MarketStates> states;
 
-    MarketEndpoints(PairDirectory pairs, MarketStates states) {
+    MarketEndpoints(PairDirectory pairs, Supplier<MarketStates> states) {
         this.pairs = pairs;
         this.states = states;
     }
@@ -75,8 +76,8 @@ final class MarketEndpoints {
                 ? pairs.listPairs().stream().map(Pair::symbol).toList()
                 : List.of(pairs.getPublicPair(requestedSymbol).symbol());
         Map<String, JsonNode> statesBySymbol = requestedSymbol == null
-                ? states.getTickers(symbols)
-                : Map.of(requestedSymbol, states.getTicker(requestedSymbol));
+                ? states.get().getTickers(symbols)
+                : Map.of(requestedSymbol, states.get().getTicker(requestedSymbol));
         for (String symbol : symbols) {
             JsonNode state = statesBySymbol.get(symbol);
             if (state == null) {
@@ -106,7 +107,7 @@ final class MarketEndpoints {
     ObjectNode getBook(Parameters parameters) {
         int depth = parameters.getLimit(MarketStates.MAX_DEPTH);
         String symbol = pairs.getPublicPair(parameters.getText("symbol")).symbol();
-        JsonNode state = states.getBook(symbol);
+        JsonNode state = states.get().getBook(symbol);
         ObjectNode response = createResponse();
         long sequence = state.path("sequence").asLong();
         response.withObjectProperty("sequences").put(symbol, sequence);

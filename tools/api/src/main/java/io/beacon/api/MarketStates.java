@@ -3,7 +3,10 @@ package io.beacon.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.runtime.ClientTls;
+import io.beacon.sink.FeedAccess;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.time.Duration;
@@ -30,8 +33,12 @@ final class MarketStates {
     private final Map<Topic, FeedSubscription> subscriptions = new ConcurrentHashMap<>();
 
     MarketStates(FeedAccess access) {
-        feeds = access.listMarketDataUris();
-        client = ClientTls.createHttpClient(access.tls(), Duration.ofSeconds(1));
+        ClientTls tls = access.tls();
+        feeds = access.addresses().stream()
+                .map(address -> URI.create((tls != null && tls.appliesTo(address) ? "wss://" : "ws://")
+                        + new Member(Role.FEED, 0, address.host(), address.port() - 1, false).getWebSocketAddress()))
+                .toList();
+        client = ClientTls.createHttpClient(tls, Duration.ofSeconds(1));
     }
 
     JsonNode getTicker(String symbol) {
@@ -67,6 +74,10 @@ final class MarketStates {
 
     void removeClosedSubscriptions() {
         subscriptions.values().removeIf(FeedSubscription::pollClosed);
+    }
+
+    void closeSubscriptions() {
+        subscriptions.values().forEach(FeedSubscription::close);
     }
 
     /** A feed that does not serve the pair refuses at once, so trying each needs no knowledge of the placement. */

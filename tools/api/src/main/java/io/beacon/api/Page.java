@@ -9,49 +9,89 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Pages a list by the key (time, pair_id, row_key), so that new rows shift no later page. */
+/**
+ * Pages a list by the key (time, pair_id, row_key), so that new rows shift no later page. An owner with a slower clock can add rows
+ * before the cursor. In the list of one pair from a time, the cursor therefore has the highest row_key that existed, and the next page
+ * starts with such late rows.
+ */
 final class Page {
     interface RowWriter {
         void writeRow(ResultSet row, ArrayNode items) throws SQLException;
     }
 
-    private static final Pattern CURSOR = Pattern.compile("([0-9]{1,17})-([0-9]{1,9})-([0-9]{1,18})");
+    private static final Pattern CURSOR =
+            Pattern.compile("(?<position>([0-9]{1,17})-([0-9]{1,9})-([0-9]{1,18}))(?:-(?<maxRowKey>[0-9]{1,18}))?");
 
     private final ObjectNode response = JsonNodeFactory.instance.objectNode();
     private final ArrayNode items = response.putArray("data");
+    private final Query query = new Query();
     private final int limit;
+    private final boolean includesLateRows;
+    private @Nullable String lastPosition;
     private @Nullable String lastCursor;
 
-    /** query must end in a WHERE clause. Rows are oldest first with the parameter since, and otherwise newest first. */
-    Page(Query query, Parameters parameters) {
+    /**
+     * Rows are oldest first with the parameter since, and otherwise newest first.
+     *
+     * @param rows must end in a WHERE clause
+     * @param maxRowKey selects the highest row_key of the list's pair, or is null for a list of several pairs
+     */
+    Page(Query rows, @Nullable Query maxRowKey, Parameters parameters) {
         limit = parameters.getLimit();
         response.putNull("cursor");
         OffsetDateTime since = parameters.findTime("since");
-        query.appendIfPresent("AND time >= ?", since).appendIfPresent("AND time < ?", parameters.findTime("until"));
+        rows.appendIfPresent("AND time >= ?", since).appendIfPresent("AND time < ?", parameters.findTime("until"));
+        includesLateRows = since != null && maxRowKey != null;
+        query.append("SELECT *, (")
+                .appendQuery(includesLateRows ? Objects.requireNonNull(maxRowKey) : new Query().append("0"))
+                .append(") AS max_row_key FROM (");
+        Query nextRows = new Query().appendQuery(rows);
         String cursor = parameters.findText("cursor");
         if (cursor != null) {
             Matcher parts = CURSOR.matcher(cursor);
             if (!parts.matches()) {
                 throw ApiException.createInvalidField("cursor must be that of an earlier response");
             }
-            OffsetDateTime time = Instant.EPOCH
-                    .plus(Long.parseLong(parts.group(1)), ChronoUnit.MICROS)
-                    .atOffset(ZoneOffset.UTC);
-            // The indexes end with time, so only the first condition can bound their scan.
-            query.append(
-                    "AND time %1$s= ? AND (time, pair_id, row_key) %1$s (?, ?, ?)".formatted(since == null ? "<" : ">"),
-                    time,
-                    time,
-                    Integer.parseInt(parts.group(2)),
-                    Long.parseLong(parts.group(3)));
+            lastPosition = parts.group("position");
+            appendComparison(nextRows, since == null ? "<" : ">", parts);
+            if (includesLateRows && parts.group("maxRowKey") != null) {
+                // An order by the bare key would make the planner scan every later row for a late one.
+                query.append("SELECT *, row_key AS late_row_key FROM (");
+                appendComparison(query.appendQuery(rows), "<", parts)
+                        .append(
+                                "AND row_key > ? ORDER BY row_key + 0 LIMIT ?",
+                                Long.parseLong(parts.group("maxRowKey")),
+                                limit + 1)
+                        .append(") late_rows UNION ALL");
+            }
         }
-        query.append(
-                "ORDER BY time %1$s, pair_id %1$s, row_key %1$s LIMIT ?".formatted(since == null ? "DESC" : "ASC"),
-                limit + 1);
+        String order = "time %1$s, pair_id %1$s, row_key %1$s".formatted(since == null ? "DESC" : "ASC");
+        query.append("SELECT *, NULL::bigint AS late_row_key FROM (")
+                .appendQuery(nextRows)
+                .append("ORDER BY " + order + " LIMIT ?) next_rows) page", limit + 1)
+                .append("ORDER BY late_row_key NULLS LAST, " + order + " LIMIT ?", limit + 1);
+    }
+
+    /** The indexes end with time, so only the first condition can bound their scan. */
+    private static Query appendComparison(Query rows, String operator, Matcher cursor) {
+        OffsetDateTime time = Instant.EPOCH
+                .plus(Long.parseLong(cursor.group(2)), ChronoUnit.MICROS)
+                .atOffset(ZoneOffset.UTC);
+        return rows.append(
+                "AND time %1$s= ? AND (time, pair_id, row_key) %1$s (?, ?, ?)".formatted(operator),
+                time,
+                time,
+                Integer.parseInt(cursor.group(3)),
+                Long.parseLong(cursor.group(4)));
+    }
+
+    Query getQuery() {
+        return query;
     }
 
     void addRow(ResultSet row, RowWriter writer) throws SQLException {
@@ -60,8 +100,13 @@ final class Page {
             return;
         }
         writer.writeRow(row, items);
-        lastCursor = ChronoUnit.MICROS.between(Instant.EPOCH, row.getObject("time", OffsetDateTime.class)) + "-"
-                + row.getInt("pair_id") + "-" + row.getLong("row_key");
+        boolean late = row.getObject("late_row_key") != null;
+        if (!late) {
+            lastPosition = ChronoUnit.MICROS.between(Instant.EPOCH, row.getObject("time", OffsetDateTime.class)) + "-"
+                    + row.getInt("pair_id") + "-" + row.getLong("row_key");
+        }
+        lastCursor =
+                includesLateRows ? lastPosition + "-" + row.getLong(late ? "row_key" : "max_row_key") : lastPosition;
     }
 
     ObjectNode getResponse() {

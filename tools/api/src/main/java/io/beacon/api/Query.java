@@ -19,6 +19,10 @@ final class Query {
         return this;
     }
 
+    Query appendQuery(Query other) {
+        return append(other.sql.toString(), other.arguments.toArray());
+    }
+
     Query appendIfPresent(String fragment, @Nullable Object value) {
         return value == null ? this : append(fragment, value);
     }

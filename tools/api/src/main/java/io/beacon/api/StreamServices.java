@@ -5,16 +5,20 @@ import io.beacon.client.ClientSettings;
 import io.beacon.client.Pair;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.PairDefinition;
+import io.beacon.runtime.Address;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.NetworkSecurity;
+import io.beacon.sink.FeedAccess;
 import io.beacon.websocket.ReportEncoder;
 import io.beacon.websocketprotocol.JsonInput;
 import io.beacon.websocketprotocol.JsonOutput;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** What the account streams share. They run on the environment's thread, and make their blocking calls on the workers. */
@@ -29,37 +33,48 @@ final class StreamServices implements AutoCloseable {
     final JsonInput input = new JsonInput();
     final JsonOutput output = new JsonOutput();
     final ReportEncoder encoder = new ReportEncoder(output);
-    final FeedAccess feeds;
     final AccessControl access;
+    private final FeedConnections feeds;
     private final ExecutorService workers = Executors.newFixedThreadPool(WORKER_COUNT);
     private final PairDirectory pairs;
     private final HistoryDatabase database;
 
-    StreamServices(FeedAccess feeds, AccessControl access, PairDirectory pairs, HistoryDatabase database) {
+    StreamServices(FeedConnections feeds, AccessControl access, PairDirectory pairs, HistoryDatabase database) {
         this.feeds = feeds;
         this.access = access;
         this.pairs = pairs;
         this.database = database;
-        environment.setSecurity(new NetworkSecurity(null, null, feeds.tls(), false));
     }
 
-    /** Runs task on a worker, and then one of the handlers on the environment's thread. */
-    <T> void runBlocking(Supplier<T> task, Consumer<T> resultHandler, Consumer<ApiException> errorHandler) {
-        workers.execute(() -> {
-            try {
-                T result = task.get();
-                environment.execute(() -> resultHandler.accept(result));
-            } catch (ApiException e) {
-                environment.execute(() -> errorHandler.accept(e));
-            }
-        });
+    /** Returns the current feeds, and makes the environment trust them. */
+    List<Address> prepareFeedAddresses() {
+        FeedAccess current = feeds.getAccess();
+        environment.setSecurity(new NetworkSecurity(null, null, current.tls(), false));
+        return current.addresses();
+    }
+
+    /**
+     * Runs task on a worker, and one of the handlers on the environment's thread once its result has completed. The wait for that result
+     * holds no worker, so an unavailable pair delays only the streams that use it.
+     */
+    <T> void runBlocking(
+            Supplier<CompletableFuture<T>> task, Consumer<T> resultHandler, Consumer<ApiException> errorHandler) {
+        var unused = CompletableFuture.supplyAsync(task, workers)
+                .thenCompose(Function.identity())
+                .whenComplete((result, failure) -> environment.execute(() -> {
+                    if (failure == null) {
+                        resultHandler.accept(result);
+                    } else {
+                        errorHandler.accept(ApiException.convertFeedFailure(failure));
+                    }
+                }));
     }
 
     /**
      * Lists the pairs that the account has used, except knownPairIds. Each position is the database's own, or with fromFirstReport
-     * precedes the account's first report. Blocks.
+     * precedes the account's first report. Blocks for the database.
      */
-    List<Position> listPositions(int accountId, int[] knownPairIds, boolean fromFirstReport) {
+    CompletableFuture<List<Position>> listPositions(int accountId, int[] knownPairIds, boolean fromFirstReport) {
         record Row(String symbol, long sequence, long timestampNanos) {}
         List<Row> rows = new ArrayList<>();
         Query query = new Query()
@@ -71,11 +86,16 @@ final class StreamServices implements AutoCloseable {
                         "FROM beacon.account_pairs JOIN beacon.pairs USING (pair_id) WHERE account_id = ? AND pair_id <> ALL (?)",
                         accountId,
                         knownPairIds);
-        database.readRows(
-                query, null, accountId, row -> rows.add(new Row(row.getString(1), row.getLong(2), row.getLong(3))));
-        return rows.stream()
-                .map(row -> createPosition(row.symbol, row.sequence, row.timestampNanos))
-                .toList();
+        return database.startRead(
+                        query,
+                        null,
+                        accountId,
+                        row -> rows.add(new Row(row.getString(1), row.getLong(2), row.getLong(3))))
+                .thenApplyAsync(
+                        sequences -> rows.stream()
+                                .map(row -> createPosition(row.symbol, row.sequence, row.timestampNanos))
+                                .toList(),
+                        workers);
     }
 
     /** Blocks. A report needs only the pair's symbol and units. */

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The public responses that come from the database. */
 final class TradeEndpoints {
+    static final String SELECT_MAX_TRADE_KEY = "SELECT max(sequence) FROM beacon.trades WHERE pair_id = ?";
+
     private static final Map<String, Integer> MINUTES_BY_TIMEFRAME =
             Map.of("1m", 1, "5m", 5, "15m", 15, "30m", 30, "1h", 60, "4h", 240, "1d", 1440);
 
@@ -30,12 +32,12 @@ final class TradeEndpoints {
                 SELECT * FROM (
                     SELECT pair_id, sequence AS row_key, sequence AS trade_sequence, time, taker_side AS side, price, quantity FROM beacon.trades
                 ) trades WHERE pair_id = ?""", pair.pairId());
-        Page page = new Page(query, parameters);
+        Page page = new Page(query, new Query().append(SELECT_MAX_TRADE_KEY, pair.pairId()), parameters);
         return page.getResponse()
                 .set(
                         "sequences",
                         database.readRows(
-                                query,
+                                page.getQuery(),
                                 pair,
                                 0,
                                 row -> page.addRow(

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.beacon.client.Pair;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.sink.FeedAccess;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,7 @@ class MarketEndpointsTest {
                 TradingStatus.OPEN);
         PairDirectory pairs = new PairDirectory(() -> CompletableFuture.completedFuture(List.of(pair)), () -> 0);
 
-        JsonNode limits = new MarketEndpoints(pairs, new MarketStates(new FeedAccess(List.of(), "key", null)))
+        JsonNode limits = new MarketEndpoints(pairs, () -> new MarketStates(new FeedAccess(List.of(), "key", null)))
                 .listMarkets()
                 .requiredAt("/data/0/limits");
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.Address;
+import io.beacon.sink.FeedAccess;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;

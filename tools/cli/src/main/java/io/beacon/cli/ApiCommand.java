@@ -4,6 +4,8 @@ import io.beacon.api.ApiServer;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.network.FreePorts;
 import io.beacon.runtime.security.ServerTls;
+import io.beacon.sink.Database;
+import io.beacon.sink.FeedAccessMonitor;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +63,14 @@ final class ApiCommand implements Callable<Integer> {
             throw new IllegalArgumentException("requests carry API keys, so --listen " + address
                     + " needs --certificate-file and --key-file, or --behind-proxy");
         }
-        ApiServer.serveRequests(
-                database.createDatabase(),
-                feeds.readAccess(),
-                new ApiServer.Settings(address, tls, behindProxy, maxRequestsPerSecond),
-                origin -> System.out.println("Serving " + origin + "/v1/openapi.yaml"));
+        Database source = database.createDatabase();
+        try (FeedAccessMonitor monitor = feeds.startMonitor()) {
+            ApiServer.serveRequests(
+                    source,
+                    monitor,
+                    new ApiServer.Settings(address, tls, behindProxy, maxRequestsPerSecond),
+                    origin -> System.out.println("Serving " + origin + "/v1/openapi.yaml"));
+        }
         return 0;
     }
 }

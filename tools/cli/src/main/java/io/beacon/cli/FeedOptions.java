@@ -1,14 +1,16 @@
 package io.beacon.cli;
 
-import io.beacon.api.FeedAccess;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
 import io.beacon.runtime.security.ListenerOwners;
+import io.beacon.sink.FeedAccess;
+import io.beacon.sink.FeedAccessMonitor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,9 +38,9 @@ final class FeedOptions {
     @Nullable
     Path caFile;
 
-    FeedAccess readAccess() throws IOException {
+    FeedAccessMonitor startMonitor() throws IOException {
         if (addresses.isEmpty()) {
-            return readClusterAccess();
+            return startClusterMonitor();
         }
         String apiKey =
                 Objects.requireNonNullElse(System.getenv("BEACON_API_KEY"), "").strip();
@@ -47,15 +49,21 @@ final class FeedOptions {
                     "--feed needs a privileged key in the environment variable BEACON_API_KEY");
         }
         ClientTls tls = caFile == null ? ClientTls.createDefault() : ClientTls.trustAuthorities(caFile);
-        return new FeedAccess(addresses, apiKey, tls);
+        FeedAccess access = new FeedAccess(addresses, apiKey, tls);
+        return new FeedAccessMonitor(access, () -> access);
     }
 
-    private FeedAccess readClusterAccess() throws IOException {
+    private FeedAccessMonitor startClusterMonitor() throws IOException {
         if (caFile != null) {
             throw new IllegalArgumentException("--ca-file needs --feed");
         }
         ClusterFile file = cluster.readFile();
-        Catalog catalog = PairLookup.readCatalog(file);
+        return new FeedAccessMonitor(
+                createAccess(file, PairLookup.readCatalog(file)),
+                () -> createAccess(file, new AdminClient(file).getCatalog().withMembersOf(file.getCatalog())));
+    }
+
+    private static FeedAccess createAccess(ClusterFile file, Catalog catalog) throws IOException {
         List<Address> feeds = catalog.getMembers(Role.FEED).stream()
                 .map(Member::getClientAddress)
                 .toList();

@@ -1,5 +1,7 @@
 package io.beacon.cli;
 
+import io.beacon.sink.Database;
+import io.beacon.sink.FeedAccessMonitor;
 import io.beacon.sink.PostgresSink;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -36,6 +38,9 @@ final class SinkCommand {
                     boolean keepsUnfilledOrders)
             throws IOException, InterruptedException {
         var settings = new PostgresSink.Settings(shardIndex, shardCount, connectionCount, keepsUnfilledOrders);
-        PostgresSink.copyOutcomes(database.createDatabase(), feeds.readAccess()::createClient, settings);
+        Database target = database.createDatabase();
+        try (FeedAccessMonitor monitor = feeds.startMonitor()) {
+            PostgresSink.copyOutcomes(target, monitor, settings);
+        }
     }
 }

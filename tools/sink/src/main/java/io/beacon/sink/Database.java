@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -37,6 +40,10 @@ public final class Database {
             "PGSSLKEY", "sslkey",
             "PGCHANNELBINDING", "channelBinding");
 
+    /** The variables of libpq whose protection the driver does not implement. */
+    private static final List<String> UNSUPPORTED_VARIABLES =
+            List.of("PGSSLCRL", "PGSSLCRLDIR", "PGREQUIRESSL", "PGREQUIREAUTH", "PGSSLMINPROTOCOLVERSION");
+
     private final String jdbcUrl;
     private final Properties properties = new Properties();
 
@@ -52,12 +59,29 @@ public final class Database {
                 properties.setProperty(property, environment.get(variable));
             }
         });
+        for (String variable : UNSUPPORTED_VARIABLES) {
+            if (!environment.getOrDefault(variable, "").isEmpty()) {
+                throw new IllegalArgumentException(
+                        "the environment has a protection that the JDBC driver does not implement: variable="
+                                + variable);
+            }
+        }
         DatabaseUrl parsedUrl = DatabaseUrl.parseUrl(url);
+        // The driver prefers sslmode to ssl, also if only the latter is the URL's.
+        if (Objects.requireNonNull(Driver.parseURL(parsedUrl.jdbcUrl(), null))
+                .getProperty("ssl", "false")
+                .matches("(?i)(true)?")) {
+            properties.remove("sslmode");
+        }
         properties.putAll(parsedUrl.credentials());
         // With a root certificate, libpq verifies the server's in the mode "require" too, and the driver does not.
         Properties resolved = Objects.requireNonNull(Driver.parseURL(parsedUrl.jdbcUrl(), properties));
-        boolean verifies =
-                "require".equalsIgnoreCase(resolved.getProperty("sslmode")) && resolved.containsKey("sslrootcert");
+        Path defaultRootFile = Path.of(environment.getOrDefault("HOME", "/"), ".postgresql", "root.crt");
+        if (!resolved.containsKey("sslrootcert") && Files.exists(defaultRootFile)) {
+            properties.setProperty("sslrootcert", defaultRootFile.toString());
+        }
+        boolean verifies = "require".equalsIgnoreCase(resolved.getProperty("sslmode"))
+                && (resolved.containsKey("sslrootcert") || properties.containsKey("sslrootcert"));
         jdbcUrl = parsedUrl.jdbcUrl()
                 + (verifies ? (parsedUrl.jdbcUrl().contains("?") ? "&" : "?") + "sslmode=verify-ca" : "");
     }

@@ -10,6 +10,7 @@ import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
+import org.postgresql.PGProperty;
 
 /**
  * A libpq URI or a JDBC URL, split into a JDBC URL and its credentials. The driver and the connection pool print their URL, so it
@@ -24,6 +25,9 @@ record DatabaseUrl(String jdbcUrl, Map<String, String> credentials) {
                     + "(?:\\?(?<query>.*))?");
     private static final Pattern PARAMETER = Pattern.compile("(\\w+)(?:=(.*))?");
     private static final Set<String> SECRET_PARAMETERS = Set.of("password", "sslpassword");
+
+    /** Matches the names of libpq's parameters that protect a connection. */
+    private static final Pattern PROTECTION = Pattern.compile("(?:ssl|require|gssenc).*");
 
     /** Throws IllegalArgumentException, with a message that has no part of url. */
     static DatabaseUrl parseUrl(String url) {
@@ -46,6 +50,11 @@ record DatabaseUrl(String jdbcUrl, Map<String, String> credentials) {
                 throw createError("a parameter is not NAME=VALUE");
             }
             String value = text.isEmpty() || parameter.group(2) == null ? "" : decodeValue(parameter.group(2));
+            if (!text.isEmpty() && !value.equals("disable") && isIgnoredProtection(parameter.group(1))) {
+                throw new IllegalArgumentException(
+                        "the database URL has a protection that the JDBC driver does not implement: parameter="
+                                + parameter.group(1));
+            }
             if (!text.isEmpty() && SECRET_PARAMETERS.contains(parameter.group(1))) {
                 credentials.put(parameter.group(1), value);
             } else {
@@ -61,6 +70,10 @@ record DatabaseUrl(String jdbcUrl, Map<String, String> credentials) {
             throw createError("its port or database is invalid");
         }
         return new DatabaseUrl(jdbcUrl, Map.copyOf(credentials));
+    }
+
+    private static boolean isIgnoredProtection(String name) {
+        return PROTECTION.matcher(name).matches() && PGProperty.forName(name) == null;
     }
 
     private static String decodeValue(String value) {

@@ -6,8 +6,11 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Copies the outcome streams into PostgreSQL exactly once (docs/postgres.md). */
 public final class PostgresSink {
@@ -31,35 +34,62 @@ public final class PostgresSink {
         }
     }
 
+    private static final Logger LOG = LoggerFactory.getLogger(PostgresSink.class);
     private static final long PAIR_LIST_INTERVAL_MILLIS = 1000;
+    private static final int PAIR_LIST_TIMEOUT_SECONDS = 10;
 
     private PostgresSink() {}
 
     /** Ends only with an exception. It fails at once if the database is unreachable at the start, and retries later outages. */
-    public static void copyOutcomes(Database database, Supplier<FeedClient> feedClientFactory, Settings settings)
+    public static void copyOutcomes(Database database, FeedAccessMonitor feeds, Settings settings)
             throws InterruptedException {
         try {
             database.migrateSchema();
         } catch (SQLException e) {
             throw new IllegalStateException("cannot prepare the database: " + e.getMessage(), e);
         }
+        while (true) {
+            FeedAccess access = feeds.getAccess();
+            try {
+                copyUntilAccessChanges(database, feeds, access, settings);
+            } catch (CompletionException e) {
+                // The feeds refuse the key of a rotated secret at once.
+                feeds.refreshAccess();
+                if (feeds.getAccess().equals(access)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private static void copyUntilAccessChanges(
+            Database database, FeedAccessMonitor feeds, FeedAccess access, Settings settings)
+            throws InterruptedException {
         CompletableFuture<Void> termination = new CompletableFuture<>();
-        try (FeedClient client = feedClientFactory.get()) {
+        try (FeedClient client = access.createClient()) {
             List<SinkWorker> workers = new ArrayList<>();
             for (int index = 0; index < settings.connectionCount(); index++) {
                 workers.add(new SinkWorker(
                         database,
-                        feedClientFactory,
+                        access::createClient,
                         settings.createPairIdFilter(index),
                         settings.keepsUnfilledOrders(),
                         termination));
                 new Thread(workers.get(index)::runWithRetries, "sink-" + index).start();
             }
-            while (true) {
-                CompletableFuture<List<Pair>> pairs = client.listPairs();
-                CompletableFuture.anyOf(termination, pairs).join();
-                workers.forEach(worker -> worker.setPairs(pairs.join()));
+            CompletableFuture<List<Pair>> pairs = client.listPairs();
+            while (feeds.getAccess().equals(access)) {
+                CompletableFuture.anyOf(termination, pairs)
+                        .completeOnTimeout(null, PAIR_LIST_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .join();
+                if (!pairs.isDone()) {
+                    LOG.warn("no feed lists the pairs, retrying: feeds={}", access);
+                    continue;
+                }
+                List<Pair> listedPairs = pairs.join();
+                workers.forEach(worker -> worker.setPairs(listedPairs));
                 Thread.sleep(PAIR_LIST_INTERVAL_MILLIS);
+                pairs = client.listPairs();
             }
         } finally {
             termination.complete(null);

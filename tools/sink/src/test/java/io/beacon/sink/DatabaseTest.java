@@ -3,9 +3,12 @@ package io.beacon.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +80,32 @@ class DatabaseTest {
                 .containsEntry("sslmode", "verify-ca");
         assertThat(resolveProperties(new Database(url + "?sslmode=require", Map.of())))
                 .containsEntry("sslmode", "require");
+    }
+
+    @Test
+    void shouldVerifyTheServerIfTheDefaultRootCertificateExists(@TempDir Path home) throws Exception {
+        Path rootFile = Files.createFile(
+                Files.createDirectory(home.resolve(".postgresql")).resolve("root.crt"));
+
+        assertThat(resolveProperties(
+                        new Database("postgresql://db/venue?sslmode=require", Map.of("HOME", home.toString()))))
+                .containsAllEntriesOf(Map.of("sslmode", "verify-ca", "sslrootcert", rootFile.toString()));
+    }
+
+    @Test
+    void shouldNotLetAVariableTurnOffTheTlsOfTheUrl() {
+        assertThat(resolveProperties(new Database("postgresql://db/venue?ssl=true", Map.of("PGSSLMODE", "prefer"))))
+                .doesNotContainKey("sslmode");
+    }
+
+    @Test
+    void shouldRefuseAProtectionThatTheDriverWouldIgnore() {
+        assertThatThrownBy(() -> new Database("postgresql://db/venue?sslcrl=revoked.pem", Map.of()))
+                .hasMessageContaining("parameter=sslcrl");
+        assertThatThrownBy(() -> new Database("postgresql://db/venue?requiressl=1", Map.of()))
+                .hasMessageContaining("parameter=requiressl");
+        assertThatThrownBy(() -> new Database("postgresql://db/venue", Map.of("PGSSLCRL", "revoked.pem")))
+                .hasMessageContaining("variable=PGSSLCRL");
     }
 
     private static Properties resolveProperties(Database database) {

@@ -12,7 +12,6 @@ import io.beacon.client.Report;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.network.FreePorts;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.sink.Database;
 import io.beacon.systemtests.TestCommands.CommandResult;
 import java.io.IOException;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The API has served a pair that a restore then discards. The operator adds its symbol again, and lets the sink copy into a new schema. */
 @Timeout(300)
@@ -102,9 +100,6 @@ class DiscardedRowsIT {
 
     /** A position of another history has another timestamp. */
     @Test
-    @ExpectedToFail(
-            value = "an open watch confirms every later position",
-            withExceptions = BrokenPromiseException.class)
     void shouldRefuseADatabaseThatIsReplacedWhileTheApiRuns() throws Exception {
         storeOrder("BTC-USD");
 

@@ -9,9 +9,9 @@ import io.beacon.client.Order;
 import io.beacon.client.Report;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.network.FreePorts;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.sink.Database;
 import io.beacon.systemtests.ApiClient.AccountStream;
 import java.io.IOException;
@@ -39,7 +39,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sink and the API after failures of the database and the feeds. Each test has its own pairs, processes and schema. */
 @Timeout(300)
@@ -61,7 +60,7 @@ class ReaderFailuresIT {
         sinkLog = clusterDirectory.resolve("sink.log");
         cluster = new TestCluster("""
                 {gateways: 1, partitions: 1, spares: 0, journals: 3, feeds: 2, coordinators: 1, zookeepers: 1, feed_copy_count: 1,
-                 pairs: [{symbol: FIRST}, {symbol: SECOND}, {symbol: LOST}, {symbol: LOCKED}, {symbol: PAGED}],
+                 pairs: [{symbol: FIRST}, {symbol: SECOND}, {symbol: LOST}, {symbol: LOCKED}, {symbol: PAGED}, {symbol: ROTATED}],
                  settings: {partition: {warm_up_millis: 0}}}
                 """, clusterDirectory);
         cluster.start();
@@ -132,7 +131,7 @@ class ReaderFailuresIT {
         assertThat(sink.exitValue()).isEqualTo(1);
         assertThat(sinkLog).content().contains("beacon: cannot continue DISCARDED");
         ApiClient api = startApi();
-        String key = cluster.admin.createKey(accountId, false).key();
+        String key = new AdminClient(cluster.file).createKey(accountId, false).key();
         waitUntil(() -> api.sendRequest("fills", key).body().contains("the database has a discarded history"));
     }
 
@@ -152,34 +151,37 @@ class ReaderFailuresIT {
         }
     }
 
-    /** The last trade gets the time that an owner with a slower clock would have given it. */
+    /** The last three trades get the time that an owner with a slower clock would have given them. */
     @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
-    void shouldPageATradeThatHasAnEarlierTimeThanTheCursor() throws Exception {
+    void shouldPageTradesThatHaveAnEarlierTimeThanTheCursor() throws Exception {
         startSink();
         ApiClient api = startApi();
         executeTrades("PAGED", 3);
         waitForTrades("PAGED", 3);
         String path = "trades?symbol=PAGED&since=0&limit=2";
-        String secondPagePath =
-                path + "&cursor=" + api.getJson(path, null).required("cursor").textValue();
-        executeTrades("PAGED", 1);
-        waitForTrades("PAGED", 4);
-        assertThat(api.getJson(secondPagePath, null).required("data")).hasSize(2);
+        JsonNode page = api.getJson(path, null);
+        executeTrades("PAGED", 3);
+        waitForTrades("PAGED", 6);
+        String pagedTrades = "beacon.trades JOIN beacon.pairs USING (pair_id) WHERE symbol = 'PAGED'";
 
         executeSql("""
                 UPDATE beacon.trades SET time = time - interval '1 hour', timestamp_nanos = timestamp_nanos - 3600000000000
-                WHERE (pair_id, sequence) IN (SELECT pair_id, max(sequence) FROM beacon.trades GROUP BY 1)
-                """);
+                WHERE (pair_id, sequence) IN (SELECT pair_id, sequence FROM %s ORDER BY sequence DESC LIMIT 3)
+                """.formatted(pagedTrades));
 
-        JsonNode page = api.getJson(secondPagePath, null);
-        checkPromise(page.required("data").size() == 2, "the last page lacks the fourth trade: page=" + page);
+        List<String> tradeIds = new ArrayList<>(page.required("data").findValuesAsText("id"));
+        while (!page.required("cursor").isNull()) {
+            page = api.getJson(path + "&cursor=" + page.required("cursor").textValue(), null);
+            tradeIds.addAll(page.required("data").findValuesAsText("id"));
+        }
+        assertThat(tradeIds)
+                .containsExactlyInAnyOrderElementsOf(database.queryRows("SELECT sequence FROM " + pagedTrades));
     }
 
     @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
-    void shouldCopyOrReportAPairThatOnlyAnAddedFeedStores() throws Exception {
+    void shouldCopyAndServeAPairThatOnlyAnAddedFeedStores() throws Exception {
         startSink();
+        ApiClient api = startApi();
         runCommand("member add feed 127.0.0.1:" + FreePorts.findRange(Member.PORT_COUNT));
         runCommand("cluster start");
         List<String> symbols = List.of("ADDED-1", "ADDED-2", "ADDED-3"); // One for each feed.
@@ -188,20 +190,32 @@ class ReaderFailuresIT {
             executeTrades(symbol, 1);
         }
 
-        boolean copiedOrReported = pollUntil(
-                15,
-                () -> countTrades("ADDED-_") == symbols.size()
-                        || Files.readString(sinkLog).contains("ADDED-"));
-
-        killProcesses();
-        startSink();
         waitForTrades("ADDED-_", symbols.size());
-        checkPromise(copiedOrReported, "until its restart, the sink neither copied nor named a pair of the added feed");
+        for (String symbol : symbols) {
+            waitUntil(() -> api.sendRequest("trades?symbol=" + symbol, null).statusCode() == 200
+                    && api.sendRequest("book?symbol=" + symbol, null).statusCode() == 200);
+        }
+    }
+
+    @Test
+    void shouldContinueAfterARotationOfTheSecret() throws Exception {
+        startSink();
+        ApiClient api = startApi();
+        executeTrades("ROTATED", 1);
+        waitForTrades("ROTATED", 1);
+        String key =
+                new AdminClient(cluster.file).createKey(++lastAccountId, false).key();
+
+        runCommand("secret stage");
+        runCommand("secret commit");
+        executeTrades("ROTATED", 1);
+
+        waitForTrades("ROTATED", 2);
+        waitUntil(() -> api.sendRequest("orders", key).statusCode() == 200);
     }
 
     /** The 200 logins that need the stopped feed take over 2 minutes if only 8 of them can wait at a time. */
     @Test
-    @ExpectedToFail(withExceptions = BrokenPromiseException.class)
     void shouldAcceptAStreamWhileOtherAccountsWaitForAnUnavailablePair() throws Exception {
         startSink();
         String blockedKey = createReadOnlyKey(executeTrades("FIRST", 1));
@@ -257,7 +271,7 @@ class ReaderFailuresIT {
     private BeaconClient connectClient() {
         return BeaconClient.connect(
                 cluster.getClientAddresses(Role.GATEWAY),
-                cluster.admin.createKey(++lastAccountId, false).key(),
+                new AdminClient(cluster.file).createKey(++lastAccountId, false).key(),
                 report -> {});
     }
 

@@ -1,11 +1,8 @@
-package io.beacon.api;
+package io.beacon.sink;
 
 import io.beacon.client.FeedClient;
-import io.beacon.cluster.Member;
-import io.beacon.cluster.Role;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
-import java.net.URI;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +13,9 @@ public record FeedAccess(
         return new FeedClient(addresses, apiKey, tls);
     }
 
-    List<URI> listMarketDataUris() {
-        return addresses.stream()
-                .map(address -> URI.create((tls != null && tls.appliesTo(address) ? "wss://" : "ws://")
-                        + new Member(Role.FEED, 0, address.host(), address.port() - 1, false).getWebSocketAddress()))
-                .toList();
+    /** Ignores tls, which has no equality. */
+    boolean hasSameFeedsAndKey(FeedAccess other) {
+        return addresses.equals(other.addresses) && apiKey.equals(other.apiKey);
     }
 
     @Override
