@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** What the account streams share. They run on the environment's thread, and make their blocking calls on the workers. */
@@ -59,8 +58,8 @@ final class StreamServices implements AutoCloseable {
      */
     <T> void runBlocking(
             Supplier<CompletableFuture<T>> task, Consumer<T> resultHandler, Consumer<ApiException> errorHandler) {
-        var unused = CompletableFuture.supplyAsync(task, workers)
-                .thenCompose(Function.identity())
+        var unused = CompletableFuture.completedFuture(task)
+                .thenComposeAsync(Supplier::get, workers)
                 .whenComplete((result, failure) -> environment.execute(() -> {
                     if (failure == null) {
                         resultHandler.accept(result);

@@ -82,6 +82,10 @@ public final class Database {
         }
         boolean verifies = "require".equalsIgnoreCase(resolved.getProperty("sslmode"))
                 && (resolved.containsKey("sslrootcert") || properties.containsKey("sslrootcert"));
+        // Connections to servers with different lags would let a later read be older than an earlier one.
+        if (resolved.getProperty("PGHOST").contains(",")) {
+            properties.setProperty("targetServerType", "primary");
+        }
         jdbcUrl = parsedUrl.jdbcUrl()
                 + (verifies ? (parsedUrl.jdbcUrl().contains("?") ? "&" : "?") + "sslmode=verify-ca" : "");
     }

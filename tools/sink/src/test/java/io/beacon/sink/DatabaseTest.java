@@ -108,6 +108,14 @@ class DatabaseTest {
                 .hasMessageContaining("variable=PGSSLCRL");
     }
 
+    @Test
+    void shouldReadOnlyThePrimaryAmongSeveralHosts() {
+        assertThat(resolveProperties(new Database("postgresql://db1,db2/venue", Map.of())))
+                .containsEntry("targetServerType", "primary");
+        assertThat(resolveProperties(new Database("postgresql://standby/venue", Map.of())))
+                .doesNotContainKey("targetServerType");
+    }
+
     private static Properties resolveProperties(Database database) {
         return Driver.parseURL(database.getJdbcUrl(), database.copyProperties());
     }
