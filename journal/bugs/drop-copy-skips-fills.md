@@ -13,7 +13,7 @@
 - **Test:** `DropCopyStartTest` and `OutcomeSubscriberTest.shouldIncludeAFeedsPauseInTheAgeOfADropCopyRequest`.
 - **Cost and limits:** `SubscribeDropCopy` has an optional field. Without a common clock, nobody can measure the delay of one message. The start is
   therefore early by those of the heartbeat's answer and the owner's response. For a client that sends no age, such as that of 0.2.0, it is
-  late by the delay of the request, but not by a pause of the feed. A forward step of the owner's clock during the wait makes the start late by up to the wait.
+  late by the delay of the request, but not by a pause of the feed. A forward step of the owner's clock [made the start late](drop-copy-skips-reports-after-clock-step.md).
 - **Without an age:** A request that is sent at the start of a feed's pause and one that is sent at its end leave the same bytes in the socket, and
   Java exposes no receive timestamp. The feed dates both to the pause's start (`StallDetector`). The second then gets reports that it did not ask for, which
   it can recognize; before, the first missed reports, which it could not. `DropCopyStartTest.shouldNotSkipAFeedsPauseForARequestWithoutAnAge` failed before this.

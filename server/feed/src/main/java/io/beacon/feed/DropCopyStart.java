@@ -4,6 +4,7 @@ import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.runtime.Environment;
 
 /**
@@ -78,10 +79,16 @@ final class DropCopyStart {
             if (remainingNanos < 0) {
                 break;
             }
-            laterTimestampNanos = outcome.timestampNanos();
+            laterTimestampNanos = outcome.timestampNanos() - getForwardStepNanos(outcome);
             laterStartsEpoch = outcome.entryType() == EntryType.EPOCH_START;
         }
         return sequence + 1;
+    }
+
+    /** From matching rules 5 on, a SESSION_TIMEOUT records each step of the owner's clock, which is not elapsed time. */
+    private static long getForwardStepNanos(OutcomeDecoder outcome) {
+        boolean isTimeout = outcome.entryType() == EntryType.SESSION_TIMEOUT && outcome.outcomeType() == OutcomeType.CONTROL;
+        return isTimeout ? Math.max(0, outcome.quantity()) : 0;
     }
 
     private boolean applyResponse(PairStream stream) {

@@ -95,22 +95,21 @@ class DropCopyStartTest {
 
     @Test
     @ExpectedToFail(
-            value = "the start is the owner's time less the request's age",
+            value = "a request without ageMillis does not tell how long it was delayed",
             withExceptions = BrokenPromiseException.class)
-    void shouldNotSkipOutcomesIfTheOwnersClockStepsForward() {
+    void shouldNotSkipOutcomesIfARequestWithoutAnAgeIsDelayed() {
         fixture.startFeed();
         fixture.addEntries(100);
         fixture.runMillis(500);
         long expectedSequence = fixture.partition.outcomes.size() + 1L;
+        fixture.world.startProcess("drop-copy", environment -> environment.connect(FeedFixture.FEED.getClientAddress(), ConnectionKind.CLIENT, new Subscriber()));
+        fixture.world.getNetwork().setLinkDelayNanos("drop-copy", FeedFixture.FEED.host(), TimeUnit.MILLISECONDS.toNanos(300));
+        fixture.runMillis(100);
         fixture.addEntries(100);
-        fixture.world.getHost("partition").setClockSkewNanos(TimeUnit.SECONDS.toNanos(20));
+
         fixture.runMillis(1000);
 
-        TestConnection subscriber = subscribeFromNow(1200);
-        fixture.runMillis(50);
-
-        long skippedCount = readPositions(subscriber).get(0) - expectedSequence;
-        checkPromise(skippedCount <= 0, "skippedCount=" + skippedCount);
+        checkPromise(reportedSequences.get(0) <= expectedSequence, "reportedSequences=" + reportedSequences);
     }
 
     @Test

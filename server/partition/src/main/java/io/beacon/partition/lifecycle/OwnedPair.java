@@ -90,9 +90,9 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         WriterEvents events = start.events();
         epoch = events.getEpoch();
         epochStartSequence = events.getEpochStartSequence();
-        confirmer = new OwnerConfirmer(context, replica, writer, epochStartSequence);
         credits = new CreditUpdater(admission, replica, context, services.sizes());
         sequencer = new Sequencer(context, replica, writer, admission, start.clock());
+        confirmer = new OwnerConfirmer(context, replica, writer, sequencer, epochStartSequence);
         scanContinuation = new ScanContinuation(replica, sequencer);
         uncrossSchedule = new UncrossSchedule(replica, sequencer);
         settingsReconciler = new SettingsReconciler(replica, sequencer);

@@ -4,6 +4,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.journal.client.LogWriter;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.protocol.codec.OwnerConfirmedEncoder;
 import io.beacon.runtime.Connection;
 import java.util.LinkedHashMap;
@@ -28,13 +29,15 @@ final class OwnerConfirmer {
     private final PartitionContext context;
     private final PairReplica replica;
     private final LogWriter writer;
+    private final Sequencer sequencer;
     private final long epochStartSequence;
     private final Map<Connection, ConsumerState> consumers = new LinkedHashMap<>();
     private long requiredRound;
     private long startedRound;
     private long completedRound;
 
-    OwnerConfirmer(PartitionContext context, PairReplica replica, LogWriter writer, long epochStartSequence) {
+    OwnerConfirmer(PartitionContext context, PairReplica replica, LogWriter writer, Sequencer sequencer, long epochStartSequence) {
+        this.sequencer = sequencer;
         this.context = context;
         this.replica = replica;
         this.writer = writer;
@@ -88,7 +91,7 @@ final class OwnerConfirmer {
                         .pairId(replica.getDefinition().pairId())
                         .requestId(consumer.requestId)
                         .lastSequence(replica.getOutcomes().getNextSequence() - 1)
-                        .timestampNanos(context.getEnvironment().getEpochNanos())
+                        .timestampNanos(sequencer.getOutcomeClockNanos())
                         .catalogVersion(catalog.version())
                         .pairCount(catalog.pairs().size())
                         .appliedSequence(replica.getAppliedSequence())

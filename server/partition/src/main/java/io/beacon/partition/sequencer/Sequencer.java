@@ -29,6 +29,10 @@ public final class Sequencer {
 
     private final EntryClock clock;
     private final SessionTimeouts timeouts;
+    /** The sum of the clock's forward steps since the last moment at which all of them were applied, and the entry of the last one. */
+    private long forwardStepNanos;
+
+    private long forwardStepSequence;
     private int rulesVersion;
     private long commandCount;
     private long commitWaitStartNanos;
@@ -75,6 +79,15 @@ public final class Sequencer {
         return clock;
     }
 
+    /** Returns the current time without the forward steps of the wall clock that the pair's outcomes do not show yet. */
+    public long getOutcomeClockNanos() {
+        return Math.min(context.getEnvironment().getEpochNanos(), clock.getTimestampNanos() - getUnappliedStepNanos());
+    }
+
+    private long getUnappliedStepNanos() {
+        return replica.getAppliedSequence() < forwardStepSequence ? forwardStepNanos : 0;
+    }
+
     /** Sets the matching rules of the entries that are queued from now on. */
     void setRulesVersion(int version) {
         rulesVersion = version;
@@ -111,6 +124,8 @@ public final class Sequencer {
         clock.applyStep(stepNanos);
         long timestampNanos = clock.getTimestampNanos();
         if (stepNanos != 0 && rulesVersion >= 5) {
+            forwardStepNanos = getUnappliedStepNanos() + Math.max(0, stepNanos);
+            forwardStepSequence = entries.getNextSequence();
             enqueueTimeout(timestampNanos, stepNanos);
         } else if (stepNanos != 0) {
             timeouts.recordUnjournaledStep(timestampNanos - stepNanos, stepNanos);
