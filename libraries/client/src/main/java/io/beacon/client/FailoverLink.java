@@ -73,6 +73,7 @@ final class FailoverLink {
     private PeerLiveness roundTrips;
 
     private long waitNumber;
+    private int partialFrameBytes;
     private int silentMillis;
     private int millisSinceSend;
     private long stalledMillis;
@@ -271,7 +272,20 @@ final class FailoverLink {
         }
     }
 
+    /** Counts the growth of an incomplete frame as an answer, because a heartbeat's response waits behind that frame. */
+    void pollPartialFrame() {
+        int previousBytes = partialFrameBytes;
+        partialFrameBytes = connection == null ? 0 : connection.getPartialFrameBytes();
+        if (partialFrameBytes > 0 && partialFrameBytes != previousBytes) {
+            recordAnswer();
+            if (monitor != null) {
+                monitor.recordFrame();
+            }
+        }
+    }
+
     private void checkServer() {
+        pollPartialFrame();
         ClientSettings settings = context.settings;
         boolean waiting = owner.isWaiting();
         silentMillis += ClientContext.TICK_MILLIS;

@@ -111,7 +111,8 @@ final class GatewayMonitor {
         FailoverLink link = lastSender;
         long heartbeatAgeNanos = silentCheckCount * CHECK_INTERVAL_NANOS;
         boolean waiting = link != null && link.isWaitingForFrame();
-        if (waiting) {
+        if (link != null && waiting) {
+            link.pollPartialFrame();
             scheduleCheck();
         }
         if (link == null || !waiting || frameReceived) {

@@ -49,6 +49,11 @@ public interface Connection extends FrameOutput {
     /** Makes the environment deliver this connection's frames also while it {@linkplain Environment#deferRound defers a round}. */
     default void prioritizeInput() {}
 
+    /** Returns how many bytes of an incomplete frame have arrived. A change shows that the peer is still sending. */
+    default int getPartialFrameBytes() {
+        return 0;
+    }
+
     boolean isOpen();
 
     /**

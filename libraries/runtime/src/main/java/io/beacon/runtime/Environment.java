@@ -85,6 +85,9 @@ public interface Environment extends LatencyRecorder {
     /** Accepts connections. Several environments of one process may share an address; each gets a share of them. */
     void listen(Address address, ConnectionKind kind, Supplier<ConnectionHandler> handlerFactory);
 
+    /** Ends this environment's share of address, and keeps its connections. The port refuses connections once no share remains. */
+    void stopListening(Address address);
+
     /**
      * Opens a queue of frames in each direction between this environment and another of the same process, and returns this
      * end. peerHandlerFactory receives the other end on peer's thread. Frames pass after the sender's round, and reach the

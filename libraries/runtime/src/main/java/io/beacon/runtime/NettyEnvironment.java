@@ -263,6 +263,12 @@ public final class NettyEnvironment implements Environment, AutoCloseable {
     }
 
     @Override
+    public void stopListening(Address address) {
+        loop.requireOwnThread();
+        SharedListener.removeShare(address, network);
+    }
+
+    @Override
     public FrameOutput openPipe(
             Environment peer, PipeHandler handler, Function<FrameOutput, PipeHandler> peerHandlerFactory) {
         loop.requireOwnThread();

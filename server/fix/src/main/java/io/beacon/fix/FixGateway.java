@@ -18,6 +18,7 @@ import io.beacon.journal.client.JournalClientSettings;
 import io.beacon.runtime.Environment;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ public final class FixGateway {
      * What the FIX threads of one process share.
      *
      * @param shardSource returns a running shard of the binary port, for its thread-safe methods; any thread may call it
+     * @param reopenNanos the monotonic time until which every thread keeps its {@link FixPort} closed
      */
     public record Context(
             Gateway gateway,
@@ -42,11 +44,11 @@ public final class FixGateway {
             Supplier<@Nullable GatewayShard> shardSource,
             ApiKeys apiKeys,
             FixSettings settings,
-            Set<Integer> connectedSessionIds) {
+            Set<Integer> connectedSessionIds, AtomicLong reopenNanos) {
         public Context(
                 Gateway gateway, Supplier<@Nullable GatewayShard> shardSource, ApiKeys apiKeys, FixSettings settings) {
 
-            this(gateway, shardSource, apiKeys, settings, ConcurrentHashMap.newKeySet());
+            this(gateway, shardSource, apiKeys, settings, ConcurrentHashMap.newKeySet(), new AtomicLong(Long.MIN_VALUE));
         }
     }
 
@@ -85,7 +87,7 @@ public final class FixGateway {
 
     public void start() {
         // The other shards report the gateway as ready without waiting for this thread, so the port opens first.
-        acceptor.listenAt(context.gateway().getMember().getFixAddress());
+        new FixPort(environment, context, acceptor, journal, () -> backend == null ? null : backend.node()).start();
         // A gateway's first Logon often follows another gateway's failure, and must not wait for the dictionary.
         var unused = QuickFixSessions.getDictionary();
     }

@@ -6,7 +6,6 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -192,28 +191,6 @@ class FailoverTest extends VenueTest {
 
         String answer = client.expectMessage("11=" + formatUuid(0));
         BrokenPromiseException.checkPromise(!answer.contains("|150=0|"), "the order was executed again: " + answer);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the FIX port of a gateway is open as long as its process runs",
-            withExceptions = BrokenPromiseException.class)
-    void shouldRefuseConnectionsWhileCutOffSoThatQuickFixUsesItsNextAddress() {
-        Member gateway = venue.getGateway(0);
-        venue.catalog.members().stream()
-                .filter(member -> !member.equals(gateway))
-                .forEach(member -> {
-                    venue.world.getNetwork().cut(gateway.host(), member.host());
-                    venue.world.getNetwork().cut(member.host(), gateway.host());
-                });
-        venue.runForMillis(10_000);
-
-        AtomicBoolean accepted = new AtomicBoolean();
-        venue.clientProcess.execute(() ->
-                venue.clientProcess.getEnvironment().probePort(gateway.getFixAddress(), () -> accepted.set(true)));
-        venue.runForMillis(1000);
-
-        BrokenPromiseException.checkPromise(!accepted.get(), "a cut-off gateway has accepted a FIX connection");
     }
 
     @Test

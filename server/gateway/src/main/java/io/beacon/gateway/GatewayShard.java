@@ -155,6 +155,21 @@ public final class GatewayShard {
         return binaryAdapter.getNotReadyReason();
     }
 
+    /** Returns whether this shard ends every session, because it reaches no partition that could serve one. Any thread may call it. */
+    public boolean isIsolated() {
+        return sessionManager.isIsolated();
+    }
+
+    /** Returns whether this shard ends the sessions that need some pair, which another gateway may serve. Any thread may call it. */
+    public boolean isCutOffFromOwner() {
+        return peerGateways.hasCutOffChannel();
+    }
+
+    /** Returns whether this shard is ending its sessions because the gateway drains. */
+    public boolean isHandingOverSessions() {
+        return handover.isRunning();
+    }
+
     public int getConnectionCount() {
         return resources.sessionTable().getSessionCount();
     }

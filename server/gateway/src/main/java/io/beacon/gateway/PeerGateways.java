@@ -62,6 +62,7 @@ final class PeerGateways {
     private long missingLinkTickCount;
 
     private long nextIdleCheckTickCount;
+    private volatile boolean hasCutOffChannel;
 
     PeerGateways(Environment environment, Router router, SessionTable sessionTable, Member self, Catalog catalog) {
         this.environment = environment;
@@ -80,6 +81,11 @@ final class PeerGateways {
             peerAddresses = addresses;
             closeLinks();
         }
+    }
+
+    /** Any thread may call it. */
+    boolean hasCutOffChannel() {
+        return hasCutOffChannel;
     }
 
     /** One shard answers for its gateway. */
@@ -113,6 +119,7 @@ final class PeerGateways {
             needsAnswers |= checkChannel(channels.get(index));
         }
         router.getWatchedChannels().retainChannels(channel -> !channel.isHealthy() || hasNewerOwner(channel));
+        hasCutOffChannel = router.getRegistryChannel().isCutOff() || router.getWatchedChannels().getChannels().stream().anyMatch(PairChannel::isCutOff);
         checkLogins();
         checkIdleSessions();
         if (!needsAnswers) {

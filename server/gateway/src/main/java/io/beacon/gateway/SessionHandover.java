@@ -14,6 +14,9 @@ final class SessionHandover {
     /** After this, a session ends although it has unresolved commands. Its resume resolves them. */
     private static final int DEADLINE_TICKS = SPREAD_TICKS + 1000 / SessionManager.TICK_MILLIS;
 
+    /** Lets the FIX port close before the first session reconnects. */
+    private static final int START_DELAY_TICKS = 4;
+
     private final SessionTable sessions;
     private final PairChannel registryChannel;
     private final ArrayDeque<Session> waitingSessions = new ArrayDeque<>();
@@ -29,7 +32,7 @@ final class SessionHandover {
     void setDraining(boolean nowDraining) {
         if (nowDraining != draining) {
             draining = nowDraining;
-            elapsedTicks = 0;
+            elapsedTicks = -START_DELAY_TICKS;
             dueSessions.clear();
             waitingSessions.clear();
             if (draining) {
@@ -38,12 +41,20 @@ final class SessionHandover {
         }
     }
 
+    /** Returns whether sessions are about to be ended. One that waits for an outage does not count after the deadline. */
+    boolean isRunning() {
+        return elapsedTicks <= DEADLINE_TICKS && !(waitingSessions.isEmpty() && dueSessions.isEmpty());
+    }
+
     /** Runs every {@link SessionManager#TICK_MILLIS}. */
     void onTick() {
         if (waitingSessions.isEmpty() && dueSessions.isEmpty()) {
             return;
         }
         int remainingTicks = Math.max(1, SPREAD_TICKS - elapsedTicks++);
+        if (elapsedTicks <= 0) {
+            return;
+        }
         for (int count = (waitingSessions.size() + remainingTicks - 1) / remainingTicks; count > 0; count--) {
             dueSessions.add(waitingSessions.removeFirst());
         }

@@ -27,6 +27,7 @@ final class SessionManager {
     private final BufferBudget budget;
     private RegistryHistory registryHistory;
     private boolean hasOtherGateway;
+    private volatile boolean isolated;
 
     SessionManager(ShardResources resources, Router router, ApiKeys apiKeys, Catalog catalog) {
         registryHistory = RegistryHistory.readCatalog(catalog);
@@ -49,6 +50,11 @@ final class SessionManager {
                 new Session(this, transport, transport.ordersLogins() ? null : registryPositions.requestPosition());
         resources.sessionTable().addSession(session);
         return session;
+    }
+
+    /** Any thread may call it. */
+    boolean isIsolated() {
+        return isolated;
     }
 
     RegistryPositions getRegistryPositions() {
@@ -118,6 +124,7 @@ final class SessionManager {
     void onTick() {
         registryPositions.onTick();
         String isolationCause = hasOtherGateway ? isolation.checkIsolation() : null;
+        isolated = isolationCause != null;
         if (isolationCause != null) {
             for (Session session : resources.sessionTable().copySessions()) {
                 if (session.isAuthenticated()) {

@@ -106,6 +106,11 @@ final class SimulatedEnvironment implements Environment {
     }
 
     @Override
+    public void stopListening(Address address) {
+        world.getNetwork().stopListening(this, address);
+    }
+
+    @Override
     public FrameOutput openPipe(
             Environment peer, PipeHandler handler, Function<FrameOutput, PipeHandler> peerHandlerFactory) {
         return SimulatedPipe.openPipe(this, (SimulatedEnvironment) peer, handler, peerHandlerFactory);

@@ -178,6 +178,13 @@ public final class SimulatedNetwork {
         shares.add(new Listener(environment, address.memberName(), kind, handlerFactory));
     }
 
+    void stopListening(SimulatedEnvironment environment, Address address) {
+        listeners.computeIfPresent(address.toString(), (key, shares) -> {
+            shares.removeIf(share -> share.environment() == environment);
+            return shares.isEmpty() ? null : shares;
+        });
+    }
+
     void connect(SimulatedEnvironment environment, Address address, ConnectionKind kind, ConnectionHandler handler) {
         if (environment.process.isAlive()) {
             events.schedule(drawLatencyNanos(), () -> answerConnect(environment, address, kind, handler));

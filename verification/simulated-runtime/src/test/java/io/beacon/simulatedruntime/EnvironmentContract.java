@@ -207,6 +207,23 @@ abstract class EnvironmentContract {
     }
 
     @Test
+    void shouldRefuseOnlyNewConnectionsUntilItListensAgain() {
+        openConnection(ConnectionKind.CLIENT);
+        runTask(server, () -> server.stopListening(address));
+        RecordingHandler refusedHandler = new RecordingHandler();
+        runTask(client, () -> client.connect(address, ConnectionKind.CLIENT, refusedHandler));
+        waitUntil(() -> !refusedHandler.events.isEmpty());
+        assertThat(refusedHandler.events).containsExactly("connectFailed");
+
+        runTask(client, () -> sendText(clientHandler.connection, "text"));
+        waitUntil(() -> serverHandler.frames.contains("text"));
+
+        runTask(server, () -> server.listen(address, ConnectionKind.CLIENT, RecordingHandler::new));
+        runTask(client, () -> client.probePort(address, () -> calls.add("accepted")));
+        waitUntil(() -> calls.contains("accepted"));
+    }
+
+    @Test
     void shouldCloseConnectionOnOversizedFrame() {
         openConnection(ConnectionKind.CLIENT);
         String longest = "x".repeat(ConnectionKind.CLIENT.getMaxFrameLength());

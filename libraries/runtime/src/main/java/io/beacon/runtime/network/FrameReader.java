@@ -56,6 +56,10 @@ final class FrameReader {
         return partialBytes.length;
     }
 
+    int getPartialLength() {
+        return partialLength;
+    }
+
     /** Returns whether the input after the last complete frame equals expected. */
     boolean endsWithPartial(byte[] expected) {
         return Arrays.equals(partialBytes, 0, partialLength, expected, 0, expected.length);

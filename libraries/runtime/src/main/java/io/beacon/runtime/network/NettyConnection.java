@@ -151,6 +151,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
 
     @Override
+    public int getPartialFrameBytes() {
+        return reader.getPartialLength();
+    }
+
+    @Override
     public boolean isOpen() {
         return open;
     }

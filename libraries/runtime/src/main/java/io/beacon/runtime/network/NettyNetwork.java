@@ -4,6 +4,7 @@ import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
 import io.beacon.runtime.NetworkSecurity;
 import io.beacon.runtime.loop.EventLoop;
 import io.beacon.runtime.loop.TimeSlicedQueue;
@@ -17,8 +18,10 @@ import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -58,6 +61,9 @@ public final class NettyNetwork {
             List.of(new BufferPool(1 << 10, 64), new BufferPool(8 << 10, 16), new BufferPool(64 << 10, 16));
 
     final Set<NettyConnection> internalConnections = new LinkedHashSet<>();
+
+    /** The timers of this thread's shares of {@link SharedListener}s. */
+    final Map<Address, Environment.Cancellable> loadSamplingsByAddress = new HashMap<>();
 
     final WriteBudget writeBudget;
 

@@ -3,6 +3,7 @@ package io.beacon.runtime.network;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
+import io.beacon.runtime.Environment;
 import io.beacon.runtime.loop.EventLoop;
 import io.beacon.runtime.loop.ThreadLoad;
 import io.netty.channel.Channel;
@@ -67,12 +68,22 @@ public final class SharedListener extends ChannelInboundHandlerAdapter {
         share.network().getBudget(); // Its first use loads classes, which would delay the first connection.
         EventLoop loop = share.network().loop;
         ThreadLoad load = new ThreadLoad(System.nanoTime(), share.network().reserve);
-        loop.scheduleRepeating(LOAD_SAMPLE_NANOS, () -> load.recordBusyTime(System.nanoTime(), loop.getBusyNanos()));
         Optional<Throwable> failure =
                 ACCEPTOR.call(() -> tryAddShare(address, share, load)).join();
         if (failure.isPresent()) {
             String message = "cannot listen: address=" + address + ", cause=" + failure.get();
             throw new UncheckedIOException(message, new IOException(failure.get()));
+        }
+        Environment.Cancellable sampling = loop.scheduleRepeating(LOAD_SAMPLE_NANOS, () -> load.recordBusyTime(System.nanoTime(), loop.getBusyNanos()));
+        share.network().loadSamplingsByAddress.put(address, sampling);
+    }
+
+    /** Called on network's thread. Accepted connections stay open. */
+    public static void removeShare(Address address, NettyNetwork network) {
+        Environment.Cancellable sampling = network.loadSamplingsByAddress.remove(address);
+        if (sampling != null) {
+            sampling.cancel();
+            ACCEPTOR.call(() -> LISTENERS.values().removeIf(listener -> listener.address.equals(address) && listener.removeNetwork(network))).join();
         }
     }
 
