@@ -34,7 +34,13 @@ class SlowFrameTest {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 NettyEnvironment environment = NettyEnvironment.start("client")) {
             Address address = new Address(server.getInetAddress().getHostAddress(), server.getLocalPort());
-            environment.execute(() -> new ClientSession(new ClientContext(environment, ClientSettings.createDefault()), List.of(address), "key", false, new Recorder()).start());
+            environment.execute(() -> new ClientSession(
+                            new ClientContext(environment, ClientSettings.createDefault()),
+                            List.of(address),
+                            "key",
+                            false,
+                            new Recorder())
+                    .start());
             try (Socket socket = server.accept()) {
                 socket.setTcpNoDelay(true);
                 OutputStream output = socket.getOutputStream();
@@ -51,7 +57,11 @@ class SlowFrameTest {
 
     private static byte[] encodeLoginAccepted() {
         MessageBuffer message = new MessageBuffer();
-        message.beginMessage(new LoginAcceptedEncoder()).generation(1).firstRequestSequence(RequestSequences.createRequestSequence(1, 1)).maxUnresolvedCount(1).cursorsCount(0);
+        message.beginMessage(new LoginAcceptedEncoder())
+                .generation(1)
+                .firstRequestSequence(RequestSequences.createRequestSequence(1, 1))
+                .maxUnresolvedCount(1)
+                .cursorsCount(0);
         byte[] frame = new byte[Integer.BYTES + message.getLength()];
         ByteBuffer.wrap(frame).order(LITTLE_ENDIAN).putInt(message.getLength());
         message.getBuffer().getBytes(0, frame, Integer.BYTES, message.getLength());

@@ -87,7 +87,8 @@ final class DropCopyStart {
 
     /** From matching rules 5 on, a SESSION_TIMEOUT records each step of the owner's clock, which is not elapsed time. */
     private static long getForwardStepNanos(OutcomeDecoder outcome) {
-        boolean isTimeout = outcome.entryType() == EntryType.SESSION_TIMEOUT && outcome.outcomeType() == OutcomeType.CONTROL;
+        boolean isTimeout =
+                outcome.entryType() == EntryType.SESSION_TIMEOUT && outcome.outcomeType() == OutcomeType.CONTROL;
         return isTimeout ? Math.max(0, outcome.quantity()) : 0;
     }
 

@@ -102,8 +102,13 @@ class DropCopyStartTest {
         fixture.addEntries(100);
         fixture.runMillis(500);
         long expectedSequence = fixture.partition.outcomes.size() + 1L;
-        fixture.world.startProcess("drop-copy", environment -> environment.connect(FeedFixture.FEED.getClientAddress(), ConnectionKind.CLIENT, new Subscriber()));
-        fixture.world.getNetwork().setLinkDelayNanos("drop-copy", FeedFixture.FEED.host(), TimeUnit.MILLISECONDS.toNanos(300));
+        fixture.world.startProcess(
+                "drop-copy",
+                environment -> environment.connect(
+                        FeedFixture.FEED.getClientAddress(), ConnectionKind.CLIENT, new Subscriber()));
+        fixture.world
+                .getNetwork()
+                .setLinkDelayNanos("drop-copy", FeedFixture.FEED.host(), TimeUnit.MILLISECONDS.toNanos(300));
         fixture.runMillis(100);
         fixture.addEntries(100);
 

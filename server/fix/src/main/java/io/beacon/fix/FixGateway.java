@@ -44,11 +44,18 @@ public final class FixGateway {
             Supplier<@Nullable GatewayShard> shardSource,
             ApiKeys apiKeys,
             FixSettings settings,
-            Set<Integer> connectedSessionIds, AtomicLong reopenNanos) {
+            Set<Integer> connectedSessionIds,
+            AtomicLong reopenNanos) {
         public Context(
                 Gateway gateway, Supplier<@Nullable GatewayShard> shardSource, ApiKeys apiKeys, FixSettings settings) {
 
-            this(gateway, shardSource, apiKeys, settings, ConcurrentHashMap.newKeySet(), new AtomicLong(Long.MIN_VALUE));
+            this(
+                    gateway,
+                    shardSource,
+                    apiKeys,
+                    settings,
+                    ConcurrentHashMap.newKeySet(),
+                    new AtomicLong(Long.MIN_VALUE));
         }
     }
 

@@ -40,7 +40,12 @@ final class FixPort {
     private boolean bindFailed;
 
     /** ownShardSource returns the shard of this thread's sessions, or null before the first Logon. */
-    FixPort(Environment environment, FixGateway.Context context, FixAcceptor acceptor, JournalClient journal, Supplier<@Nullable GatewayShard> ownShardSource) {
+    FixPort(
+            Environment environment,
+            FixGateway.Context context,
+            FixAcceptor acceptor,
+            JournalClient journal,
+            Supplier<@Nullable GatewayShard> ownShardSource) {
         this.environment = environment;
         this.context = context;
         this.acceptor = acceptor;
@@ -56,9 +61,11 @@ final class FixPort {
     }
 
     private void onTick() {
-        remainingQuorumTicks = journal.isQuorumReachable() ? QUORUM_TIMEOUT_TICKS : Math.max(0, remainingQuorumTicks - 1);
+        remainingQuorumTicks =
+                journal.isQuorumReachable() ? QUORUM_TIMEOUT_TICKS : Math.max(0, remainingQuorumTicks - 1);
         String closeReason = findCloseReason();
-        if (closeReason == null || context.gateway().getCatalog().getMembers(Role.GATEWAY).size() == 1) {
+        if (closeReason == null
+                || context.gateway().getCatalog().getMembers(Role.GATEWAY).size() == 1) {
             reopenPort();
         } else if (listening) {
             LOG.info("closing the FIX port, so that clients use another gateway: address={}: {}", address, closeReason);
@@ -73,8 +80,11 @@ final class FixPort {
         GatewayShard binaryShard = context.shardSource().get();
         if (ownShard != null && ownShard.isHandingOverSessions()) {
             context.reopenNanos().set(nowNanos + CLOSE_NANOS);
-        } else if (ownShard != null && ownShard.isCutOffFromOwner() && nowNanos >= context.reopenNanos().get() + CLOSE_NANOS) {
-            // The port stays open for half of the time, because this gateway still serves the sessions of the other pairs.
+        } else if (ownShard != null
+                && ownShard.isCutOffFromOwner()
+                && nowNanos >= context.reopenNanos().get() + CLOSE_NANOS) {
+            // The port stays open for half of the time, because this gateway still serves the sessions of the other
+            // pairs.
             context.reopenNanos().set(nowNanos + CLOSE_NANOS);
         }
         if (remainingQuorumTicks == 0) {

@@ -25,7 +25,8 @@ class FixPortTest extends VenueTest {
         venue.runForMillis(1000);
         Set<String> roles = Set.of(roleNames.split(","));
         venue.catalog.members().stream()
-                .filter(member -> !member.equals(gateway) && roles.contains(member.role().name()))
+                .filter(member ->
+                        !member.equals(gateway) && roles.contains(member.role().name()))
                 .forEach(this::cutLinks);
         venue.runForMillis(10_000);
         assertThat(Stream.generate(this::probePort).limit(100)).containsOnly(false);
@@ -44,7 +45,11 @@ class FixPortTest extends VenueTest {
         cutLinks(venue.catalog.findMember(Role.PARTITION, 1));
         venue.runForMillis(8000);
 
-        assertThat(Stream.generate(this::probePort).limit(120).filter(accepted -> accepted).count()).isBetween(50L, 70L);
+        assertThat(Stream.generate(this::probePort)
+                        .limit(120)
+                        .filter(accepted -> accepted)
+                        .count())
+                .isBetween(50L, 70L);
     }
 
     @Test

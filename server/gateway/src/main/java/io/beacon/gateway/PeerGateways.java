@@ -119,7 +119,8 @@ final class PeerGateways {
             needsAnswers |= checkChannel(channels.get(index));
         }
         router.getWatchedChannels().retainChannels(channel -> !channel.isHealthy() || hasNewerOwner(channel));
-        hasCutOffChannel = router.getRegistryChannel().isCutOff() || router.getWatchedChannels().getChannels().stream().anyMatch(PairChannel::isCutOff);
+        hasCutOffChannel = router.getRegistryChannel().isCutOff()
+                || router.getWatchedChannels().getChannels().stream().anyMatch(PairChannel::isCutOff);
         checkLogins();
         checkIdleSessions();
         if (!needsAnswers) {

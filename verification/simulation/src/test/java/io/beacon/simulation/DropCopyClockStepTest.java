@@ -27,8 +27,17 @@ class DropCopyClockStepTest implements OutcomeSubscriber.Listener {
     void shouldStartWithTheFirstOrderAfterTheSubscription(int stepSeconds, int laterOrderCount) {
         run.sendOrders(5);
         run.world.runFor(3 * SECOND);
-        String apiKey = run.cluster.apiKeys.createKey(new ApiKeys.Identity(900, run.trader.session.getAccountId(), false, true));
-        run.world.startProcess("subscriber", environment -> new OutcomeSubscriber(new ClientContext(environment, ClientSettings.createDefault()), List.of(feed.getClientAddress()), apiKey, PAIR_ID, 0, true, this).start());
+        String apiKey = run.cluster.apiKeys.createKey(
+                new ApiKeys.Identity(900, run.trader.session.getAccountId(), false, true));
+        run.world.startProcess("subscriber", environment -> new OutcomeSubscriber(
+                        new ClientContext(environment, ClientSettings.createDefault()),
+                        List.of(feed.getClientAddress()),
+                        apiKey,
+                        PAIR_ID,
+                        0,
+                        true,
+                        this)
+                .start());
         run.world.getNetwork().cut("subscriber", feed.host());
         run.world.runFor(100 * MILLISECOND);
 
@@ -46,6 +55,7 @@ class DropCopyClockStepTest implements OutcomeSubscriber.Listener {
 
     @Override
     public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
-        ackCount += outcome.outcomeType() == OutcomeType.ACCEPTED || outcome.outcomeType() == OutcomeType.REJECTED ? 1 : 0;
+        ackCount +=
+                outcome.outcomeType() == OutcomeType.ACCEPTED || outcome.outcomeType() == OutcomeType.REJECTED ? 1 : 0;
     }
 }

@@ -23,7 +23,9 @@ class OverviewTest {
     void shouldMeasureCommandsWhoseClientReconnectsDuringAnOutage() {
         CommandFlow flow = startFlow();
         stopQuorum(12);
-        run.world.runFor(17 * SECOND);
+        run.world.runFor(10 * SECOND);
+        flow.trader.process.execute(flow.trader.session::reconnect);
+        run.world.runFor(7 * SECOND);
 
         assertThat(flow.trader.getConnectionLossCount()).isPositive();
         assertThat(getOverview().venue().worstP99Micros()).isGreaterThan(5_000_000);

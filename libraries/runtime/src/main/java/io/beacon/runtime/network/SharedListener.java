@@ -74,7 +74,8 @@ public final class SharedListener extends ChannelInboundHandlerAdapter {
             String message = "cannot listen: address=" + address + ", cause=" + failure.get();
             throw new UncheckedIOException(message, new IOException(failure.get()));
         }
-        Environment.Cancellable sampling = loop.scheduleRepeating(LOAD_SAMPLE_NANOS, () -> load.recordBusyTime(System.nanoTime(), loop.getBusyNanos()));
+        Environment.Cancellable sampling = loop.scheduleRepeating(
+                LOAD_SAMPLE_NANOS, () -> load.recordBusyTime(System.nanoTime(), loop.getBusyNanos()));
         share.network().loadSamplingsByAddress.put(address, sampling);
     }
 
@@ -83,7 +84,10 @@ public final class SharedListener extends ChannelInboundHandlerAdapter {
         Environment.Cancellable sampling = network.loadSamplingsByAddress.remove(address);
         if (sampling != null) {
             sampling.cancel();
-            ACCEPTOR.call(() -> LISTENERS.values().removeIf(listener -> listener.address.equals(address) && listener.removeNetwork(network))).join();
+            ACCEPTOR.call(() -> LISTENERS
+                            .values()
+                            .removeIf(listener -> listener.address.equals(address) && listener.removeNetwork(network)))
+                    .join();
         }
     }
 

@@ -36,7 +36,12 @@ final class OwnerConfirmer {
     private long startedRound;
     private long completedRound;
 
-    OwnerConfirmer(PartitionContext context, PairReplica replica, LogWriter writer, Sequencer sequencer, long epochStartSequence) {
+    OwnerConfirmer(
+            PartitionContext context,
+            PairReplica replica,
+            LogWriter writer,
+            Sequencer sequencer,
+            long epochStartSequence) {
         this.sequencer = sequencer;
         this.context = context;
         this.replica = replica;
