@@ -27,3 +27,6 @@ ends with an error before its trigger. A copy also deletes that cluster's record
 Two later scripts, for an emptied replica's witness and for a rollback that a catalog copy reveals, have copies that delete those records for the same reason.
 
 **A restore refuses a copy with the original's gateway.** The script for a copy's `funds grant` therefore ends with an error at its restore. A copy adds `--as-copy`, and has the same checks.
+
+**A funds check that is turned on after a restore needs a reconciliation.** operator/restore_blocked_by_funds_check_in_file passes its trigger, and then requires a ready cluster, which now needs `funds reconcile`.
+A copy permits that one problem in `status`, and has the same other checks.
