@@ -26,6 +26,9 @@ Counting only from the arrival of the last entry is never early. But with correc
 monotonic bound contradicts it. The arrival of the last entry is a lower bound. A migration also has an upper one, because the source seals only after the answer to its last probe. A takeover has none: an
 entry that arrives a minute after its timestamp may have waited for a quorum. Trusting the clock there can cancel early, which is the safer error.
 
+A follower could also estimate its predecessor's clock from the entries that it receives. If a pause or a stall delayed all of them, orders would then trade late with correct clocks. A sound bound needs a round trip between
+the two partitions before the failure, and no such link exists yet.
+
 ## Before the finalization
 
 Rules 4 expire only with a `SESSION_TIMEOUT`. The sequencer puts one before other entries, at most every 10 ms, while a deadline has passed or an entry that may set one has waited for 10 ms.

@@ -19,6 +19,7 @@ import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
@@ -54,6 +55,24 @@ class StateAfterRestoreTest {
 
         ClusterStatus status = run.cluster.callAdmin(AdminService::getStatus);
         checkPromise(!status.trading(), "every order is rejected, but trading=true, problems=" + status.problems());
+    }
+
+    @Test
+    void shouldNotOpenATimedAuctionWhileLoginsAreSuspended() throws IOException {
+        ScriptedRun run = new ScriptedRun(1);
+        long endNanos = run.world.getHost(run.source.host()).getEpochNanos() + 40 * SECOND;
+        completeRequest(run, admin -> admin.setTradingStatus(PAIR_ID, TradingStatus.AUCTION, endNanos));
+        restoreBackup(run, copyDisks(run), member -> false);
+        long remainingNanos = endNanos - run.world.getHost(run.source.host()).getEpochNanos();
+        assertThat(remainingNanos).isGreaterThan(5 * SECOND);
+
+        run.world.runFor(remainingNanos + 2 * SECOND);
+
+        assertThat(run.cluster
+                        .callAdmin(AdminService::getStatus)
+                        .findPair(PAIR_ID)
+                        .tradingStatus())
+                .isEqualTo("AUCTION");
     }
 
     @Test

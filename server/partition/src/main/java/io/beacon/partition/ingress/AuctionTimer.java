@@ -1,9 +1,9 @@
 package io.beacon.partition.ingress;
 
+import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.protocol.codec.TradingStatus;
-import io.beacon.runtime.Environment;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ final class AuctionTimer {
     /** After a longer gap the pair serves for another interval before it opens, so that the waiting cancels are first. */
     private static final long MAX_LAST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private final Environment environment;
+    private final PartitionContext context;
     private final PairReplica replica;
     private final Sequencer sequencer;
 
@@ -33,16 +33,17 @@ final class AuctionTimer {
     private long probeNanos;
     private long nextProbeNanos;
 
-    AuctionTimer(Environment environment, PairReplica replica, Sequencer sequencer) {
-        this.environment = environment;
+    AuctionTimer(PartitionContext context, PairReplica replica, Sequencer sequencer) {
+        this.context = context;
         this.replica = replica;
         this.sequencer = sequencer;
-        servedNanos = environment.getEpochNanos() - sequencer.getClock().getInheritedIdleNanos();
+        servedNanos =
+                context.getEnvironment().getEpochNanos() - sequencer.getClock().getInheritedIdleNanos();
     }
 
     /** An outage before a new status does not count against its end time. */
     void onStatusQueued() {
-        servedNanos = environment.getEpochNanos();
+        servedNanos = context.getEnvironment().getEpochNanos();
         probeSequence = 0;
         nextProbeNanos = 0;
     }
@@ -50,12 +51,13 @@ final class AuctionTimer {
     /** Returns OPEN if the auction is over, AUCTION if it must lose its end time, and otherwise null. */
     @Nullable
     TradingStatus checkEnd(long endNanos) {
-        long nowNanos = environment.getEpochNanos();
+        long nowNanos = context.getEnvironment().getEpochNanos();
         if (nowNanos < endNanos - WINDOW_NANOS) {
             return null;
         }
         long gapNanos = nowNanos - Math.max(servedNanos, endNanos - WINDOW_NANOS);
-        if (Math.max(gapNanos, nowNanos - endNanos) > MAX_OUTAGE_NANOS) {
+        if (Math.max(gapNanos, nowNanos - endNanos) > MAX_OUTAGE_NANOS
+                || context.getAccessRules().loginsSuspended()) {
             return TradingStatus.AUCTION;
         }
         if (probeSequence > replica.getCommittedSequence()) {

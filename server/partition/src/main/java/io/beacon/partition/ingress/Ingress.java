@@ -73,7 +73,7 @@ public final class Ingress {
         this.settings = settings;
         this.publisher = publisher;
         cursors = new CursorVerifier(context.getJournal(replica.getDefinition()), context.getLosses(), replica);
-        auctionTimer = new AuctionTimer(context.getEnvironment(), replica, sequencer);
+        auctionTimer = new AuctionTimer(context, replica, sequencer);
         gatewayLossDetector =
                 new GatewayLossDetector(context, replica, routes, publisher, sequencer, disconnectedMillis);
         access = replica.getDefinition().isTradingPair()
