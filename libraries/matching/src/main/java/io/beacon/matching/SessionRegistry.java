@@ -130,6 +130,7 @@ final class SessionRegistry {
         return connectionPosition > 0
                 && lastLoginSequence >= connectionPosition
                 && previousGeneration != getGeneration(SessionTable.getRequestSequence(session))
+                && !(EntryRecord.getClientOrderId(entry) < 0 && SessionTable.getLastNonce(session) < 0)
                 && !(isNumbered(entry) && isSameInstance(entry, session));
     }
 

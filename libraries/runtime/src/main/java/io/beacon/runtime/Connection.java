@@ -46,6 +46,14 @@ public interface Connection extends FrameOutput {
      */
     default void limitSocketQueue() {}
 
+    /**
+     * Returns how long an accepted connection has waited for this thread, for example during a pause of the process, or 0 if the
+     * transport cannot tell. Call it in onOpen. With TLS, it can include a round trip of the handshake.
+     */
+    default long getAcceptDelayNanos() {
+        return 0;
+    }
+
     /** Makes the environment deliver this connection's frames also while it {@linkplain Environment#deferRound defers a round}. */
     default void prioritizeInput() {}
 

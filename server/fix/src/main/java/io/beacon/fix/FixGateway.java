@@ -23,6 +23,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import quickfix.field.Password;
 import quickfix.field.TestMessageIndicator;
 
@@ -231,7 +233,9 @@ public final class FixGateway {
             Backend started = getOrStartBackend();
             int accountId = requireNonNull(context.apiKeys().authenticateKey(logon.getValue(Password.FIELD)))
                     .accountId();
-            return new TradingSession(session, accountId, logon, started.node(), started.pairs(), context.settings());
+            LongSupplier positionSource = LogonOrder.createPositionSource(logon, requireNonNull(context.shardSource().get()));
+            return new TradingSession(
+                    session, accountId, logon, positionSource, started.node(), started.pairs(), context.settings());
         }
     }
 }

@@ -5,6 +5,9 @@ import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.protocol.Epochs;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import io.beacon.gateway.GatewayShard;
+import quickfix.SystemTime;
 import quickfix.FieldNotFound;
 import quickfix.field.SendingTime;
 
@@ -27,6 +30,9 @@ final class LogonOrder {
     /** The resolution of a SendingTime without fractional digits. */
     private static final int COARSE_RESOLUTION_MILLIS = 1000;
 
+    /** A younger Logon counts as the newest login. A shard's cursor can lack the login that has just preceded it. */
+    private static final int MAX_CURRENT_AGE_MILLIS = 250;
+
     private static final int MILLIS_PER_TERM = 4000;
 
     /** A lower term has counted logons, as in releases up to 0.4.0. This one stands for a time in 1987. */
@@ -40,15 +46,8 @@ final class LogonOrder {
 
     /** Returns the writerId of logon, which has passed {@link LogonChecks}. */
     int startLogon(InboundMessage logon) {
-        try {
-            sendingTimeMillis = logon.getHeader()
-                    .getUtcTimeStamp(SendingTime.FIELD)
-                    .toInstant(ZoneOffset.UTC)
-                    .toEpochMilli();
-        } catch (FieldNotFound e) {
-            throw new IllegalArgumentException("logon has no SendingTime", e);
-        }
-        resolutionMillis = logon.getHeaderValue(SendingTime.FIELD).contains(".") ? 1 : COARSE_RESOLUTION_MILLIS;
+        sendingTimeMillis = getSendingTimeMillis(logon);
+        resolutionMillis = getResolutionMillis(logon);
         return MAX_WRITER_ID - Math.floorMod(sendingTimeMillis, PERIOD_MILLIS);
     }
 
@@ -70,5 +69,34 @@ final class LogonOrder {
         return otherWriterId > MAX_WRITER_ID
                 || inversionMillis < resolutionMillis
                 || inversionMillis > MAX_INVERSION_MILLIS;
+    }
+
+    /**
+     * Returns a source of the registry's first outcome sequence that may be newer than logon, if the clocks of its client and this
+     * gateway agree. It orders logon with a login over another protocol.
+     */
+    static LongSupplier createPositionSource(InboundMessage logon, GatewayShard shard) {
+        long latestSendingMillis = getSendingTimeMillis(logon) + getResolutionMillis(logon);
+        return () -> {
+            long ageMillis = SystemTime.currentTimeMillis() - latestSendingMillis;
+            return ageMillis <= MAX_CURRENT_AGE_MILLIS
+                    ? Long.MAX_VALUE
+                    : shard.findRegistryCursor(TimeUnit.MILLISECONDS.toNanos(ageMillis)) + 1;
+        };
+    }
+
+    private static long getSendingTimeMillis(InboundMessage logon) {
+        try {
+            return logon.getHeader()
+                    .getUtcTimeStamp(SendingTime.FIELD)
+                    .toInstant(ZoneOffset.UTC)
+                    .toEpochMilli();
+        } catch (FieldNotFound e) {
+            throw new IllegalArgumentException("logon has no SendingTime", e);
+        }
+    }
+
+    private static int getResolutionMillis(InboundMessage logon) {
+        return logon.getHeaderValue(SendingTime.FIELD).contains(".") ? 1 : COARSE_RESOLUTION_MILLIS;
     }
 }

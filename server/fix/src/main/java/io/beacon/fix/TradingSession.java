@@ -23,6 +23,7 @@ import java.util.Deque;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final String apiKey;
     private final boolean cancelOnDisconnect;
     private final int cancelGraceMillis;
+    private final LongSupplier positionSource;
     private final TradingState state;
     private final RequestParser parser;
     private final PairListCheck pairListCheck;
@@ -88,11 +90,13 @@ final class TradingSession implements FixApplication, SessionTransport {
             FixSession session,
             int accountId,
             InboundMessage logon,
+            LongSupplier positionSource,
             GatewayShard node,
             PairIndex pairs,
             FixSettings settings) {
         this.session = session;
         this.node = node;
+        this.positionSource = positionSource;
         apiKey = logon.getValue(Password.FIELD);
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
         cancelGraceMillis = LogonChecks.getCancelGraceMillis(logon);
@@ -245,6 +249,12 @@ final class TradingSession implements FixApplication, SessionTransport {
     @Override
     public boolean ordersLogins() {
         return true;
+    }
+
+    /** The registry compares it only with a login over another protocol. */
+    @Override
+    public long getLoginPosition() {
+        return loginOrdered && isEnabled(Feature.FIX_LOGIN_POSITIONS) ? positionSource.getAsLong() : Long.MAX_VALUE;
     }
 
     @Override

@@ -129,9 +129,6 @@ class LateLogonTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a login of another protocol has no SendingTime",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepALaterLoginOfAnotherProtocol() {
         String apiKey = venue.createKey(1, 1);
         CoreClient working = new CoreClient(venue, apiKey);
@@ -140,6 +137,19 @@ class LateLogonTest extends VenueTest {
         venue.runForMillis(2000);
 
         BrokenPromiseException.checkPromise(!working.isClosed(), "the delayed Logon has ended the working login");
+    }
+
+    @Test
+    void shouldReplaceAnEarlierLoginOfAnotherProtocol() {
+        String apiKey = venue.createKey(1, 1);
+        CoreClient earlier = new CoreClient(venue, apiKey);
+        venue.runForMillis(4000);
+
+        RawClient client = sendLogonWithAge(apiKey, 3);
+
+        client.expectMessage("35=A");
+        placeOrder(client, "bid", BUY + "|44=1|38=1");
+        assertThat(earlier.isClosed()).isTrue();
     }
 
     private RawClient sendLogonWithAge(String apiKey, int ageSeconds) {

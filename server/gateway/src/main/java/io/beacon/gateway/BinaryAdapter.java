@@ -95,6 +95,11 @@ final class BinaryAdapter {
         }
 
         @Override
+        public long getAcceptDelayNanos() {
+            return connection.getAcceptDelayNanos();
+        }
+
+        @Override
         public void onLogin(LoginRequest request, boolean hasTimestamps) {
             sendsCursorTimestamps = hasTimestamps;
             session.startLogin(request.withReplaySinceNanos(replaySinceNanos));

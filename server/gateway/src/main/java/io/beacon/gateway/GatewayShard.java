@@ -130,6 +130,11 @@ public final class GatewayShard {
         return sessionManager.getRegistryPositions().findCursorBeforePause();
     }
 
+    /** Returns a sequence that the session registry had reached ageNanos ago, or 0. Thread safe. */
+    public long findRegistryCursor(long ageNanos) {
+        return sessionManager.getRegistryPositions().findCursor(ageNanos);
+    }
+
     public OwnerConfirmations getRegistryConfirmations() {
         return router.getRegistryConfirmations();
     }

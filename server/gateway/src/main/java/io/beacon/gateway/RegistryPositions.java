@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.runtime.Environment;
+import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +14,14 @@ import org.jspecify.annotations.Nullable;
  * costs a retry, and one that is too high loses that protection.
  */
 final class RegistryPositions {
-    /** A client may have abandoned its connection after this delay, in the accept queue or on the link to the registry. */
-    private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(150);
+    /** A client may have abandoned its connection after this delay, in the accept queue and on the link to the registry together. */
+    private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+    /** A tick that is later than this shows a pause. */
+    private static final long MAX_TICK_DELAY_NANOS = MILLISECONDS.toNanos(150);
+
+    /** The ticks of two minutes, which is the highest age of a valid FIX Logon. */
+    private static final int MAX_SAMPLE_COUNT = 120_000 / SessionManager.TICK_MILLIS + 1;
 
     private static final long TICK_NANOS = MILLISECONDS.toNanos(SessionManager.TICK_MILLIS);
 
@@ -22,6 +29,8 @@ final class RegistryPositions {
     private static final long OTHER_THREAD_BACKLOG_NANOS = MILLISECONDS.toNanos(1000);
 
     private record Pause(long previousCursor, long endNanos) {}
+
+    private record CursorSample(long cursor, long timeNanos) {}
 
     /** The last outcome of the registry that is taken to precede one connection. */
     static final class Position {
@@ -50,6 +59,10 @@ final class RegistryPositions {
 
     private final Environment environment;
     private final Router router;
+
+    /** The cursor at each tick that changed it, the newest first. It is its own lock. */
+    private final ArrayDeque<CursorSample> samples = new ArrayDeque<>();
+
     private volatile long lastTickNanos;
     private volatile @Nullable Pause lastPause;
 
@@ -75,12 +88,30 @@ final class RegistryPositions {
             cursorBeforePause = router.getRegistryChannel().getCursor();
         }
         lastTickNanos = nowNanos;
+        recordSample(router.getRegistryChannel().getCursor(), nowNanos);
+    }
+
+    /** Returns a cursor that this shard had ageNanos ago or earlier, or 0. Any thread may call it. */
+    long findCursor(long ageNanos) {
+        long timeNanos = environment.getMonotonicNanos() - ageNanos;
+        synchronized (samples) {
+            for (CursorSample sample : samples) {
+                if (sample.timeNanos() <= timeNanos) {
+                    return Math.max(0, sample.cursor());
+                }
+            }
+            return 0;
+        }
     }
 
     /** Call when a connection is accepted. The shard's cursor may lack the newest logins, so the registry's owner is asked. */
-    Position requestPosition() {
+    Position requestPosition(long acceptDelayNanos) {
         Position position = new Position();
         long startNanos = environment.getMonotonicNanos();
+        if (acceptDelayNanos > MAX_DELAY_NANOS) {
+            position.setSequence(findCursor(acceptDelayNanos));
+            return position;
+        }
         if (checkRecentPause(startNanos)) {
             position.setSequence(cursorBeforePause);
             return position;
@@ -91,7 +122,7 @@ final class RegistryPositions {
         registry.awaitResponse(() -> {
             OwnerConfirmations.Response response = registry.findResponse(requestId);
             position.setSequence(
-                    response != null && response.arrivalNanos() - startNanos <= MAX_DELAY_NANOS
+                    response != null && response.arrivalNanos() - startNanos + acceptDelayNanos <= MAX_DELAY_NANOS
                             ? response.lastSequence()
                             : cursor);
         });
@@ -110,13 +141,27 @@ final class RegistryPositions {
                 : 0;
     }
 
+    private void recordSample(long cursor, long nowNanos) {
+        synchronized (samples) {
+            if (!samples.isEmpty() && cursor < samples.getFirst().cursor()) {
+                samples.clear(); // The registry has lost entries, and reuses their sequences.
+            }
+            if (samples.isEmpty() || cursor > samples.getFirst().cursor()) {
+                samples.addFirst(new CursorSample(cursor, nowNanos));
+            }
+            if (samples.size() > MAX_SAMPLE_COUNT) {
+                samples.removeLast();
+            }
+        }
+    }
+
     private boolean isTickOverdue(long nowNanos) {
-        return nowNanos - lastTickNanos > TICK_NANOS + MAX_DELAY_NANOS;
+        return nowNanos - lastTickNanos > TICK_NANOS + MAX_TICK_DELAY_NANOS;
     }
 
     private boolean checkRecentPause(long nowNanos) {
         if (isTickOverdue(nowNanos)) {
-            backlogEndNanos = nowNanos + MAX_DELAY_NANOS;
+            backlogEndNanos = nowNanos + MAX_TICK_DELAY_NANOS;
         }
         return nowNanos < backlogEndNanos;
     }

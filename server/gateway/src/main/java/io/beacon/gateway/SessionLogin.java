@@ -29,6 +29,9 @@ final class SessionLogin {
     /** The connection position of a login that its nonce or its previous generation orders. */
     private static final long NEWEST_POSITION = Long.MAX_VALUE;
 
+    /** A close that is already in the socket is reported in a later task than the login before it. */
+    private static final long CLOSE_DELAY_NANOS = 1_000_000;
+
     /** An upper estimate of one message in any client protocol. */
     private static final int MESSAGE_BYTES = 512;
 
@@ -81,10 +84,13 @@ final class SessionLogin {
     }
 
     void requestGeneration(RegistryPositions.@Nullable Position position) {
-        if (position == null || (request.instanceId() > 0 && request.previousGeneration() > 0)) {
+        if (position == null) {
+            submitLoginEntry(session.getTransport().getLoginPosition());
+        } else if (request.instanceId() > 0 && request.previousGeneration() > 0) {
             submitLoginEntry(NEWEST_POSITION);
         } else {
-            position.awaitSequence(sequence -> submitLoginEntry(sequence + 1));
+            position.awaitSequence(sequence ->
+                    resources.environment().schedule(CLOSE_DELAY_NANOS, () -> submitLoginEntry(sequence + 1)));
         }
     }
 

@@ -16,9 +16,19 @@ public interface SessionTransport {
         return true;
     }
 
+    /** See {@link io.beacon.runtime.Connection#getAcceptDelayNanos}. The default suits a client that first awaits a handshake. */
+    default long getAcceptDelayNanos() {
+        return 0;
+    }
+
     /** Returns whether {@link #selectLoginNonce} orders the logins, so that the time of their connections does not matter. */
     default boolean ordersLogins() {
         return false;
+    }
+
+    /** If {@link #ordersLogins}, returns the registry's first outcome sequence that may be newer than the client's login request. */
+    default long getLoginPosition() {
+        return Long.MAX_VALUE;
     }
 
     /** Returns the login's nonce. The registry refuses one below the session's last nonce if that is negative. */

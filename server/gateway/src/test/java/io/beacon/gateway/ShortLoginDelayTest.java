@@ -13,19 +13,37 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A client without attempt numbers sends a login to a paused gateway, and then logs in on the other one. */
 class ShortLoginDelayTest {
     @Test
-    @ExpectedToFail(
-            value = "the gateway does not notice a pause below 250 ms",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepTheWorkingLoginAfterAShortDelayOfAnOpenConnection() {
         checkPromise(!supersedesWorkingLogin(100, false), "the delayed login has ended the working one");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the gateway submits the login before it reads the close",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepTheWorkingLoginAfterAShortDelayOfAClosedConnection() {
         checkPromise(!supersedesWorkingLogin(100, true), "the closed connection's login has ended the working one");
+    }
+
+    @Test
+    void shouldIgnoreALoginThatItsCloseFollowsInALaterTask() {
+        ScriptedCluster cluster = new ScriptedCluster();
+        cluster.runForMillis(500);
+        TestClient closed = new TestClient(cluster, 1);
+        closed.connect(0);
+        cluster.runForMillis(10);
+
+        closed.sendLogin();
+        cluster.world.getNetwork().setLinkDelayNanos("client", "gateway-0", 500_000);
+        closed.close();
+        cluster.runForMillis(100);
+
+        assertThat(TestClient.createLoggedIn(cluster, 1, 1).generation).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a delay below 50 ms equals ordinary scheduling",
+            withExceptions = BrokenPromiseException.class)
+    void shouldKeepTheWorkingLoginAfterAVeryShortDelayOfAnOpenConnection() {
+        checkPromise(!supersedesWorkingLogin(20, false), "the delayed login has ended the working one");
     }
 
     @ParameterizedTest

@@ -38,6 +38,7 @@ final class SimulatedConnection implements Connection {
     private final Runnable readCallback = this::readFrames;
     private SimulatedConnection peer = this;
     private @Nullable ConnectionHandler handler;
+    private long establishedNanos;
     private long queuedBytes;
     private long socketBytes;
     private long lastArrivalNanos;
@@ -103,6 +104,11 @@ final class SimulatedConnection implements Connection {
     }
 
     @Override
+    public long getAcceptDelayNanos() {
+        return network.events.getNowNanos() - establishedNanos;
+    }
+
+    @Override
     public void setReadPaused(boolean paused) {
         if (readPaused != paused) {
             readPaused = paused;
@@ -138,7 +144,9 @@ final class SimulatedConnection implements Connection {
     void open(SimulatedConnection otherEnd, Supplier<ConnectionHandler> handlerFactory) {
         peer = otherEnd;
         network.openConnections.add(this);
-        environment.dispatchLater(network.drawLatencyNanos(), () -> {
+        long latencyNanos = network.drawLatencyNanos();
+        establishedNanos = network.events.getNowNanos() + latencyNanos;
+        environment.dispatchLater(latencyNanos, () -> {
             ConnectionHandler created = handlerFactory.get();
             handler = created;
             boolean closedBeforeOpen = !open;

@@ -4,6 +4,8 @@ import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.ApiKeys;
+import io.beacon.cluster.GatewayIds;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.MigrationRecord;
@@ -29,6 +31,7 @@ class GatewayLossTest {
     private final ScriptedRun run = new ScriptedRun(1, ClusterPlan.createFixed(), 100);
     private final List<Member> gateways = run.cluster.catalog.getMembers(Role.GATEWAY);
     private final List<Long> lossAppendNanos = new ArrayList<>();
+    private final List<Integer> lostGatewayIds = new ArrayList<>();
 
     GatewayLossTest() {
         run.sendOrders(3);
@@ -40,10 +43,9 @@ class GatewayLossTest {
             EntryCodec codec = new EntryCodec();
             int entryCount = codec.decodeFramePayload(buffer, offset, length);
             for (int index = 0; index < entryCount; index++) {
-                if (new EntryDecoder()
-                                .wrap(codec.getEntries(), index * Records.ENTRY_LENGTH)
-                                .entryType()
-                        == EntryType.GATEWAY_LOST) {
+                EntryDecoder entry = new EntryDecoder().wrap(codec.getEntries(), index * Records.ENTRY_LENGTH);
+                if (entry.entryType() == EntryType.GATEWAY_LOST) {
+                    lostGatewayIds.add(entry.gatewayId());
                     lossAppendNanos.add(run.world.getMonotonicNanos());
                 }
             }
@@ -132,6 +134,33 @@ class GatewayLossTest {
 
         assertThat(lossAppendNanos).isEmpty();
         run.verifyRecovery();
+    }
+
+    @Test
+    void shouldDeclareASecondGatewayLostWhileTheFirstLossIsUncommitted() {
+        for (Member gateway : gateways) {
+            int clientId = 100 + gateway.index();
+            Trader trader = new Trader(
+                    run.cluster,
+                    run.simulation.workload.history.createWriter(),
+                    clientId,
+                    new ApiKeys.Identity(clientId, clientId, false),
+                    true,
+                    0,
+                    List.of(gateway.getClientAddress()));
+            assertThat(run.world.runUntil(trader::canSend, SECOND)).isTrue();
+            trader.sendCommand(ScriptedRun.createRestingOrder(1));
+            assertThat(run.world.runUntil(() -> trader.getAcceptedCount() == 1, SECOND)).isTrue();
+        }
+        run.injectFault(gateways.get(0), NodeFault.KILL, PERMANENT_NANOS);
+        run.world.runFor(300 * MILLISECOND);
+        stopGateways(NodeFault.KILL);
+        run.world.runFor(600 * MILLISECOND);
+
+        run.journals.subList(0, 2).forEach(replica -> run.injectFault(replica, NodeFault.PAUSE, SECOND));
+        run.world.runFor(600 * MILLISECOND);
+
+        assertThat(lostGatewayIds.stream().map(GatewayIds::getMemberIndex)).contains(0, 1);
     }
 
     /** Stops the traders too, because their next login would cancel the orders. Returns the time of the fault. */

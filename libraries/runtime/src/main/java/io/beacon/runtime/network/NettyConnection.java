@@ -129,6 +129,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
 
     @Override
+    public long getAcceptDelayNanos() {
+        return Transport.readSilenceNanos(channel);
+    }
+
+    @Override
     public long getQueuedBytes() {
         long queuedBytes = open ? writer.getQueuedBytes() + (link == null ? 0 : link.getPendingBlockLength()) : 0;
         queuedBytesObserved |= queuedBytes > 0;

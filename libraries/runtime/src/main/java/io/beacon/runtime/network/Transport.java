@@ -8,12 +8,14 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +70,19 @@ public final class Transport {
         } catch (ChannelException e) {
             LoggerFactory.getLogger(Transport.class).debug("cannot set TCP_NOTSENT_LOWAT: cause={}", e.toString());
         }
+    }
+
+    /** Returns the longer of the times since the kernel last sent and received data, or 0. Both start at the TCP handshake. */
+    static long readSilenceNanos(Channel channel) {
+        try {
+            if (EPOLL) {
+                EpollTcpInfo info = ((EpollSocketChannel) channel).tcpInfo();
+                return TimeUnit.MILLISECONDS.toNanos(Math.max(info.lastDataSent(), info.lastDataRecv()));
+            }
+        } catch (ChannelException e) {
+            LoggerFactory.getLogger(Transport.class).debug("cannot read TCP_INFO: cause={}", e.toString());
+        }
+        return 0;
     }
 
     /**

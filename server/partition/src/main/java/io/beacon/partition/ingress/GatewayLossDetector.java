@@ -32,6 +32,7 @@ final class GatewayLossDetector {
     private final class GatewayContact {
         final PeerLiveness connection = new PeerLiveness(clock);
         final PeerLiveness subscription = new PeerLiveness(clock);
+        long lastLossSequence;
     }
 
     private final RunClock clock;
@@ -49,8 +50,6 @@ final class GatewayLossDetector {
     private Int2ObjectHashMap<GatewayContact> previousContacts = new Int2ObjectHashMap<>();
     /** The identifiers whose connection belongs to a restarted shard that {@link #admitSubscription} has refused. */
     private final IntHashSet reusedGatewayIds = new IntHashSet();
-
-    private long lastLossSequence;
 
     GatewayLossDetector(
             PartitionContext context,
@@ -88,9 +87,7 @@ final class GatewayLossDetector {
     }
 
     void checkGateways() {
-        if (replica.getAppliedSequence() >= lastLossSequence) {
-            replica.forEachCancelOnDisconnectGateway(gatewayCheck);
-        }
+        replica.forEachCancelOnDisconnectGateway(gatewayCheck);
     }
 
     Int2IntHashMap getDisconnectedMillis() {
@@ -151,14 +148,14 @@ final class GatewayLossDetector {
 
     private void checkGateway(int gatewayId) {
         GatewayContact contact = contactsByGatewayId.get(gatewayId);
-        if (contact == null) {
+        if (contact == null || replica.getAppliedSequence() < contact.lastLossSequence) {
             return;
         }
         contact.subscription.recordRequest();
         long absentNanos = Math.max(
                 contact.subscription.getWaitNanos() - TransportTimeouts.SILENCE_TIMEOUT_NANOS,
                 contact.connection.getWaitNanos());
-        if (absentNanos >= timeoutNanos && sequencer.hasCapacity()) {
+        if (absentNanos >= timeoutNanos) {
             LOG.warn(
                     "gateway lost, so cancel-on-disconnect applies: pairId={}, gatewayId={}, disconnectedMillis={}, unsubscribedMillis={}",
                     replica.getPairId(),
@@ -166,7 +163,7 @@ final class GatewayLossDetector {
                     TimeUnit.NANOSECONDS.toMillis(contact.connection.getWaitNanos()),
                     TimeUnit.NANOSECONDS.toMillis(contact.subscription.getWaitNanos()));
             // The connection's wait continues until the entry is applied, because a seal drops unsequenced entries.
-            lastLossSequence = entries.getNextSequence();
+            contact.lastLossSequence = entries.getNextSequence();
             sequencer.enqueueEntries(sequencer.getControlEntries().encodeGatewayLost(gatewayId), 0, 1);
             contact.subscription.cancelRequest();
         }
