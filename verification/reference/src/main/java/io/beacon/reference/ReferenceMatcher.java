@@ -37,6 +37,7 @@ public final class ReferenceMatcher {
     private final List<Session> sessions = new ArrayList<>();
 
     private final Deadlines deadlines = new Deadlines(sessions, scans);
+    private final GracePeriods gracePeriods = new GracePeriods(entry, deadlines);
 
     private long currentEntrySequence;
     private TimestampHistory timestamps = TimestampHistory.EMPTY;
@@ -179,7 +180,11 @@ public final class ReferenceMatcher {
             publisher.publishSuperseded(session, entry.gatewayId());
             return false;
         }
-        if (entry.requestSequence() <= session.highestRequestSequence) {
+        boolean repeatsFence = rulesVersion >= 5
+                && gracePeriods.isAcceptedFence()
+                && entry.requestSequence() == session.highestRequestSequence
+                && !session.hasLoginEnded();
+        if (entry.requestSequence() <= session.highestRequestSequence && !repeatsFence) {
             if (rulesVersion >= 2 && session.hasLoginEnded()) {
                 publisher.publishLoginEnded(session, entry.gatewayId());
             }
@@ -194,45 +199,64 @@ public final class ReferenceMatcher {
 
     private void applySessionFence() {
         Session session = getOrCreateSession();
+        int previousGeneration = session.getGeneration();
         boolean previousCancelOnDisconnect = session.cancelOnDisconnect;
         boolean previousHasGracePeriod = session.hasGracePeriod();
-        if (admitRequest(session)) {
-            TimestampHistory reported =
-                    rulesVersion < 3 ? TimestampHistory.EMPTY : timestamps.addTimestamp(entry.timestampNanos());
-            long orderFlag = book.listOrders(session.accountId).isEmpty() ? 0 : 1;
-            publisher
-                    .beginHead(OutcomeType.CONTROL)
-                    .previousSessionSequence(session.chainEndSequence)
-                    .orderId(rulesVersion < 3 || session.lastLoginNonce != null ? 0 : session.chainEndTimestampNanos)
-                    .quantity(rulesVersion < 3 ? entry.quantity() : orderFlag)
-                    .remainingQuantity(reported.largestDecreaseNanos())
-                    .filledQuantity(reported.highestBeforeDecreaseNanos());
-            publisher.publishOutsideChain();
-            boolean hasGracePeriod = rulesVersion >= 4
-                    && session.cancelOnDisconnect
-                    && entry.relatedId() >= 1
-                    && entry.relatedId() <= 60_000;
-            boolean wasRunning = session.deadlineRunning;
-            boolean cancelsOrders = (previousCancelOnDisconnect && !(previousHasGracePeriod && hasGracePeriod))
-                    || (wasRunning && !(hasGracePeriod && entry.timestampNanos() < session.deadlineNanos));
-            session.deadlineRunning = false;
-            if (hasGracePeriod) {
-                session.graceGeneration = session.getGeneration();
-                session.graceNanos = entry.relatedId() * 1_000_000;
-                session.deadlineNanos =
-                        wasRunning ? session.deadlineNanos : entry.timestampNanos() + session.graceNanos;
-            }
-            if (cancelsOrders) {
-                scans.cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
-            }
+        if (!admitRequest(session)) {
+            return;
         }
+        boolean cancelsOrders = rulesVersion >= 5
+                ? gracePeriods.applyLoginEntry(session, previousGeneration, previousCancelOnDisconnect)
+                : applyFenceUpToVersion4(session, previousCancelOnDisconnect, previousHasGracePeriod);
+        TimestampHistory reported =
+                rulesVersion < 3 ? TimestampHistory.EMPTY : timestamps.addTimestamp(entry.timestampNanos());
+        long orderFlag = book.listOrders(session.accountId).isEmpty() ? 0 : 1;
+        long deadlineFlag = session.deadlineRunning ? 1 : 0;
+        publisher
+                .beginHead(OutcomeType.CONTROL)
+                .previousSessionSequence(session.chainEndSequence)
+                .clientOrderId(rulesVersion < 5 ? entry.clientOrderId() : deadlineFlag)
+                .orderId(rulesVersion < 3 || session.lastLoginNonce != null ? 0 : session.chainEndTimestampNanos)
+                .quantity(rulesVersion < 3 ? entry.quantity() : orderFlag)
+                .remainingQuantity(reported.largestDecreaseNanos())
+                .filledQuantity(reported.highestBeforeDecreaseNanos());
+        publisher.publishOutsideChain();
+        if (cancelsOrders) {
+            scans.cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
+        }
+    }
+
+    /** Returns whether the session's orders are cancelled. */
+    private boolean applyFenceUpToVersion4(
+            Session session, boolean previousCancelOnDisconnect, boolean previousHasGracePeriod) {
+        boolean hasGracePeriod = rulesVersion >= 4
+                && session.cancelOnDisconnect
+                && entry.relatedId() >= 1
+                && entry.relatedId() <= 60_000;
+        boolean wasRunning = session.deadlineRunning;
+        boolean cancelsOrders = (previousCancelOnDisconnect && !(previousHasGracePeriod && hasGracePeriod))
+                || (wasRunning && !(hasGracePeriod && entry.timestampNanos() < session.deadlineNanos));
+        session.deadlineRunning = false;
+        if (hasGracePeriod) {
+            session.graceGeneration = session.getGeneration();
+            session.graceNanos = entry.relatedId() * 1_000_000;
+            session.deadlineNanos = wasRunning ? session.deadlineNanos : entry.timestampNanos() + session.graceNanos;
+        }
+        return cancelsOrders;
     }
 
     private void applySessionEnd() {
         Session session = getOrCreateSession();
-        if (admitRequest(session)) {
-            publisher.publishControl(OutcomeReason.NONE);
+        int previousGeneration = session.getGeneration();
+        boolean previousCancelOnDisconnect = session.cancelOnDisconnect;
+        if (!admitRequest(session)) {
+            return;
+        }
+        publisher.publishControl(OutcomeReason.NONE);
+        if (rulesVersion < 5) {
             disconnectSession(session);
+        } else if (gracePeriods.applyLoginEntry(session, previousGeneration, previousCancelOnDisconnect)) {
+            scans.cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
         }
     }
 
@@ -250,7 +274,14 @@ public final class ReferenceMatcher {
             } else if (session.hasGracePeriod()) {
                 session.cancelOnDisconnect = false;
             }
-            disconnectSession(session);
+            if (rulesVersion < 5) {
+                disconnectSession(session);
+                continue;
+            }
+            session.cancelOnDisconnect = false;
+            if (gracePeriods.endLogin(session, session.getGeneration())) {
+                scans.cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
+            }
         }
     }
 
