@@ -30,8 +30,39 @@ class Deadlines:
     def get_grace_nanos(self, session_id: int, request_sequence: int) -> int:
         return self.grace_nanos.get((session_id, request_sequence >> p.GENERATION_SHIFT), 0)
 
+    def is_running(self, session_id: int) -> bool:
+        return (SESSION, session_id) in self.running_keys
+
+    def apply_login_entry(self, entry: p.Outcome, previous_request_sequence: int, had_cancel_on_disconnect: bool, has_chain: bool) -> bool:
+        """Returns whether the SESSION_FENCE or SESSION_END `entry` cancels the session's orders, from rules version 5 on."""
+        is_end, generation = entry.entry_type == p.SESSION_END, entry.request_sequence >> p.GENERATION_SHIFT
+        grace_millis = entry.quantity if is_end else entry.related_id
+        has_period = entry.cancel_on_disconnect == 1 and 1 <= grace_millis <= MAX_GRACE_MILLIS
+        cancels_orders = False
+        if had_cancel_on_disconnect and generation > previous_request_sequence >> p.GENERATION_SHIFT:
+            cancels_orders = self.start_deadline(entry.session_id, previous_request_sequence, entry.timestamp_nanos, has_chain)
+        if self.is_running(entry.session_id) and (entry.related_id == 0 if is_end else entry.price == 1):
+            self.running_keys.remove((SESSION, entry.session_id))
+            cancels_orders |= not has_period
+        if has_period and not self.is_running(entry.session_id):
+            self.grace_nanos[entry.session_id, generation] = grace_millis * NANOS_PER_MILLI
+            self.deadline_nanos[SESSION, entry.session_id] = entry.timestamp_nanos + grace_millis * NANOS_PER_MILLI
+        if is_end and entry.cancel_on_disconnect == 1:
+            cancels_orders |= self.start_deadline(entry.session_id, entry.request_sequence, entry.timestamp_nanos, has_chain)
+        return cancels_orders
+
+    def start_deadline(self, session_id: int, request_sequence: int, start_nanos: int, has_chain: bool) -> bool:
+        """Ends a login with cancel-on-disconnect, from rules version 5 on. Returns whether its orders are cancelled at once."""
+        if self.is_running(session_id):
+            return False
+        grace_nanos = self.get_grace_nanos(session_id, request_sequence)
+        if grace_nanos and has_chain:
+            self.running_keys.add((SESSION, session_id))
+            self.deadline_nanos[SESSION, session_id] = start_nanos + grace_nanos
+        return not grace_nanos
+
     def apply_fence(self, entry: p.Outcome, previous_request_sequence: int, had_cancel_on_disconnect: bool) -> bool:
-        """Returns whether the SESSION_FENCE `entry` cancels the session's orders."""
+        """Returns whether the SESSION_FENCE `entry` cancels the session's orders, up to rules version 4."""
         key = SESSION, entry.session_id
         was_running = key in self.running_keys
         self.running_keys.discard(key)
@@ -45,7 +76,7 @@ class Deadlines:
         return lacked_grace or self.deadline_nanos[key] <= entry.timestamp_nanos
 
     def end_login(self, session_id: int, request_sequence: int, entry: p.Outcome) -> bool:
-        """Returns whether `entry`, which ends a login with cancel-on-disconnect, cancels the session's orders."""
+        """Returns whether `entry`, which ends a login with cancel-on-disconnect, cancels the session's orders, up to rules version 4."""
         if grace_nanos := self.get_grace_nanos(session_id, request_sequence):
             self.running_keys.add((SESSION, session_id))
             if entry.entry_type == p.GATEWAY_LOST or not entry.related_id:

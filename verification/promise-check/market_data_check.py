@@ -29,6 +29,7 @@ class StreamBook:
         self.orders, self.levels, self.changed_levels = {}, Counter(), []
         self.account_orders = defaultdict(dict)  # accountId: {orderId: sessionId}
         self.session_heads = defaultdict(p.Outcome)  # sessionId: the head outcome of its last applied entry
+        self.acknowledged_session_ids: set[int] = set()  # Those whose chain is not empty.
         self.cancelled_order_ids = set()  # Those whose CANCELLED is pending.
         self.deadlines, self.status, self.rules_version = Deadlines(), OPEN, 1
 
@@ -72,12 +73,22 @@ class StreamBook:
         if is_session_head:
             self.session_heads[outcome.session_id] = outcome
             self.deadlines.add_session(outcome.session_id, outcome.account_id)
+        elif kind == (p.SESSION_SUPERSEDED, p.GATEWAY_LOST):
+            self.session_heads[outcome.session_id] = previous_head._replace(request_sequence=outcome.request_sequence)
+        if kind[0] in (p.ACCEPTED, p.REJECTED):
+            self.acknowledged_session_ids.add(outcome.session_id)
         if kind == (p.ACCEPTED, p.CANCEL_ALL_AFTER):
             self.deadlines.set_cancel_deadline(outcome)
 
     def apply_login_change(self, outcome: p.Outcome, previous_head: p.Outcome) -> bool:
         """Returns whether the entry of `outcome` cancels the orders of its session."""
         kind = outcome.outcome_type, outcome.entry_type
+        if self.rules_version >= 5 and kind in ((p.CONTROL, p.SESSION_FENCE), (p.CONTROL, p.SESSION_END)):
+            has_ended = previous_head.request_sequence & p.MAX_COUNTER == p.MAX_COUNTER
+            return self.deadlines.apply_login_entry(outcome, previous_head.request_sequence, previous_head.cancel_on_disconnect == 1 and not has_ended,
+                                                    outcome.session_id in self.acknowledged_session_ids)
+        if self.rules_version >= 5 and kind == (p.SESSION_SUPERSEDED, p.GATEWAY_LOST):
+            return self.deadlines.start_deadline(outcome.session_id, outcome.request_sequence, outcome.timestamp_nanos, True)
         if kind == (p.CONTROL, p.SESSION_FENCE):
             return self.deadlines.apply_fence(outcome, previous_head.request_sequence, previous_head.cancel_on_disconnect == 1)
         if kind == (p.SESSION_SUPERSEDED, p.GATEWAY_LOST) or kind == (p.CONTROL, p.SESSION_END) and outcome.cancel_on_disconnect == 1:

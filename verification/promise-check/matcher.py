@@ -189,7 +189,8 @@ class Matcher:
                     session.cancel_on_disconnect = False
                     if not session.chain_end and self.deadlines.get_grace_nanos(session_id, session.request_sequence):
                         continue
-                    if self.deadlines.end_login(session_id, session.request_sequence, entry):
+                    if (self.deadlines.start_deadline(session_id, session.request_sequence, entry.timestamp_nanos, bool(session.chain_end))
+                            if self.rules_version >= 5 else self.deadlines.end_login(session_id, session.request_sequence, entry)):
                         self.cancel_session_orders(session_id)
         elif entry.entry_type == p.REVOKE_SESSION and is_known:
             session = self.get_or_add_session(entry)
@@ -240,7 +241,10 @@ class Matcher:
             self.emit_outcome(Outcome(), False, outcome_type=p.SESSION_SUPERSEDED, session_id=entry.session_id,
                               gateway_id=entry.gateway_id, request_sequence=generation << p.GENERATION_SHIFT)
             return
-        if entry.request_sequence <= session.request_sequence:
+        is_repeated_fence = (self.rules_version >= 5 and entry.entry_type == p.SESSION_FENCE and entry.price == 1
+                             and entry.request_sequence == session.request_sequence
+                             and session.request_sequence & p.MAX_COUNTER != p.MAX_COUNTER)
+        if entry.request_sequence <= session.request_sequence and not is_repeated_fence:
             if session.request_sequence & p.MAX_COUNTER == p.MAX_COUNTER and self.rules_version >= 2:
                 self.emit_login_end(entry.session_id)
             return
@@ -253,13 +257,22 @@ class Matcher:
             fence_data = dict(remaining_quantity=self.largest_decrease_nanos, filled_quantity=self.highest_before_decrease_nanos,
                               order_id=session.chain_end_timestamp_nanos,
                               quantity=int(bool(self.account_orders[session.account_id])))
+            if self.rules_version >= 5:
+                cancels_orders = self.deadlines.apply_login_entry(entry, *previous_login, bool(session.chain_end))
+                fence_data["client_order_id"] = int(self.deadlines.is_running(entry.session_id))
+            else:
+                cancels_orders = self.deadlines.apply_fence(entry if self.rules_version >= 4 else entry._replace(related_id=0), *previous_login)
             self.emit_outcome(entry, False, outcome_type=p.CONTROL, previous_session_sequence=session.chain_end,
                               **(fence_data if self.rules_version >= 3 else {}))
-            if self.deadlines.apply_fence(entry if self.rules_version >= 4 else entry._replace(related_id=0), *previous_login):
+            if cancels_orders:
                 self.cancel_session_orders(entry.session_id)
         elif entry.entry_type == p.SESSION_END:
             self.emit_outcome(entry, False, outcome_type=p.CONTROL)
-            if session.cancel_on_disconnect and self.deadlines.end_login(entry.session_id, entry.request_sequence, entry):
+            if self.rules_version >= 5:
+                cancels_orders = self.deadlines.apply_login_entry(entry, *previous_login, bool(session.chain_end))
+            else:
+                cancels_orders = session.cancel_on_disconnect and self.deadlines.end_login(entry.session_id, entry.request_sequence, entry)
+            if cancels_orders:
                 self.cancel_session_orders(entry.session_id)
             session.cancel_on_disconnect = False
         else:

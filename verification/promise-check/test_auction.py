@@ -75,6 +75,19 @@ class DeadlineTest(MatcherTestCase):
             self.assertEqual(expected_reasons, [outcome.reason for outcome in outcomes])
         self.assert_violations()
 
+    def test_only_an_accepted_fence_stops_a_grace_period(self) -> None:
+        self.apply_entry(**recover_entry(self.stream[0])._replace(side=5)._asdict())
+        for session_id in MAKER, TAKER:
+            self.apply_command(session_id, p.SESSION_FENCE, related_id=200)
+            self.place_order(session_id, p.SELL, 100)
+            for price in (0, 1) if session_id == MAKER else (0,):
+                fence, = self.apply_entry(p.SESSION_FENCE, session_id=session_id, account_id=session_id, cancel_on_disconnect=1,
+                                          request_sequence=2 << p.GENERATION_SHIFT, related_id=200, price=price)
+                self.assertEqual(1 - price, fence.client_order_id)
+        self.assertEqual([DISCONNECTED], self.expire_deadlines(200))
+        self.assertEqual(TAKER, self.stream[-1].session_id)
+        self.assert_violations()
+
     def test_owner_ignores_a_deadline(self) -> None:
         self.apply_command(MAKER, p.CANCEL_ALL_AFTER, quantity=100)
         for tick in range(30):

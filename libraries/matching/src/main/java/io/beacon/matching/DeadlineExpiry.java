@@ -104,7 +104,9 @@ final class DeadlineExpiry {
 
     private boolean isNewRequest(long entry) {
         int index = sessions.findOrAddSession(EntryRecord.getSessionId(entry), EntryRecord.getAccountId(entry));
-        return EntryRecord.getRequestSequence(entry) > SessionTable.getRequestSequence(sessions.getAddress(index));
+        long storedSequence = SessionTable.getRequestSequence(sessions.getAddress(index));
+        return EntryRecord.getRequestSequence(entry) > storedSequence
+                || GracePeriods.isRepeatedFence(entry, storedSequence);
     }
 
     private void expireEarliestDeadline() {

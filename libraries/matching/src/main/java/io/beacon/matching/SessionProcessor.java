@@ -17,6 +17,7 @@ final class SessionProcessor {
     private final SessionDeadlines deadlines;
     private final AccountScans scans;
     private final OutcomeWriter outcomes;
+    private final GracePeriods gracePeriods;
     /** The sessions that the last GATEWAY_LOST entry disconnects. */
     private int[] lostSessionIndexes = new int[0];
 
@@ -33,12 +34,14 @@ final class SessionProcessor {
         this.sessions = sessions;
         this.scans = scans;
         this.outcomes = outcomes;
+        gracePeriods = new GracePeriods(sessions, deadlines, outcomes);
     }
 
     void applyFence(long entry) {
         int index = findOrAddSession(entry);
         long session = sessions.getAddress(index);
         boolean hadCancelOnDisconnect = SessionTable.hasCancelOnDisconnect(session);
+        int previousGeneration = getGeneration(SessionTable.getRequestSequence(session));
         SessionDeadline previousPeriod = findGracePeriod(index);
         if (admitEntry(entry, index, session)) {
             long outcome = outcomes.appendControl(entry, OutcomeReason.NONE);
@@ -47,9 +50,16 @@ final class SessionProcessor {
                 outcomes.setFenceTimestamps(outcome, session);
                 OutcomeWriter.setAccountHasOrders(outcome, sessions.hasAccountOrders(session));
             }
-            int graceMillis = getGraceMillis(entry);
-            boolean expired = stopDeadline(entry, index, graceMillis);
-            if (expired || (hadCancelOnDisconnect && (previousPeriod == null || graceMillis == 0))) {
+            boolean cancelsOrders;
+            if (controls.getRulesVersion() >= 5) {
+                cancelsOrders = gracePeriods.applyEntry(entry, index, previousGeneration, hadCancelOnDisconnect);
+                OutcomeWriter.setDeadlineRunning(outcome, gracePeriods.isDeadlineRunning(index));
+            } else {
+                int graceMillis = controls.getRulesVersion() == 4 ? GracePeriods.getPeriodMillis(entry) : 0;
+                cancelsOrders = stopDeadline(entry, index, graceMillis)
+                        || (hadCancelOnDisconnect && (previousPeriod == null || graceMillis == 0));
+            }
+            if (cancelsOrders) {
                 scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);
             }
         }
@@ -57,9 +67,17 @@ final class SessionProcessor {
 
     void applyEnd(long entry) {
         int index = findOrAddSession(entry);
-        if (admitEntry(entry, index, sessions.getAddress(index))) {
+        long session = sessions.getAddress(index);
+        boolean hadCancelOnDisconnect = SessionTable.hasCancelOnDisconnect(session);
+        int previousGeneration = getGeneration(SessionTable.getRequestSequence(session));
+        if (admitEntry(entry, index, session)) {
             outcomes.appendControl(entry, OutcomeReason.NONE);
-            if (EntryRecord.hasCancelOnDisconnect(entry)) {
+            if (controls.getRulesVersion() >= 5) {
+                clearCancelOnDisconnect(index);
+                if (gracePeriods.applyEntry(entry, index, previousGeneration, hadCancelOnDisconnect)) {
+                    scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);
+                }
+            } else if (EntryRecord.hasCancelOnDisconnect(entry)) {
                 endProtectedLogin(index, EntryRecord.getRelatedId(entry) == 0);
             }
         }
@@ -104,7 +122,8 @@ final class SessionProcessor {
     boolean admitEntry(long entry, int sessionIndex, long session) {
         long requestSequence = EntryRecord.getRequestSequence(entry);
         long storedSequence = SessionTable.getRequestSequence(session);
-        if (requestSequence > storedSequence) {
+        if (requestSequence > storedSequence
+                || (controls.getRulesVersion() >= 5 && GracePeriods.isRepeatedFence(entry, storedSequence))) {
             sessions.prepareLineWrite(sessionIndex);
             sessions.setRequestSequence(session, requestSequence);
             sessions.setConnection(session, EntryRecord.getGatewayId(entry), EntryRecord.hasCancelOnDisconnect(entry));
@@ -141,10 +160,17 @@ final class SessionProcessor {
             clearCancelOnDisconnect(index);
             return;
         }
-        endProtectedLogin(index, true);
+        if (controls.getRulesVersion() < 5) {
+            endProtectedLogin(index, true);
+            return;
+        }
+        clearCancelOnDisconnect(index);
+        if (gracePeriods.endLogin(index, getGeneration(SessionTable.getRequestSequence(session)))) {
+            scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);
+        }
     }
 
-    /** Applies cancel-on-disconnect. Without newPeriod, the deadline that the login's fence has stopped runs again. */
+    /** Applies cancel-on-disconnect up to rules version 4. Without newPeriod, the deadline that the login's fence has stopped runs again. */
     private void endProtectedLogin(int index, boolean newPeriod) {
         SessionDeadline deadline = findGracePeriod(index);
         clearCancelOnDisconnect(index);
@@ -163,16 +189,7 @@ final class SessionProcessor {
         return deadline != null && deadline.generation() == generation ? deadline : null;
     }
 
-    private int getGraceMillis(long fence) {
-        long graceMillis = EntryRecord.getRelatedId(fence);
-        boolean valid = controls.getRulesVersion() >= 4
-                && EntryRecord.hasCancelOnDisconnect(fence)
-                && graceMillis > 0
-                && graceMillis <= Records.MAX_CANCEL_GRACE_MILLIS;
-        return valid ? (int) graceMillis : 0;
-    }
-
-    /** Stores the fence's grace period. Returns whether the fence ends a running one with the cancellation. */
+    /** Stores the fence's grace period, up to rules version 4. Returns whether the fence ends a running one with the cancellation. */
     private boolean stopDeadline(long fence, int index, int graceMillis) {
         SessionDeadline stored = deadlines.findDeadline(index);
         SessionDeadline running = stored != null && stored.running() ? stored : null;

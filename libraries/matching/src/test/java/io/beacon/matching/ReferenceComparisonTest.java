@@ -94,6 +94,14 @@ class ReferenceComparisonTest {
         assertThat(observedTypes).contains(OutcomeType.USED_PAIRS);
     }
 
+    @Property(tries = 100, shrinking = ShrinkingMode.OFF)
+    void shouldMatchReferenceWithGracePeriods(@ForAll long seed) throws SnapshotException {
+        SplittableRandom random = new SplittableRandom(seed);
+        journal = LoginJournals.createEntries(random, 2_000);
+        compareJournal(random);
+        assertThat(observedReasons).contains(OutcomeReason.DISCONNECTED);
+    }
+
     @Property(tries = 300, shrinking = ShrinkingMode.OFF)
     void shouldMatchReferenceWithAuctions(@ForAll long seed) throws SnapshotException {
         SplittableRandom random = new SplittableRandom(seed);

@@ -37,6 +37,7 @@ final class GracePeriods {
         if (!session.deadlineRunning && hasPeriod) {
             session.graceGeneration = generation;
             session.graceNanos = periodMillis * 1_000_000;
+            session.deadlineNanos = entry.timestampNanos() + session.graceNanos;
         }
         if (isEnd && cancelOnDisconnect) {
             session.cancelOnDisconnect = false;

@@ -31,9 +31,6 @@ class GracePeriodOutageTest {
     private int lastClientId = 100;
 
     @Test
-    @ExpectedToFail(
-            value = "a login's fence stops the deadline before the login is accepted",
-            withExceptions = BrokenPromiseException.class)
     void shouldEndTheGracePeriodWhileTheResumeWaitsForAnotherPair() {
         checkPromise(
                 cancelsAfterGracePeriod(true), "the order rests 3 s after a disconnect with cancelGraceMillis=500");
@@ -45,9 +42,6 @@ class GracePeriodOutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a lost gateway starts a new period for a login that was never accepted",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotRenewTheGracePeriodWhenAWaitingLoginLosesItsGateway() {
         checkPromise(
                 cancelsAfterFailedResume(true), "the order rests 7.5 s after a disconnect with cancelGraceMillis=6000");
