@@ -18,10 +18,10 @@ These sources of the position were compared by argument; only the last was built
 | The shard's cursor on the registry | It trails by up to 100 ms, so a client that reconnects at once would be refused because of its own previous login. |
 | A timestamp | It compares the clocks of the gateway and of successive owners. After a move to a slower clock, every retry would be refused. |
 | `ConfirmOwner` when the connection is accepted | Exact on a healthy gateway, but a cut delays it together with the login. |
-| **That response if it arrives within 150 ms, and otherwise the cursor** | Chosen. After a pause of the thread, the cursor is that from before the pause, because the kernel accepts connections meanwhile. |
+| **That response if it arrives within 50 ms of the connection, and otherwise the cursor** | Chosen. The kernel accepts connections during a pause, so the cursor is then one from before the connection. `TCP_INFO` gives the connection's age; without it, a late tick shows a pause of 250 ms. |
 
 The login waits for the response, which is one round trip without a disk write, shared by all connections of that moment. A numbered resume has
-an exact order already and does not wait. A connection that closes during the wait submits nothing.
+an exact order already and does not wait. A connection that closes during the wait, or in the millisecond after it, submits nothing.
 
 ## FIX
 
@@ -45,13 +45,17 @@ gateway's clock. That was a wrong guess: a path with a constant delay gives ever
 The two cases send the same bytes at the same times, so the exception is gone. A replacement now waits until its clock has passed the last `Logon`'s `SendingTime`.
 That delays it only if the predecessor logged on more recently than the clocks differ.
 
-Two `Logon`s with equal `SendingTime` can be identical byte for byte, so nothing orders them. A binary or WebSocket login has no client time to compare with.
+Two `Logon`s with equal `SendingTime` can be identical byte for byte, so nothing orders them. A binary or WebSocket login has no client time to compare with, so a `Logon` that is over 250 ms old carries the registry's cursor at its `SendingTime` as its position.
+The registry ignores that after another `Logon`. Otherwise a client with a slow clock would be locked out by its own failed attempt. A position for every `Logon` was tried first: the cursor trails, so it
+refused a `Logon` right after a binary login, and nine tests failed.
 
 ## What the message cannot carry
 
-A login without numbers has no time in it, and the gateway sees a connection only when it accepts it. A pause below 250 ms before the accept, or a delay
-below 150 ms after it, looks like ordinary scheduling. A client that gives up within that time, keeps the first connection open and completes another
-login can still be superseded. Lower limits would instead refuse ordinary reconnects on a busy machine. Attempt numbers remain the exact order.
+A login without numbers has no time in it. A delay below 50 ms looks like ordinary scheduling. A client that gives up within that time, keeps the first connection open and completes another
+login can still be superseded. A lower limit would instead refuse ordinary reconnects on a busy machine. Attempt numbers remain the exact order.
+
+With a round trip to the registry above that limit, a login just before the connection and one just after it give the gateway the same response at the same time. One of the two answers must be wrong, and
+the retryable refusal of the first case costs less than the cancelled orders of the second.
 
 ## Evidence
 

@@ -74,7 +74,8 @@ final class GracePeriods {
         }
         // Without a chain, the next login need not fence this pair, and the deadline would cancel that login's orders.
         if (SessionTable.getChainEnd(sessions.getAddress(sessionIndex)) != 0) {
-            deadlines.storeDeadline(deadline.withStartNanos(outcomes.getTimestampNanos()).withRunning(true));
+            deadlines.storeDeadline(
+                    deadline.withStartNanos(outcomes.getTimestampNanos()).withRunning(true));
         }
         return false;
     }

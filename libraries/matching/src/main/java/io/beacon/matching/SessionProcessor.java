@@ -5,7 +5,6 @@ import static io.beacon.protocol.RequestSequences.createRequestSequence;
 import static io.beacon.protocol.RequestSequences.getCounter;
 import static io.beacon.protocol.RequestSequences.getGeneration;
 
-import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeReason;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

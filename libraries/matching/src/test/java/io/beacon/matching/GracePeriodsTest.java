@@ -102,12 +102,16 @@ class GracePeriodsTest {
     }
 
     private long countOrdersAt(long timestampMillis) {
-        applyEntry(timestampMillis, Entries.createEntry(EntryType.SESSION_TIMEOUT).price(MILLISECONDS.toNanos(timestampMillis)));
+        applyEntry(
+                timestampMillis,
+                Entries.createEntry(EntryType.SESSION_TIMEOUT).price(MILLISECONDS.toNanos(timestampMillis)));
         return state.getRestingOrderCount();
     }
 
     private static EntryEncoder createFence(int generation, int graceMillis, boolean accepted) {
-        return createEntry(EntryType.SESSION_FENCE, generation, 0).relatedId(graceMillis).price(accepted ? 1 : 0);
+        return createEntry(EntryType.SESSION_FENCE, generation, 0)
+                .relatedId(graceMillis)
+                .price(accepted ? 1 : 0);
     }
 
     private static EntryEncoder createEnd(int generation, int graceMillis, boolean accepted) {
@@ -134,6 +138,7 @@ class GracePeriodsTest {
 
     private void applyEntry(long timestampMillis, EntryEncoder entry) {
         entry.timestampNanos(MILLISECONDS.toNanos(timestampMillis));
-        assertThat(state.applyEntries(entry.buffer(), 0, 1, Integer.MAX_VALUE, Journals.createOutcomeQueue(state))).isOne();
+        assertThat(state.applyEntries(entry.buffer(), 0, 1, Integer.MAX_VALUE, Journals.createOutcomeQueue(state)))
+                .isOne();
     }
 }

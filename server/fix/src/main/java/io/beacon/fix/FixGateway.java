@@ -19,12 +19,11 @@ import io.beacon.runtime.Environment;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import quickfix.field.Password;
 import quickfix.field.TestMessageIndicator;
 
@@ -233,7 +232,8 @@ public final class FixGateway {
             Backend started = getOrStartBackend();
             int accountId = requireNonNull(context.apiKeys().authenticateKey(logon.getValue(Password.FIELD)))
                     .accountId();
-            LongSupplier positionSource = LogonOrder.createPositionSource(logon, requireNonNull(context.shardSource().get()));
+            LongSupplier positionSource = LogonOrder.createPositionSource(
+                    logon, requireNonNull(context.shardSource().get()));
             return new TradingSession(
                     session, accountId, logon, positionSource, started.node(), started.pairs(), context.settings());
         }

@@ -2,13 +2,13 @@ package io.beacon.fix;
 
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.gateway.GatewayShard;
 import io.beacon.protocol.Epochs;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import io.beacon.gateway.GatewayShard;
-import quickfix.SystemTime;
 import quickfix.FieldNotFound;
+import quickfix.SystemTime;
 import quickfix.field.SendingTime;
 
 /**

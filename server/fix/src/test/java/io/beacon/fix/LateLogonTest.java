@@ -140,6 +140,22 @@ class LateLogonTest extends VenueTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the two Logons have the same bytes", withExceptions = BrokenPromiseException.class)
+    void shouldKeepALogonIfAnEarlierOneHasTheSameSendingTime() {
+        String apiKey = venue.createKey(1, 1);
+        RawClient abandoned = connectClient(0);
+        venue.world.getNetwork().cut("client", "gateway-0");
+        abandoned.sendMessage("A", "98=0|108=30|141=Y|554=" + apiKey);
+        RawClient working = sendLogon(1, apiKey, 1, "|141=Y");
+        working.expectMessage("35=A");
+
+        venue.world.getNetwork().healAll();
+        venue.runForMillis(5000);
+
+        BrokenPromiseException.checkPromise(!working.isClosed(), "the delayed Logon has ended the working one");
+    }
+
+    @Test
     void shouldReplaceAnEarlierLoginOfAnotherProtocol() {
         String apiKey = venue.createKey(1, 1);
         CoreClient earlier = new CoreClient(venue, apiKey);

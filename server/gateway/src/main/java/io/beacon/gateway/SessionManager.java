@@ -46,8 +46,10 @@ final class SessionManager {
     }
 
     Session openSession(SessionTransport transport) {
-        Session session =
-                new Session(this, transport, transport.ordersLogins() ? null : registryPositions.requestPosition(transport.getAcceptDelayNanos()));
+        Session session = new Session(
+                this,
+                transport,
+                transport.ordersLogins() ? null : registryPositions.requestPosition(transport.getAcceptDelayNanos()));
         resources.sessionTable().addSession(session);
         return session;
     }

@@ -12,7 +12,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Only a login's fence tells a pair about its grace period. */
+/** The fences and ends with which a gateway tells a pair about a grace period. */
 class GracePeriodFenceTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final ScriptedPair pair = cluster.getPair(1);

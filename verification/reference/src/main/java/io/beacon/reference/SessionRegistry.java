@@ -43,7 +43,9 @@ final class SessionRegistry {
             return;
         }
         boolean hasPosition = entry.price() > 0;
-        boolean ordered = (numbered && sameInstance) || entry.quantity() == session.getGeneration() || (entry.clientOrderId() < 0 && lastNonce < 0);
+        boolean ordered = (numbered && sameInstance)
+                || entry.quantity() == session.getGeneration()
+                || (entry.clientOrderId() < 0 && lastNonce < 0);
         if (hasPosition && !ordered && session.loginSequence >= entry.price()) {
             publisher
                     .beginHead(OutcomeType.CONTROL)

@@ -150,7 +150,8 @@ class GatewayLossTest {
                     List.of(gateway.getClientAddress()));
             assertThat(run.world.runUntil(trader::canSend, SECOND)).isTrue();
             trader.sendCommand(ScriptedRun.createRestingOrder(1));
-            assertThat(run.world.runUntil(() -> trader.getAcceptedCount() == 1, SECOND)).isTrue();
+            assertThat(run.world.runUntil(() -> trader.getAcceptedCount() == 1, SECOND))
+                    .isTrue();
         }
         run.injectFault(gateways.get(0), NodeFault.KILL, PERMANENT_NANOS);
         run.world.runFor(300 * MILLISECOND);
