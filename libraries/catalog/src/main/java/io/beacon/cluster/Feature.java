@@ -44,6 +44,9 @@ public enum Feature {
     /** Version 2 of a journal replica's witness, which names its disk generation. */
     WITNESS_2(3),
 
+    /** A zone's drain that only the catalog records. A leader of release 0.4.0 needs a drain of each partition too. */
+    CATALOG_ZONE_DRAINS(3),
+
     /** Version 2 of a feed's blocks. */
     FEED_BLOCK_2(2),
 

@@ -27,7 +27,7 @@ public record MemberChanges(
     /** Returns whether a command has drained gateway, or its zone. */
     public static boolean isGatewayDraining(Catalog catalog, Member gateway) {
         return catalog.memberChanges().drainingGatewayIndexes.contains(gateway.index())
-                || catalog.zones().drainingNames().contains(catalog.zones().getZone(gateway));
+                || catalog.zones().isDraining(gateway);
     }
 
     public static Catalog setGatewayDraining(Catalog catalog, Member gateway, boolean draining) {
@@ -54,7 +54,7 @@ public record MemberChanges(
                 .orElse(0);
     }
 
-    /** Keeps the newest {@link Catalog#MAX_MEMBER_COUNT} removals. */
+    /** Keeps the newest {@link Catalog#MAX_MEMBER_COUNT} removals, and ends the drain of each removed or added gateway. */
     MemberChanges recordChange(List<Member> removedMembers, List<Member> addedMembers) {
         Stream<Member> stillAdded = added.stream().filter(member -> !removedMembers.contains(member));
         Stream<Member> stillRemoved =
@@ -64,6 +64,9 @@ public record MemberChanges(
                 Stream.concat(removedMembers.stream(), stillRemoved)
                         .limit(Catalog.MAX_MEMBER_COUNT)
                         .toList(),
-                drainingGatewayIndexes);
+                drainingGatewayIndexes.stream()
+                        .filter(index -> Stream.concat(removedMembers.stream(), addedMembers.stream())
+                                .noneMatch(member -> member.role() == Role.GATEWAY && member.index() == index))
+                        .toList());
     }
 }

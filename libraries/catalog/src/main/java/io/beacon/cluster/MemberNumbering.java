@@ -22,34 +22,19 @@ public final class MemberNumbering {
     private MemberNumbering() {}
 
     /**
-     * Returns file with the indexes of stored, without the removed members, and with the added ones and the journal groups
-     * that store a log.
+     * Returns file with the indexes of stored, without the removed members, and with the stored ones that only a
+     * command removes.
      */
     public static Catalog resolveFile(Catalog file, Catalog unrelocated) {
         Catalog stored = applyRelocation(file, unrelocated);
         Map<Member.Id, Member> membersByFileId = resolveMembers(file, stored);
         List<Member> replicas = JournalNumbering.resolveReplicas(file, stored).replicas();
-        int groupCount = replicas.stream()
-                .filter(replica -> file.members().stream().anyMatch(replica::hasSameRoleAndAddress)
-                        || stored.memberChanges().added().contains(replica)
-                        || stored.hasLogs(replica.index() / Catalog.JOURNAL_GROUP_SIZE))
-                .mapToInt(replica -> replica.index() / Catalog.JOURNAL_GROUP_SIZE + 1)
-                .max()
-                .orElse(0);
-        // The file may list only removed members of a role, as after `member remove gateway-0` and `gateways: 1`.
-        Set<Role> presentRoles = Stream.concat(streamAddedMembers(stored), membersByFileId.values().stream())
-                .map(Member::role)
-                .collect(Collectors.toSet());
-        List<Member> lastOfRole = stored.members().stream()
-                .filter(member -> isIdentifiedByAddress(member) && !presentRoles.contains(member.role()))
+        List<Member> retained = stored.members().stream()
+                .filter(MemberNumbering::isRemovedOnlyByCommand)
                 .toList();
         return file.withMemberChanges(stored.memberChanges())
                 .withZones(file.zones().isConfigured() ? stored.zones().withRulesOf(file.zones()) : stored.zones())
-                .withMembers(combineMembers(List.of(
-                        lastOfRole,
-                        streamAddedMembers(stored).toList(),
-                        membersByFileId.values(),
-                        replicas.subList(0, groupCount * Catalog.JOURNAL_GROUP_SIZE))))
+                .withMembers(combineMembers(List.of(retained, membersByFileId.values(), replicas)))
                 .withPairs(file.pairs().stream()
                         .map(pair -> {
                             Member home = membersByFileId.get(new Member.Id(Role.PARTITION, pair.homePartitionId()));
@@ -198,6 +183,11 @@ public final class MemberNumbering {
     private static Stream<Member> streamAddedMembers(Catalog stored) {
         return stored.members().stream()
                 .filter(new HashSet<>(stored.memberChanges().added())::contains);
+    }
+
+    /** A cluster file may be outdated, so it removes only the members for which there is no command. */
+    public static boolean isRemovedOnlyByCommand(Member member) {
+        return isIdentifiedByAddress(member) || member.role() == Role.JOURNAL;
     }
 
     /** Returns whether the index of member is only a name, and decides no vote. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param count if positive, member i of each role is in the zone named i modulo count
  * @param namesByHost the cluster file's map; a key is HOST or HOST:PORT, as {@link #formatKey} normalizes it
  * @param namesByAddedMember the zones of the members that commands have added, which override the other two
- * @param drainingNames the zones whose gateways ask their sessions to leave
+ * @param drainingNames the zones whose partitions hand over their pairs, and whose gateways their sessions
  */
 public record Zones(
         int count,
@@ -105,6 +105,11 @@ public record Zones(
             sorted.add(usedZones.add(getZone(member)) ? usedZones.size() - 1 : sorted.size(), member);
         }
         return sorted;
+    }
+
+    /** Returns whether the zone of member is draining. */
+    public boolean isDraining(Member member) {
+        return !drainingNames.isEmpty() && drainingNames.contains(getZone(member));
     }
 
     public Zones withDraining(String zone, boolean draining) {

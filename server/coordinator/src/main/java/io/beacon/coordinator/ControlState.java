@@ -1,11 +1,17 @@
 package io.beacon.coordinator;
 
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.store.StoredRecord;
 import io.beacon.runtime.RecordStore;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** The operators' stored settings. */
 public final class ControlState {
@@ -15,13 +21,19 @@ public final class ControlState {
             boolean policyEnabled, List<Integer> drainingPartitionIds, List<Integer> addedPartitionIds) {}
 
     public final StoredRecord record;
-    public final SortedSet<Integer> drainingPartitionIds = new TreeSet<>();
-    /** Partitions that release 0.1.0 added by command. They stay in the catalog although the cluster file omits them. */
-    public final SortedSet<Integer> addedPartitionIds = new TreeSet<>();
+
+    /** The partitions that are drained by themselves. Only the catalog says which zones are draining. */
+    private final SortedSet<Integer> drainingPartitionIds = new TreeSet<>();
+
+    private final Supplier<Catalog> catalogSource;
+    /** Partitions that release 0.1.0 added by command. Only a leader of release 0.4.0 needs them. */
+    private final SortedSet<Integer> addedPartitionIds = new TreeSet<>();
 
     public boolean policyEnabled = true;
 
-    public ControlState(RecordStore store, Map<String, String> records) {
+    /** catalogSource includes the changes that are accepted and not committed yet. */
+    public ControlState(RecordStore store, Map<String, String> records, Supplier<Catalog> catalogSource) {
+        this.catalogSource = catalogSource;
         Document stored = StoredRecord.parseRecord(records, KEY, Document.class);
         if (stored != null) {
             policyEnabled = stored.policyEnabled();
@@ -30,6 +42,28 @@ public final class ControlState {
             addedPartitionIds.addAll(stored.addedPartitionIds());
         }
         record = new StoredRecord(store, KEY, this::createDocument);
+    }
+
+    /** Returns whether an operator has drained partition, or its zone. */
+    public boolean isDraining(Member partition) {
+        return drainingPartitionIds.contains(partition.index())
+                || catalogSource.get().zones().isDraining(partition);
+    }
+
+    public Set<Integer> listDrainingPartitionIds() {
+        return catalogSource.get().getMembers(Role.PARTITION).stream()
+                .filter(this::isDraining)
+                .map(Member::index)
+                .collect(Collectors.toSet());
+    }
+
+    /** Call before each change of the catalog, so that an added partition does not inherit the drain of a removed one. */
+    public void endDrainsOfRemovedPartitions() {
+        Catalog catalog = catalogSource.get();
+        if (catalog.isCommitted()
+                && drainingPartitionIds.removeIf(id -> catalog.findMember(Role.PARTITION, id) == null)) {
+            record.writeDocument();
+        }
     }
 
     /** The caller writes the record. */

@@ -10,6 +10,7 @@ import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.PairAdditions;
 import io.beacon.coordinator.catalog.PairSettingsChanges;
 import io.beacon.coordinator.catalog.TradingStatusChanges;
+import io.beacon.coordinator.election.LeadershipCheck;
 import io.beacon.coordinator.loss.LossAcceptances;
 import io.beacon.coordinator.loss.NewestEntries;
 import io.beacon.coordinator.migration.MigrationDriver;
@@ -45,6 +46,7 @@ public final class Leader {
 
     public final LossAcceptances lossAcceptances;
     public final NewestEntries newestEntries;
+    public final LeadershipCheck leadership;
 
     private final PairSizes pairSizes;
     private final CoordinatorContext context;
@@ -62,11 +64,12 @@ public final class Leader {
             Runnable distributeCatalog) {
         this.context = context;
         clock = context.clock;
+        leadership = new LeadershipCheck(context, store);
         String legacyControl = records.get(ControlState.KEY);
         if (legacyControl != null && !log.getRecords().containsKey(ControlState.KEY)) {
             log.writeRecord(ControlState.KEY, legacyControl, () -> {});
         }
-        control = new ControlState(log, log.getRecords());
+        control = new ControlState(log, log.getRecords(), log::getCatalog);
         catalogs = new CatalogKeeper(context, control, log, records, apiKeys, distributeCatalog);
 
         keys = new KeyIssuer(context, log, catalogs, apiKeys);
@@ -87,6 +90,7 @@ public final class Leader {
     }
 
     void reconcileCluster() {
+        leadership.detectPause();
         catalogs.synchronizeCatalog(lossAcceptances::startNewHistories);
         if (!catalogs.isSynchronized() || catalogs.isRestorePending()) {
             return;

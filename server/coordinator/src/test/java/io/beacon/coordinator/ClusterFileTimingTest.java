@@ -11,19 +11,14 @@ import io.beacon.cluster.Role;
 import io.beacon.cluster.TradingRules;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.catalog.CatalogAdditions;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader applies the file that its process has read, once at the start of its term. */
 class ClusterFileTimingTest {
     @Test
-    @ExpectedToFail(
-            value = "a file removes each member that it lacks, unless that is connected",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepAStoppedMemberThatTheNextLeadersFileLacks() {
         checkPromise(keepsAddedPartition(true), "the outdated file has removed a stopped partition");
     }
@@ -34,9 +29,6 @@ class ClusterFileTimingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the finalization does not apply the file again",
-            withExceptions = BrokenPromiseException.class)
     void shouldAddAPairThatWaitedForTheFinalization() {
         ScriptedCluster cluster = new ScriptedCluster(1);
         // The data of an earlier release stays at the oldest level.

@@ -5,19 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.api.AdminService;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader continues after a pause beyond its ZooKeeper session, during which its successor has created a key. */
 class DeposedLeaderReadTest {
     private final ScriptedCluster cluster = ScriptedCluster.startCluster(1);
 
     @Test
-    @ExpectedToFail(
-            value = "a leader answers reads until the store tells it of its session's expiry",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotListOldKeysRightAfterThePause() {
         checkPromise(listsNewKeyOrRefuses(0), "the deposed leader's list lacks a confirmed key");
     }

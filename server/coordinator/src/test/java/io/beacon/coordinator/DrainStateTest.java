@@ -10,19 +10,16 @@ import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.ZoneRequest;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.runtime.Address;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition's drain and its zone's are stored separately, and can disagree. */
 class DrainStateTest {
     private final ScriptedCluster cluster = ZoneStandbyTest.startZonedCluster(12);
 
     @Test
-    @ExpectedToFail(value = "the check reads only committed drains", withExceptions = BrokenPromiseException.class)
     void shouldRefuseOneOfTwoConcurrentZoneDrains() {
         CompletableFuture<?> first = tryRequest(admin -> admin.setZoneDraining(new ZoneRequest("1", false), true));
         var unused = tryRequest(admin -> admin.setZoneDraining(new ZoneRequest("2", false), true));
@@ -33,7 +30,6 @@ class DrainStateTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an undrain does not read the zone's state", withExceptions = BrokenPromiseException.class)
     void shouldKeepAPartitionOfADrainingZoneDrained() {
         cluster.completeRequest(admin -> admin.setZoneDraining(new ZoneRequest("1", false), true));
         assertThat(isDraining(1)).isTrue();
@@ -45,7 +41,6 @@ class DrainStateTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an addition does not read the zone's state", withExceptions = BrokenPromiseException.class)
     void shouldDrainAPartitionThatIsAddedToADrainingZone() {
         cluster.completeRequest(admin -> admin.setZoneDraining(new ZoneRequest("1", false), true));
 
@@ -55,7 +50,6 @@ class DrainStateTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a removal does not clear the drain", withExceptions = BrokenPromiseException.class)
     void shouldNotDrainAPartitionThatIsAddedAgain() {
         Member partition = cluster.fileCatalog.findMember(Role.PARTITION, 1);
         cluster.completeRequest(admin -> admin.setMemberDraining(partition.getName(), true));

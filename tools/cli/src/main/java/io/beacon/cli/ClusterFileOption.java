@@ -15,7 +15,7 @@ final class ClusterFileOption {
             paramLabel = "FILE",
             defaultValue = "${env:BEACON_CLUSTER}",
             description = "The cluster file. Default: BEACON_CLUSTER from the environment, else cluster.yaml in the"
-                    + " working directory, else the one next to the beacon script.")
+                    + " working directory.")
     @Nullable
     Path file;
 
@@ -23,11 +23,13 @@ final class ClusterFileOption {
         if (file != null) {
             return ClusterFile.readFile(file);
         }
-        if (!Files.exists(DEFAULT_FILE) && Files.exists(Path.of("cluster.yml"))) {
+        if (!Files.exists(DEFAULT_FILE)) {
             throw new IllegalArgumentException(
-                    "cluster.yml is not read by default; rename it to cluster.yaml, or pass --cluster");
+                    Files.exists(Path.of("cluster.yml"))
+                            ? "cluster.yml is not read by default; rename it to cluster.yaml, or pass --cluster"
+                            : "there is no " + DEFAULT_FILE.toAbsolutePath()
+                                    + "; pass --cluster, or set BEACON_CLUSTER");
         }
-        Path home = Path.of(System.getProperty("beacon.home", ""));
-        return ClusterFile.readFile(Files.exists(DEFAULT_FILE) ? DEFAULT_FILE : home.resolve(DEFAULT_FILE));
+        return ClusterFile.readFile(DEFAULT_FILE);
     }
 }

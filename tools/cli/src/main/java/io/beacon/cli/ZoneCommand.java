@@ -28,7 +28,7 @@ final class ZoneCommand {
                     if (wait.noWait) {
                         return started;
                     }
-                    ZoneStatus drained = client.waitUntilZoneDrained(started.name(), wait.getTimeout());
+                    ZoneStatus drained = client.waitUntilZoneDrained(started.name(), !force, wait.getTimeout());
                     String leaderName = client.getStatus().coordinator();
                     if (drained.survivable() && drained.members().contains(leaderName)) {
                         client.setMemberDraining(leaderName, true);

@@ -3,7 +3,6 @@ package io.beacon.cli;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ClearSystemProperty;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commands in an installed release. */
 class InstalledCommandTest {
@@ -25,9 +23,6 @@ class InstalledCommandTest {
     @Test
     @ClearSystemProperty(key = "beacon.home")
     @DisabledIfEnvironmentVariable(named = "BEACON_CLUSTER", matches = ".+")
-    @ExpectedToFail(
-            value = "the command silently uses the file beside the script",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotSilentlyStopTheSampleClusterFromAnotherDirectory() throws IOException {
         assertThat(Path.of("cluster.yaml")).doesNotExist();
         Path sample = Files.writeString(directory.resolve("cluster.yaml"), "gateways: 1");

@@ -7,17 +7,14 @@ import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** partition-2 is drained, and partition-1 is ready when the owner fails. */
 class DrainedSuccessorTest {
     private final ScriptedRun run = new ScriptedRun(1);
 
     @Test
-    @ExpectedToFail(value = "a recent suspicion outranks a drain", withExceptions = BrokenPromiseException.class)
     void shouldPreferAPartitionThatHasRecoveredFromAJournalCut() {
         Member successor = findSuccessor(true);
 

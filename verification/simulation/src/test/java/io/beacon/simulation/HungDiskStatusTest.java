@@ -8,10 +8,8 @@ import io.beacon.cluster.Member;
 import io.beacon.coordinator.admin.AdminMessages.ZoneRequest;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.api.AdminService;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The disk of journal-2 never completes a sync, while the replica still answers reads. In the controls its process is stopped instead. */
 class HungDiskStatusTest {
@@ -21,9 +19,6 @@ class HungDiskStatusTest {
                     ClusterPlan.spreadOverZones(ClusterPlan.createFixed().catalog(), 3, 0), "{}"));
 
     @Test
-    @ExpectedToFail(
-            value = "the check counts a replica with reduced redundancy",
-            withExceptions = BrokenPromiseException.class)
     void shouldRefuseAZoneDrainThatLeavesAReplicaWithAHungDisk() {
         failReplica(true);
 
@@ -38,9 +33,6 @@ class HungDiskStatusTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a replica that answers reads counts toward the quorum",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotReportTradingWithOneHungAndOneStoppedReplica() {
         failReplica(true);
 

@@ -17,9 +17,6 @@ class OwnerReplacementTest {
             new ScriptedRun(1, TestPlans.createPlan("coordinator: {max_standby_count_per_partition: 0}"));
 
     @Test
-    @ExpectedToFail(
-            value = "the owner's probe counts a replica that only answers reads",
-            withExceptions = BrokenPromiseException.class)
     void shouldReplaceAnIdleOwnerWhoseQuorumHasAHungDisk() {
         run.cluster.getDisk(run.journals.get(2)).setSyncLatencyNanos(1_000 * SECOND, 1_001 * SECOND);
 

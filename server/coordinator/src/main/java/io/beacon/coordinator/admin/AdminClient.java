@@ -309,7 +309,7 @@ public final class AdminClient {
     }
 
     /** Polls until the zone's partitions are drained, and its sessions have left or had the time to. */
-    public ZoneStatus waitUntilZoneDrained(String zoneName, Duration timeout) {
+    public ZoneStatus waitUntilZoneDrained(String zoneName, boolean requiresSurvival, Duration timeout) {
         long sessionDeadlineNanos = System.nanoTime() + SESSION_MOVE_DURATION.toNanos();
         return getZone(zoneName, pollUntil(timeout, this::getStatus, status -> {
             ZoneStatus zone = getZone(zoneName, status);
@@ -319,6 +319,10 @@ public final class AdminClient {
                             && !status.isDrained(node.index()))
                     .map(ClusterStatus.NodeStatus::name)
                     .toList();
+            if (requiresSurvival && !zone.survivable()) {
+                return "the other zones could no longer do the work of zone " + zoneName + ": "
+                        + String.join("; ", zone.shortages());
+            }
             boolean sessionsMoved = zone.connectionCount() == 0 || System.nanoTime() - sessionDeadlineNanos > 0;
             return status.leader() && partitionNames.isEmpty() && sessionsMoved
                     ? null

@@ -175,7 +175,9 @@ public final class AdminService {
                 .mapToInt(Release::newestFeatureLevel)
                 .reduce(Feature.NEWEST_LEVEL, Math::max);
         new UpgradePlanner(leader.catalogs.getLatest(), releasesByName).requireSupport(featureLevel);
-        return leader.accessChanges.raiseFeatureLevel(featureLevel);
+        CompletableFuture<Acknowledgement> result = leader.accessChanges.raiseFeatureLevel(featureLevel);
+        leader.catalogs.retryConflicts();
+        return result;
     }
 
     /** Lets the stopped pairs continue from what the journal holds. */
@@ -314,6 +316,10 @@ public final class AdminService {
             throw new AdminException(
                     Kind.UNAVAILABLE,
                     context.member.getName() + (leader == null ? " is not the leader" : " is loading its records"));
+        }
+        if (!leader.leadership.isConfirmed()) {
+            throw new AdminException(
+                    Kind.UNAVAILABLE, context.member.getName() + " was paused, and may no longer be the leader");
         }
         return leader;
     }

@@ -4,9 +4,11 @@ import static io.beacon.coordinator.api.RequestChecks.createConflict;
 import static io.beacon.coordinator.api.RequestChecks.requirePartition;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberChanges;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.Zones;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.Leader;
 import io.beacon.coordinator.admin.AdminMessages.Acknowledgement;
@@ -23,7 +25,6 @@ import io.beacon.runtime.Address;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -54,7 +55,8 @@ final class MemberRequests {
     }
 
     CompletableFuture<MemberList> replaceMember(String name, Address address, @Nullable String zone) {
-        return changeMembers(catalog -> Membership.replaceMember(catalog, name, address, zone, this::isFullyReady));
+        return changeMembers(
+                catalog -> Membership.replaceMember(catalog, name, address, zone, context.failures::isFullyReady));
     }
 
     CompletableFuture<Acknowledgement> removeMember(String name) {
@@ -68,8 +70,11 @@ final class MemberRequests {
                 && context.view.partitions.stream()
                         .noneMatch(other -> other != partition
                                 && context.failures.isReady(other)
-                                && !leader.control.drainingPartitionIds.contains(other.getId()))) {
+                                && !leader.control.isDraining(other.member))) {
             throw createConflict("no other partition is ready to receive the pairs: partitionId=" + partitionId);
+        }
+        if (!draining) {
+            requireZoneInService(partition.member);
         }
         CompletableFuture<Acknowledgement> result = leader.requests.addRequest(AdminService.STORE);
         leader.control.setDraining(partitionId, draining);
@@ -100,9 +105,8 @@ final class MemberRequests {
         Catalog changed = MemberChanges.setGatewayDraining(leader.catalogs.getLatest(), gateway, draining);
         if (draining) {
             requireSuccessor(gateway, other -> !MemberChanges.isGatewayDraining(changed, other));
-        } else if (MemberChanges.isGatewayDraining(changed, gateway)) {
-            throw createConflict("the zone of " + gateway.getName() + " is draining; run: beacon zone undrain "
-                    + changed.zones().getZone(gateway));
+        } else {
+            requireZoneInService(gateway);
         }
         CompletableFuture<Acknowledgement> result = leader.requests.addRequest(AdminService.STORE);
         leader.catalogs.storeCatalog(
@@ -112,8 +116,16 @@ final class MemberRequests {
         return result;
     }
 
+    private void requireZoneInService(Member member) {
+        Zones zones = leader.catalogs.getLatest().zones();
+        if (zones.isDraining(member)) {
+            throw createConflict("the zone of " + member.getName() + " is draining; run: beacon zone undrain "
+                    + zones.getZone(member));
+        }
+    }
+
     private void requireSuccessor(Member member, Predicate<Member> isEligible) {
-        if (context.view.getCatalog().getMembers(member.role()).stream()
+        if (leader.catalogs.getLatest().getMembers(member.role()).stream()
                 .noneMatch(other -> !other.equals(member) && isRunning(other) && isEligible.test(other))) {
             throw createConflict("no other " + member.role().getLabel() + " can do the work of " + member.getName());
         }
@@ -123,26 +135,28 @@ final class MemberRequests {
     CompletableFuture<ZoneStatus> setZoneDraining(ZoneRequest request, boolean draining) {
         Catalog catalog = leader.catalogs.getLatest();
         String zone = Membership.requireZone(catalog, request.zone());
-        Set<Integer> drainingIds = leader.control.drainingPartitionIds;
-        ZoneStatus status = ZoneSurvival.assessZone(context, drainingIds, zone);
-        if (draining && !status.survivable() && !status.draining() && !request.force()) {
+        ZoneStatus status = assessZone(zone);
+        if (draining && !status.survivable() && !request.force()) {
             throw createConflict("the other zones could not do the work of zone " + zone + ": "
                     + String.join("; ", status.shortages()) + "; --force drains it anyway");
         }
         CompletableFuture<ZoneStatus> result = leader.requests.addRequest(AdminService.STORE);
         LOG.info("changing a zone: zone={}, draining={}", zone, draining);
-        for (PartitionView partition : context.view.partitions) {
-            if (partition.zone.equals(zone)) {
-                leader.control.setDraining(partition.getId(), draining);
-            }
+        leader.catalogs.storeCatalog(catalog.withZones(catalog.zones().withDraining(zone, draining)), () -> {});
+        if (!draining || !catalog.isEnabled(Feature.CATALOG_ZONE_DRAINS)) {
+            catalog.getMembers(Role.PARTITION).stream()
+                    .filter(partition -> catalog.zones().getZone(partition).equals(zone))
+                    .forEach(partition -> leader.control.setDraining(partition.index(), draining));
         }
-        leader.control.record.writeDocument(() -> {
-            Catalog latest = leader.catalogs.getLatest();
-            leader.catalogs.storeCatalog(
-                    latest.withZones(latest.zones().withDraining(zone, draining)),
-                    () -> result.complete(ZoneSurvival.assessZone(context, drainingIds, zone)));
-        });
+        // The record follows the catalog in the same log, so both have committed.
+        leader.control.record.writeDocument(() -> result.complete(assessZone(zone)));
         return result;
+    }
+
+    /** Counts every accepted drain and change of members, whether or not it has committed. */
+    private ZoneStatus assessZone(String zone) {
+        return ZoneSurvival.assessZone(
+                context, leader.catalogs.getLatest(), leader.control.listDrainingPartitionIds(), zone);
     }
 
     /** Completes with the members that are new, or have a new address, once the change is committed. */
@@ -166,14 +180,5 @@ final class MemberRequests {
     private boolean isRunning(Member member) {
         NodeView node = context.view.findNode(member.role().getCode(), member.index());
         return node != null && context.failures.isRunning(node);
-    }
-
-    /** Until a replacement has committed, the view still has the replaced process under its index. */
-    private boolean isFullyReady(Member member) {
-        NodeView node = context.view.findNode(member.role().getCode(), member.index());
-        return node != null
-                && node.member.equals(member)
-                && context.failures.isReady(node)
-                && node.degradedReason == null;
     }
 }

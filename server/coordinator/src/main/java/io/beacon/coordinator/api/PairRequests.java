@@ -65,7 +65,7 @@ final class PairRequests {
         String reason = context.failures.getUnavailableReason(target);
         if (target == owner.partition) {
             reason = "it owns the pair";
-        } else if (leader.control.drainingPartitionIds.contains(targetId)) {
+        } else if (leader.control.isDraining(target.member)) {
             reason = "it is draining";
         }
         if (reason != null) {
@@ -139,7 +139,7 @@ final class PairRequests {
         leader.catalogs.requireUniqueIdentifiers();
         PairDefinition pair = CatalogAdditions.createPair(
                 leader.catalogs.getLatest(),
-                leader.control.drainingPartitionIds,
+                leader.control.listDrainingPartitionIds(),
                 context.failures::hasJournalQuorum,
                 request);
         Catalog changed = CatalogAdditions.addPair(leader.catalogs.getLatest(), pair);

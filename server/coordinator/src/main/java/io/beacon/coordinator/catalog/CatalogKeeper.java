@@ -5,7 +5,6 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.cluster.Role;
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.access.AccessChanges;
@@ -159,6 +158,16 @@ public final class CatalogKeeper {
         storeCatalog(applyClusterFile(getLatest().withKeys(getLatest().keys().withLoginsSuspended(false))), onStored);
     }
 
+    /** Adds the cluster file's pairs that have waited for a higher feature level. */
+    public void retryConflicts() {
+        if (fileApplied && !problems.isEmpty()) {
+            Catalog next = applyClusterFile(getLatest());
+            if (!next.equals(getLatest())) {
+                storeCatalog(next, () -> {});
+            }
+        }
+    }
+
     /** Appends changed as the next version. onStored runs once that is committed and has been sent to the nodes. */
     public void storeCatalog(Catalog changed, Runnable onStored) {
         storeCatalog(changed, 0, onStored);
@@ -193,6 +202,7 @@ public final class CatalogKeeper {
                 ? changed.withSkippedVersions(changed.skippedVersions().withGap(baseVersion, changed.version()))
                 : changed;
         appended = true;
+        control.endDrainsOfRemovedPartitions();
         log.appendCatalog(AccessChanges.assignRevision(getLatest(), next), command, catalog -> {
             context.adoptCatalog(catalog);
             distributeCatalog.run();
@@ -302,7 +312,6 @@ public final class CatalogKeeper {
 
     private boolean isMemberInUse(Member member) {
         NodeView node = context.view.findNode(member.role().getCode(), member.index());
-        return (member.role() == Role.PARTITION && control.addedPartitionIds.contains(member.index()))
-                || (node != null && node.connection != null);
+        return node != null && node.connection != null;
     }
 }

@@ -6,7 +6,6 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
-import io.beacon.cluster.Role;
 import io.beacon.cluster.TradingRules;
 import io.beacon.coordinator.admin.ClusterStatus;
 import java.math.BigDecimal;
@@ -16,13 +15,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The stored catalog combined with the cluster file. The file decides the home partitions and the members that store no
- * log and that no command has changed, and can add pairs and journal groups.
+ * The stored catalog combined with the cluster file. The file decides the home partitions, the coordinators and the ZooKeeper
+ * members. It can add pairs and other members, and move a member that stores no log and that no command has changed.
  * It names a pair by its symbol, and cannot change, renumber or remove one, whose journal depends on the definition.
  *
  * @param catalog has the stored catalog's version
@@ -33,23 +31,15 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
     private static final String CONFLICT_PREFIX =
             "the cluster file conflicts with the stored catalog, which stays in effect: ";
 
-    /** isInUse selects the stored members that stay although the file omits them. A journal group with a pair stays too. */
+    /** isInUse selects the coordinators and ZooKeeper members that stay although the file omits them. Every other member stays. */
     public static ClusterFileChanges applyFile(Catalog unrelocated, Catalog unresolvedFile, Predicate<Member> isInUse) {
         Catalog stored = MemberNumbering.applyRelocation(unresolvedFile, unrelocated);
         Catalog file = MemberNumbering.resolveFile(unresolvedFile, stored);
         List<String> conflicts = new ArrayList<>(listMemberConflicts(stored, unresolvedFile));
         List<PairDefinition> pairs =
                 mergePairs(stored, file, Math.max(1, unresolvedFile.getJournalGroupCount()), conflicts);
-        IntStream runningGroups = stored.getMembers(Role.JOURNAL).stream()
-                .filter(isInUse)
-                .mapToInt(member -> member.index() / Catalog.JOURNAL_GROUP_SIZE);
-        int lastGroup = IntStream.concat(runningGroups, pairs.stream().mapToInt(PairDefinition::journalGroup))
-                .max()
-                .orElse(0);
         List<Member> retained = stored.members().stream()
-                .filter(member -> member.role() == Role.JOURNAL
-                        ? member.index() / Catalog.JOURNAL_GROUP_SIZE <= lastGroup
-                        : isInUse.test(member))
+                .filter(member -> MemberNumbering.isRemovedOnlyByCommand(member) || isInUse.test(member))
                 .toList();
         Catalog merged = stored.withMembers(retained).withMembersOf(file).withPairs(pairs);
         String zoneViolation = file.zones().findViolation(merged.members());

@@ -9,9 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Decides which feeds store each pair. A pair leaves a feed only if that is removed, if another of its feeds is in the same zone, or if feed_copy_count changes. */
+/** Decides which feeds store each pair. A pair leaves a feed only if that is removed, or if feed_copy_count changes. */
 public final class FeedAssignment {
     private FeedAssignment() {}
 
@@ -30,11 +31,13 @@ public final class FeedAssignment {
             List<Member> candidates = Stream.concat(kept.stream(), listDefaultFeeds(target, pair.pairId()).stream())
                     .distinct()
                     .toList();
+            List<Member> sorted = target.zones().sortDistinctZonesFirst(candidates);
             assignments.put(
                     pair.pairId(),
-                    target.zones().sortDistinctZonesFirst(candidates).stream()
-                            .map(Member::index)
-                            .limit(copyCount == previous.feedCopyCount() ? Math.max(copyCount, kept.size()) : copyCount)
+                    IntStream.range(0, sorted.size())
+                            .filter(rank -> rank < copyCount
+                                    || (copyCount == previous.feedCopyCount() && kept.contains(sorted.get(rank))))
+                            .mapToObj(rank -> sorted.get(rank).index())
                             .toList());
         }
         return target.withFeeds(copyCount, assignments);

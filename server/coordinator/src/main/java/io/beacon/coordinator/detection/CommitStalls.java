@@ -165,7 +165,9 @@ public final class CommitStalls {
     /** Returns whether the owner's commits stall for longer than its own rounds and the state of its journal group explain. */
     boolean isStalled(PairCopy owner) {
         long explainedNanos = Math.max(
-                getQuorumMissingNanos(owner.pair),
+                Math.max(
+                        getQuorumMissingNanos(owner.pair),
+                        groupUnreachableNanos.getOrDefault(owner.pair.definition.journalGroup(), RunClock.NEVER)),
                 longRoundNanosByPartitionId.getOrDefault(owner.partition.getId(), RunClock.NEVER));
         long stallNanos = Math.min(owner.getJournalWaitNanos(), context.clock.getNanos() - explainedNanos);
         return stallNanos >= getTimeoutNanos()

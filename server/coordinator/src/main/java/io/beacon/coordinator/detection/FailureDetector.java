@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.coordinator.view.ClusterView;
@@ -154,6 +155,18 @@ public final class FailureDetector {
 
     public boolean isReady(NodeView node) {
         return getNotReadyReason(node) == null && isRunning(node);
+    }
+
+    /** Returns the node of member if it runs. Until a replacement has committed, the view has the replaced process under its index. */
+    public @Nullable NodeView findRunningNode(Member member) {
+        NodeView node = view.findNode(member.role().getCode(), member.index());
+        return node != null && node.member.equals(member) && isRunning(node) ? node : null;
+    }
+
+    /** Returns whether member could stand in for a peer. A replica with reduced redundancy, such as a hung disk, could not. */
+    public boolean isFullyReady(Member member) {
+        NodeView node = findRunningNode(member);
+        return node != null && isReady(node) && node.degradedReason == null;
     }
 
     public @Nullable String getUnavailableReason(NodeView node) {

@@ -96,7 +96,9 @@ public final class ActingLeader {
 
     private OwnershipReconciler createReconciler() {
         return new OwnershipReconciler(
-                context, new ControlState(store, Map.of()), new Placements(context, store, Map.of(), store, Map.of()));
+                context,
+                new ControlState(store, Map.of(), context.view::getCatalog),
+                new Placements(context, store, Map.of(), store, Map.of()));
     }
 
     /** A coordinator's first takeover order otherwise waits about 30 ms for class loading and linking. */

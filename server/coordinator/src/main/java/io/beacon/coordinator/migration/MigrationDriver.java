@@ -111,7 +111,7 @@ public final class MigrationDriver {
         QuarantineDrain quarantineDrain = ownership.placementInputs.quarantineDrain;
         quarantineDrain.updateDrain();
         ownership.placementInputs.starvationDrain.updateDrain();
-        if (control.policyEnabled || !control.drainingPartitionIds.isEmpty() || quarantineDrain.isActive()) {
+        if (control.policyEnabled || !control.listDrainingPartitionIds().isEmpty() || quarantineDrain.isActive()) {
             policyCycle.runIfDue(this::applyPolicy);
         }
         if (storedChangeCount != log.getChangeCount()) {

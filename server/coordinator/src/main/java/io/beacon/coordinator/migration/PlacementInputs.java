@@ -149,7 +149,7 @@ public final class PlacementInputs {
     }
 
     boolean isDraining(PartitionView partition) {
-        return control.drainingPartitionIds.contains(partition.getId())
+        return control.isDraining(partition.member)
                 || quarantineDrain.isDraining(partition)
                 || starvationDrain.isDraining(partition);
     }

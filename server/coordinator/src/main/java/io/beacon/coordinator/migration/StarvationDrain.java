@@ -96,9 +96,8 @@ final class StarvationDrain {
             return false;
         }
         List<PartitionView> others = context.view.partitions.stream()
-                .filter(other -> other != partition
-                        && context.failures.isReady(other)
-                        && !control.drainingPartitionIds.contains(other.getId()))
+                .filter(other ->
+                        other != partition && context.failures.isReady(other) && !control.isDraining(other.member))
                 .sorted(Comparator.comparingDouble(StarvationDrain::getLateFraction))
                 .toList();
         double totalUtilization = partition.overload.getUtilization()

@@ -77,9 +77,9 @@ public final class StatusBuilder {
 
     private List<ZoneStatus> assessZones() {
         Catalog catalog = context.view.getCatalog();
-        Set<Integer> drainingPartitionIds = leader == null ? Set.of() : leader.control.drainingPartitionIds;
+        Set<Integer> drainingPartitionIds = leader == null ? Set.of() : leader.control.listDrainingPartitionIds();
         return catalog.zones().listNames(catalog.members()).stream()
-                .map(zone -> ZoneSurvival.assessZone(context, drainingPartitionIds, zone))
+                .map(zone -> ZoneSurvival.assessZone(context, catalog, drainingPartitionIds, zone))
                 .toList();
     }
 
@@ -302,7 +302,7 @@ public final class StatusBuilder {
                 partition.getId(),
                 partition.member.spare(),
                 failures.isReady(partition),
-                leader != null && leader.control.drainingPartitionIds.contains(partition.getId()),
+                leader != null && leader.control.isDraining(partition.member),
                 running ? partition.overload.getUtilization() : 0,
                 running ? partition.overload.getBusyFraction() : 0,
                 Math.round(owned.stream().mapToDouble(this::getCommandRate).sum()),

@@ -2,6 +2,7 @@ package io.beacon.coordinator.status;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.MemberChanges;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.ZoneStatus;
@@ -23,15 +24,17 @@ public final class ZoneSurvival {
     private final String zone;
     private final List<String> shortages = new ArrayList<>();
 
-    private ZoneSurvival(CoordinatorContext context, Set<Integer> drainingPartitionIds, String zone) {
+    private ZoneSurvival(CoordinatorContext context, Catalog catalog, Set<Integer> drainingPartitionIds, String zone) {
         this.context = context;
         this.drainingPartitionIds = drainingPartitionIds;
         this.zone = zone;
-        catalog = context.view.getCatalog();
+        this.catalog = catalog;
     }
 
-    public static ZoneStatus assessZone(CoordinatorContext context, Set<Integer> drainingPartitionIds, String zone) {
-        return new ZoneSurvival(context, drainingPartitionIds, zone).buildStatus();
+    /** catalog may have changes that the view lacks. A member counts only if both have it. */
+    public static ZoneStatus assessZone(
+            CoordinatorContext context, Catalog catalog, Set<Integer> drainingPartitionIds, String zone) {
+        return new ZoneSurvival(context, catalog, drainingPartitionIds, zone).buildStatus();
     }
 
     private ZoneStatus buildStatus() {
@@ -44,7 +47,9 @@ public final class ZoneSurvival {
         return new ZoneStatus(
                 zone,
                 nodes.stream().map(node -> node.member.getName()).toList(),
-                (int) nodes.stream().filter(context.failures::isReady).count(),
+                (int) nodes.stream()
+                        .filter(node -> context.failures.isFullyReady(node.member))
+                        .count(),
                 catalog.zones().drainingNames().contains(zone),
                 streamOwnPartitions()
                         .mapToInt(partition -> partition.index.ownersBySize.size())
@@ -88,8 +93,9 @@ public final class ZoneSurvival {
     /** Standbys yield their memory to owners, so it counts as available. */
     private void checkPartitions() {
         List<PartitionView> successors = context.view.partitions.stream()
-                .filter(partition ->
-                        isReadyOutside(partition.member) && !drainingPartitionIds.contains(partition.getId()))
+                .filter(partition -> catalog.findMember(Role.PARTITION, partition.getId()) != null
+                        && isReadyOutside(partition.member)
+                        && !drainingPartitionIds.contains(partition.getId()))
                 .toList();
         if (successors.isEmpty()) {
             shortages.add("no partition would remain");
@@ -132,12 +138,12 @@ public final class ZoneSurvival {
     }
 
     private void checkGateways() {
-        if (streamRunningNodes(Role.GATEWAY).noneMatch(gateway -> isRemainingZone(gateway.zone))) {
+        if (streamRunningNodes(Role.GATEWAY).noneMatch(this::isRemainingGateway)) {
             shortages.add("no gateway would remain");
             return;
         }
         GatewayLoad total = sumGatewayLoads(gateway -> true);
-        GatewayLoad outside = sumGatewayLoads(gateway -> isRemainingZone(gateway.zone));
+        GatewayLoad outside = sumGatewayLoads(this::isRemainingGateway);
         if (total.connectionCount() > outside.maxConnectionCount()) {
             shortages.add("the gateways have " + total.connectionCount() + " connections, and the other zones' accept "
                     + outside.maxConnectionCount());
@@ -158,8 +164,8 @@ public final class ZoneSurvival {
     }
 
     private Stream<NodeView> streamRunningNodes(Role role) {
-        return context.view.nodes.stream()
-                .filter(node -> node.member.role() == role && context.failures.isRunning(node));
+        return catalog.getMembers(role).stream()
+                .flatMap(member -> Stream.ofNullable(context.failures.findRunningNode(member)));
     }
 
     private Stream<PartitionView> streamOwnPartitions() {
@@ -168,8 +174,16 @@ public final class ZoneSurvival {
     }
 
     private boolean isReadyOutside(Member member) {
-        NodeView node = context.view.findNode(member.role().getCode(), member.index());
-        return node != null && isRemainingZone(node.zone) && context.failures.isReady(node);
+        NodeView node = context.failures.findRunningNode(member);
+        return node != null
+                && isRemainingZone(node.zone)
+                && (member.role() == Role.JOURNAL
+                        ? context.failures.isFullyReady(member)
+                        : context.failures.isReady(node));
+    }
+
+    private boolean isRemainingGateway(NodeView gateway) {
+        return isRemainingZone(gateway.zone) && !MemberChanges.isGatewayDraining(catalog, gateway.member);
     }
 
     /** A draining zone is about to be stopped. */

@@ -47,6 +47,9 @@ public final class OwnershipReconciler {
     private static final class Recovery {
         final long startNanos;
 
+        /** The partitions whose takeover of the pair has made no progress. */
+        final Set<PartitionView> failedTargets = new HashSet<>();
+
         @Nullable
         PartitionView target;
 
@@ -68,6 +71,7 @@ public final class OwnershipReconciler {
     public final PlacementInputs placementInputs;
 
     private final CoordinatorContext context;
+    private final ControlState control;
     private final FailureDetector failures;
     private final RunClock clock;
 
@@ -94,6 +98,7 @@ public final class OwnershipReconciler {
     public OwnershipReconciler(CoordinatorContext context, ControlState control, Placements placements) {
         this.context = context;
 
+        this.control = control;
         failures = context.failures;
         clock = context.clock;
         dutyCycle = new DutyCycle(context.elapsedClock);
@@ -136,7 +141,7 @@ public final class OwnershipReconciler {
 
     /** Chooses a successor for pair, and discards the result. It changes no state outside this object. */
     public void planTakeover(PairView pair) {
-        chooseSuccessor(pair, null, new MemoryReservations(context, List.of(pair), this::findSuccessor));
+        chooseSuccessor(pair, null, Set.of(), new MemoryReservations(context, List.of(pair), this::findSuccessor));
     }
 
     /** Returns whether the pair needs no further action until one of its reports or verdicts changes. */
@@ -227,6 +232,7 @@ public final class OwnershipReconciler {
             }
             LOG.warn("takeover made no progress: pairId={}, partitionId={}", pair.getId(), target.getId());
             suspectPartition(target);
+            recovery.failedTargets.add(target);
             recovery.reassignmentCount++;
             if (stuck == null || stuck.partition != target) {
                 // The target may have started without reporting it yet, and would fence the next successor.
@@ -236,6 +242,7 @@ public final class OwnershipReconciler {
         recovery.target = null;
         if (stuck != null) {
             suspectPartition(stuck.partition);
+            recovery.failedTargets.add(stuck.partition);
             context.instructions.sendRelease(stuck, clock);
         }
         return false;
@@ -279,7 +286,7 @@ public final class OwnershipReconciler {
         MemoryReservations reservations = Objects.requireNonNullElseGet(
                 roundReservations, () -> new MemoryReservations(context, roundPairs, this::findSuccessor));
         roundReservations = reservations;
-        PartitionView target = chooseSuccessor(pair, stalledOwner, reservations);
+        PartitionView target = chooseSuccessor(pair, stalledOwner, recovery.failedTargets, reservations);
         if (target == null) {
             return;
         }
@@ -311,7 +318,10 @@ public final class OwnershipReconciler {
     }
 
     private @Nullable PartitionView chooseSuccessor(
-            PairView pair, @Nullable PairCopy stalledOwner, MemoryReservations reservations) {
+            PairView pair,
+            @Nullable PairCopy stalledOwner,
+            Set<PartitionView> failedTargets,
+            MemoryReservations reservations) {
         PartitionView reserved = reservations.findReservedPartition(pair);
         boolean reservedIsReady = reserved != null && failures.isReady(reserved);
         boolean lastResort = !reservedIsReady && !faults.hasReadyHost(pair) && failures.hasLastResortOwner(pair);
@@ -325,8 +335,17 @@ public final class OwnershipReconciler {
                     && (stalledOwner == null || faults.canSucceed(successor, stalledOwner.partition, pair))
                     && suspectBatches.hasRoom(successor, pair);
         };
-        int successorId = selectedPlan.assignSuccessor(
-                pair.getId(), suspect, filter.and(partitionId -> !pair.quarantine.hasThrownOn(partitionId)));
+        IntPredicate withoutException = filter.and(partitionId -> !pair.quarantine.hasThrownOn(partitionId));
+        // An operator may stop a drained partition at any time once it has no copy, so even a suspected one precedes
+        // it.
+        int successorId = selectedPlan.assignSuccessor(pair.getId(), suspect, withoutException.and(partitionId -> {
+            PartitionView successor = Objects.requireNonNull(context.view.findPartition(partitionId));
+            return !failedTargets.contains(successor)
+                    && (!control.isDraining(successor.member) || pair.findCopy(successor) != null);
+        }));
+        if (successorId < 0) {
+            successorId = selectedPlan.assignSuccessor(pair.getId(), suspect, withoutException);
+        }
         if (successorId < 0) {
             successorId = selectedPlan.assignSuccessor(pair.getId(), suspect, filter);
         }

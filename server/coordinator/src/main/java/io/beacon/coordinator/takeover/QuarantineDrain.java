@@ -48,8 +48,7 @@ public final class QuarantineDrain {
         } else if (drainedPartition == null || !candidates.contains(drainedPartition)) {
             drainedPartition = Collections.min(
                     candidates,
-                    Comparator.comparing((PartitionView partition) ->
-                                    !control.drainingPartitionIds.contains(partition.getId()))
+                    Comparator.comparing((PartitionView partition) -> !control.isDraining(partition.member))
                             .thenComparingLong(QuarantineDrain::computeOwnedDemand));
             LOG.warn(
                     "draining a partition for the retry of a quarantined pair: partitionId={}",

@@ -8,20 +8,15 @@ import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.runtime.Address;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AddedFeedTest {
     @Test
-    @ExpectedToFail(
-            value = "the assignment prefers distinct zones to the present feeds",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepEveryFeedOfAPairWhenOneIsAddedInAnotherZone(@TempDir Path directory) throws IOException {
         Catalog file = ClusterFile.readFile(Files.writeString(directory.resolve("cluster.yaml"), """
                 journals: [127.0.0.1, 127.0.0.2, 127.0.0.3]

@@ -21,6 +21,9 @@ public final class CommitMonitor {
     /** A shorter stall of one log is ordinary commit latency. */
     private static final long MIN_LOG_STALL_NANOS = 2 * PROBE_INTERVAL_NANOS;
 
+    /** A voter that has confirmed no durable write for this long counts toward no quorum. */
+    private static final long MAX_REPLICA_STALL_NANOS = MILLISECONDS.toNanos(1_000);
+
     private final Environment environment;
     private final ReplicaLinks links;
     private final MessageBuffer probe = new MessageBuffer();
@@ -48,6 +51,11 @@ public final class CommitMonitor {
         long[] sortedNanos = responseNanos.clone();
         Arrays.sort(sortedNanos);
         return environment.getMonotonicNanos() - sortedNanos[sortedNanos.length / 2];
+    }
+
+    /** Returns whether a quorum of voters has recently confirmed that its writes are durable. Requires {@link #sendProbes}. */
+    public boolean hasDurableQuorum() {
+        return getGroupStallNanos() < MAX_REPLICA_STALL_NANOS;
     }
 
     /** Returns the stalls that {@link #getGroupStallNanos} does not explain, such as that of a log which one of two running replicas lacks. */

@@ -40,10 +40,13 @@ final class PeerMonitor {
 
         void updateProbe(boolean probeDue) {
             // A probe that was answered within one tick is a sample of the response time too.
-            if (probing || !client.isQuorumReachable()) {
+            // A replica whose disk hangs still answers the probe, which is a read.
+            boolean responding =
+                    client.isQuorumReachable() && client.getCommitMonitor().hasDurableQuorum();
+            if (probing || !responding) {
                 quorum.recordRequest();
             }
-            if (client.isQuorumReachable()) {
+            if (responding) {
                 quorum.recordResponse();
                 if (client.isQuorumSlow(slowRoundTripNanos)) {
                     lastSlowProbeNanos = clock.getNanos();
