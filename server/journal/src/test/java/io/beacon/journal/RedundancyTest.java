@@ -147,6 +147,15 @@ class RedundancyTest {
     }
 
     @Test
+    void shouldReportStalledSyncWithoutAnyAppend() {
+        group.world.runFor(SECOND);
+        group.getDisk(2).setSyncLatencyNanos(20 * SECOND, 20 * SECOND);
+        group.world.runFor(3 * SECOND);
+
+        assertDegradedFor(2, "a sync has not returned", 5 * SECOND);
+    }
+
+    @Test
     void shouldReportArchiveFileUntilItIsRepaired() {
         writer.commitEntries(500);
         group.world.runFor(SECOND);

@@ -226,6 +226,7 @@ public final class Replica {
         if (isDiscarded()) {
             return;
         }
+        storage.probeIdleDisk();
         catchUp.onTimer();
         recovery.onTimer();
 

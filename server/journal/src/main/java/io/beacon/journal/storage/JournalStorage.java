@@ -51,6 +51,9 @@ public final class JournalStorage {
 
     private static final long STALLED_SYNC_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** An idle disk is written this often, because only a write shows that it still works. */
+    private static final long IDLE_SYNC_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final Environment environment;
     private final JournalFiles files;
     private final JournalSettings settings;
@@ -73,6 +76,9 @@ public final class JournalStorage {
     private @Nullable Segment nextSegment;
     private @Nullable IntPredicate suspendedLogIds;
     private boolean writing;
+    /** Whether the write in progress is that of {@link #probeIdleDisk}. */
+    private boolean probing;
+
     private boolean closeRequested;
     private boolean skipping;
     private boolean incomplete;
@@ -114,6 +120,7 @@ public final class JournalStorage {
                 reserveCount,
                 (settings.maxUnarchivedBytes() + settings.segmentBytes()) / ENTRY_LENGTH);
         entryReserve.refill();
+        syncStartNanos = environment.getMonotonicNanos();
         walWorker = environment.createInlineWorker("journal-wal");
         archiveJobs = new BackgroundJobs(environment, "journal-archive", settings, this::isNearLimit);
         preparer = new SegmentPreparer(
@@ -123,7 +130,7 @@ public final class JournalStorage {
     }
 
     public void collectMetrics(MetricSink sink) {
-        long currentSyncNanos = writing ? environment.getMonotonicNanos() - syncStartNanos : 0;
+        long currentSyncNanos = writing && !probing ? environment.getMonotonicNanos() - syncStartNanos : 0;
         sink.addValue(SYNCS, (double) syncCount);
         sink.addValue(SYNC_TIME, (totalSyncNanos + currentSyncNanos) / 1e9);
         sink.addValue(UNARCHIVED, (double) (closedBytes + filledBytes));
@@ -378,6 +385,17 @@ public final class JournalStorage {
         entryReserve.refill();
     }
 
+    /** Writes and syncs the end of the log if no batch has been written for a while. A disk that hangs or fails then delays every reply. */
+    public void probeIdleDisk() {
+        long nowNanos = environment.getMonotonicNanos();
+        if (canWriteBatch() && !needsBatch() && nowNanos - syncStartNanos >= IDLE_SYNC_INTERVAL_NANOS) {
+            writing = true;
+            probing = true;
+            syncStartNanos = nowNanos;
+            walWorker.submit(writeTask, writeCompletion);
+        }
+    }
+
     /** Until its successor is prepared, a full segment grows instead of delaying appends. */
     private boolean shouldCloseSegment() {
         return nextSegment != null
@@ -393,7 +411,11 @@ public final class JournalStorage {
     }
 
     private void writeSealedBatch() throws IOException {
-        Objects.requireNonNull(segment).writeBatch(sealedBatch.getBuffer(), position, closingContent != null);
+        if (probing) {
+            Objects.requireNonNull(segment).clearBatchHeader(position);
+        } else {
+            Objects.requireNonNull(segment).writeBatch(sealedBatch.getBuffer(), position, closingContent != null);
+        }
     }
 
     private void onBatchWritten(@Nullable IOException failure) {
@@ -408,6 +430,10 @@ public final class JournalStorage {
         }
         writeFailureMessage = null;
         writing = false;
+        if (probing) {
+            probing = false;
+            return;
+        }
         syncCount++;
         long syncNanos = environment.getMonotonicNanos() - syncStartNanos;
         totalSyncNanos += syncNanos;

@@ -87,6 +87,13 @@ public final class Segment {
         return true;
     }
 
+    /** Writes and syncs zeros at position, where the next batch will start. They end the log, as the earlier content did. */
+    void clearBatchHeader(long position) throws IOException {
+        DiskFile target = Objects.requireNonNull(file);
+        target.write(ByteBuffer.allocate(SegmentFormat.BATCH_HEADER_LENGTH), position);
+        JournalFiles.syncFile(target);
+    }
+
     /** Writes and syncs the batch that ends at the buffer's position. The last batch closes the file. */
     public void writeBatch(ByteBuffer batch, long position, boolean last) throws IOException {
         DiskFile target = Objects.requireNonNull(file);
