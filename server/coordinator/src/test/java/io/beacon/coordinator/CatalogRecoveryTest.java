@@ -10,6 +10,7 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.catalog.ClusterFileChanges;
+import io.beacon.coordinator.catalog.Membership;
 import io.beacon.journal.client.JournalClient;
 import java.util.List;
 import java.util.Map;
@@ -129,12 +130,15 @@ class CatalogRecoveryTest {
                 .catalog();
         Catalog threeFeeds = ClusterFileChanges.applyFile(twoFeeds, createFileCatalog(3), member -> false)
                 .catalog();
-        Catalog oneFeed = ClusterFileChanges.applyFile(threeFeeds, createFileCatalog(1), member -> false)
+        Catalog afterOutdatedFile = ClusterFileChanges.applyFile(threeFeeds, createFileCatalog(1), member -> false)
                 .catalog();
+        Catalog oneFeed = Membership.removeMember(
+                Membership.removeMember(threeFeeds, "feed-2", member -> true), "feed-1", member -> true);
 
         assertThat(threeFeeds.feedIndexesByPairId())
                 .isEqualTo(twoFeeds.feedIndexesByPairId())
                 .containsValue(List.of(1));
+        assertThat(afterOutdatedFile).isEqualTo(threeFeeds);
         assertThat(oneFeed.feedIndexesByPairId().values()).containsOnly(List.of(0));
     }
 

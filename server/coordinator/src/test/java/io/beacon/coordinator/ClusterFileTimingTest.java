@@ -11,12 +11,13 @@ import io.beacon.cluster.Role;
 import io.beacon.cluster.TradingRules;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.catalog.CatalogAdditions;
+import io.beacon.coordinator.catalog.ClusterFileChanges;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A leader applies the file that its process has read, once at the start of its term. */
+/** A leader applies the file that its process has read, at the start of its term and at a finalization. */
 class ClusterFileTimingTest {
     @Test
     void shouldKeepAStoppedMemberThatTheNextLeadersFileLacks() {
@@ -49,6 +50,27 @@ class ClusterFileTimingTest {
         checkPromise(
                 cluster.getStatus().problems().isEmpty(),
                 "problems=" + cluster.getStatus().problems());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an outdated file cannot be told from one that undoes a move",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotMoveAMemberBackToTheAddressInAnOutdatedFile() {
+        Catalog outdatedFile = new ScriptedCluster(1).fileCatalog;
+        Member original = outdatedFile.findMember(Role.GATEWAY, 0);
+        Member moved = new Member(Role.GATEWAY, 0, "other-host", original.port(), false);
+        Catalog newFile = outdatedFile.withMembers(outdatedFile.members().stream()
+                .map(member -> member.equals(original) ? moved : member)
+                .toList());
+        Catalog stored = ClusterFileChanges.applyFile(outdatedFile, newFile, member -> true)
+                .catalog();
+        assertThat(stored.members()).contains(moved);
+
+        Catalog next = ClusterFileChanges.applyFile(stored, outdatedFile, member -> true)
+                .catalog();
+
+        checkPromise(next.members().contains(moved), "gateways=" + next.getMembers(Role.GATEWAY));
     }
 
     /** Only one coordinator has read the file with the added partition. It leads, and then fails. */

@@ -22,6 +22,18 @@ class DeposedLeaderReadTest {
         assertThat(listsNewKeyOrRefuses(1_000)).isTrue();
     }
 
+    @Test
+    void shouldListKeysAgainAfterAPauseWithinTheSession() {
+        String leaderName = cluster.findLeaderName();
+        AdminService leader = cluster.callAdmin(admin -> admin);
+        cluster.getProcess(leaderName).pause();
+        cluster.runMillis(600);
+        cluster.getProcess(leaderName).resume();
+        cluster.runMillis(200);
+
+        assertThat(leader.listKeysAfter(0).keys()).isEmpty();
+    }
+
     private boolean listsNewKeyOrRefuses(long delayMillis) {
         String deposedName = cluster.findLeaderName();
         AdminService deposed = cluster.callAdmin(admin -> admin);

@@ -158,9 +158,13 @@ final class FundsCommand {
     }
 
     private static FundsSummary readSummary(FundsOperator operator, @Nullable Integer accountId) {
-        Allowance issuer = operator.queryFunds(FundsOperator.ISSUER_ACCOUNT_ID);
+        Allowance queriedIssuer = operator.queryFunds(FundsOperator.ISSUER_ACCOUNT_ID);
         List<Allowance> allowances =
                 accountId == null ? operator.listAllowances() : List.of(operator.queryFunds(accountId));
+        Allowance issuer = allowances.stream()
+                .filter(allowance -> allowance.accountId() == FundsOperator.ISSUER_ACCOUNT_ID)
+                .findAny()
+                .orElse(queriedIssuer);
         return new FundsSummary(
                 operator.getSymbol(),
                 issuer.lastTransferNumber() + 1,

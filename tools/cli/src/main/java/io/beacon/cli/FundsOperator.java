@@ -23,6 +23,9 @@ import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.KeyRegistry;
+import io.beacon.matching.FundsReader;
+import io.beacon.matching.PairState;
+import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.runtime.ClientTls;
 import java.security.SecureRandom;
@@ -33,8 +36,6 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** The session of {@code beacon funds} on one pair, with a transfer key that it derives from the secret. Failures are AdminExceptions. */
 final class FundsOperator implements AutoCloseable {
@@ -43,11 +44,13 @@ final class FundsOperator implements AutoCloseable {
     /** A random session from this many lets commands run at the same time, and bounds the records that they add to a pair. */
     private static final int SESSION_COUNT = 1 << 16;
 
-    private static final int QUERY_BATCH_SIZE = 256;
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     final DecimalUnit baseUnit;
     final DecimalUnit quoteUnit;
+    private final ClusterFile file;
+    private final Catalog catalog;
+    private final PairDefinition definition;
     private final BeaconClient client;
     private final Pair pair;
 
@@ -56,6 +59,9 @@ final class FundsOperator implements AutoCloseable {
             throw new AdminException(Kind.NOT_FOUND, "not a trading pair: " + definition.symbol());
         }
         CatalogAdditions.requireFeature(catalog, Feature.FUNDS, "a funds command");
+        this.file = file;
+        this.catalog = catalog;
+        this.definition = definition;
         baseUnit = new DecimalUnit(definition.lotSize());
         quoteUnit = new DecimalPair(definition).createQuoteUnit();
         client = connectClient(file, catalog);
@@ -78,32 +84,46 @@ final class FundsOperator implements AutoCloseable {
         awaitResult(client.reconcileFunds(pair, historyGeneration));
     }
 
+    /** Replays the journal to its end, because queries for one account after another would describe different moments. */
     List<Allowance> listAllowances() {
         List<Allowance> allowances = new ArrayList<>();
-        while (true) {
-            int batchSize = Math.min(QUERY_BATCH_SIZE, allowances.size() + 1);
-            List<CompletableFuture<Allowance>> batch = IntStream.rangeClosed(
-                            allowances.size() + 1, allowances.size() + batchSize)
-                    .mapToObj(position -> client.queryFundsAt(pair, position))
-                    .toList();
-            for (CompletableFuture<Allowance> query : batch) {
-                if (awaitResult(query.handle((allowance, failure) -> isEndOfList(failure)))) {
-                    return allowances;
+        try (JournalScanner scanner = new JournalScanner(file, catalog, (int) TIMEOUT.toSeconds())) {
+            scanner.scanPair(definition, new JournalScanner.Query() {
+                @Override
+                public boolean canStartFrom(PairState checkpoint) {
+                    return true;
                 }
-                allowances.add(awaitResult(query));
-            }
+
+                @Override
+                public boolean visitOutcome(OutcomeDecoder outcome) {
+                    return true;
+                }
+
+                @Override
+                public void visitFinalState(PairState state) {
+                    long unreconciledGeneration =
+                            state.isUnreconciled() ? state.getHistoryBounds().getGeneration() : 0;
+                    for (FundsReader.AccountFunds funds : FundsReader.listAccounts(state)) {
+                        allowances.add(new Allowance(
+                                funds.accountId(),
+                                funds.freeBase(),
+                                funds.reservedBase(),
+                                funds.freeQuote(),
+                                funds.reservedQuote(),
+                                funds.lastTransferNumber(),
+                                unreconciledGeneration));
+                    }
+                }
+            });
+        } catch (CompletionException e) {
+            throw new AdminException(Kind.UNAVAILABLE, "cannot replay the pair: " + e.getCause());
         }
+        return allowances;
     }
 
     @Override
     public void close() {
         client.close();
-    }
-
-    private static boolean isEndOfList(@Nullable Throwable failure) {
-        return failure != null
-                && failure.getCause() instanceof FundsRejectedException rejection
-                && rejection.getReason() == OutcomeReason.INVALID_ACCOUNT;
     }
 
     private static BeaconClient connectClient(ClusterFile file, Catalog catalog) {

@@ -46,6 +46,15 @@ class HungDiskStatusTest {
         assertThat(reportsTradingWithoutQuorum()).isFalse();
     }
 
+    @Test
+    void shouldRefuseAZoneDrainThatLeavesAnIdleReplicaWithAHungDisk() {
+        run.world.runFor(15 * SECOND);
+        run.cluster.getDisk(run.journals.get(2)).setSyncLatencyNanos(1_000 * SECOND, 1_001 * SECOND);
+        run.world.runFor(3 * SECOND);
+
+        assertThat(tryDrainZone()).isFalse();
+    }
+
     private void failReplica(boolean hangsDisk) {
         Member replica = run.journals.get(2);
         if (hangsDisk) {

@@ -22,7 +22,12 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -54,6 +59,7 @@ class FundsIT {
             verifyTradeAndTransfers();
             verifyNewPair();
             verifyAuction();
+            verifyTotalsWhileTrading();
             verifyRestore();
             assertThat(runCommand("replay BTC-USD", 0)).contains("PASSED");
             verifyRelayExample(databaseDirectory);
@@ -146,6 +152,46 @@ class FundsIT {
         assertThat(runCommand("export transfers DOT-USD", 0))
                 .containsOnlyOnce("GRANT_FUNDS,999999999,1,4,0,100.00")
                 .contains(",2,5,10,0");
+    }
+
+    /** Account 6 sells one lot at a time to account 7, so each moment has the granted total. */
+    private void verifyTotalsWhileTrading() {
+        long grantedAmount = 1_000_000_000;
+        runCommand("pair add ADA-USD --lot-size 1 --tick-size 1 --funds-check", 0);
+        runCommand("funds grant ADA-USD --account 6 --transfer-number 1 --base " + grantedAmount, 0);
+        runCommand("funds grant ADA-USD --account 7 --transfer-number 2 --quote " + grantedAmount, 0);
+        AtomicBoolean stopped = new AtomicBoolean();
+        try (BeaconClient seller = connectClient("6");
+                BeaconClient buyer = connectClient("7")) {
+            Pair pair = buyer.getPair("ADA-USD");
+            seller.placeOrder(pair, Order.createLimitOrder(1, Side.SELL, 1, grantedAmount))
+                    .join();
+            CompletableFuture<Void> trading = CompletableFuture.runAsync(() -> {
+                for (long firstId = 1; !stopped.get(); firstId += 16) {
+                    LongStream.range(firstId, firstId + 16)
+                            .mapToObj(id -> buyer.placeOrder(pair, Order.createLimitOrder(id, Side.BUY, 1, 1)))
+                            .toList()
+                            .forEach(CompletableFuture::join);
+                }
+            });
+            Set<String> summaries = new HashSet<>();
+            try {
+                for (int count = 0; count < 3; count++) {
+                    String summary = runCommand("funds show ADA-USD", 0);
+                    summaries.add(summary);
+                    long baseTotal = summary.lines()
+                            .map(line -> line.strip().split(" +", -1))
+                            .filter(cells -> cells[0].matches("\\d+"))
+                            .mapToLong(cells -> Long.parseLong(cells[1]) + Long.parseLong(cells[2]))
+                            .sum();
+                    assertThat(baseTotal).as(summary).isEqualTo(grantedAmount);
+                }
+            } finally {
+                stopped.set(true);
+            }
+            trading.join();
+            assertThat(summaries).hasSizeGreaterThan(1);
+        }
     }
 
     private void verifyRestore() throws IOException {

@@ -308,7 +308,7 @@ public final class AdminClient {
                 "POST", draining ? "/v1/zones/drain" : "/v1/zones/undrain", request, ZoneStatus.class);
     }
 
-    /** Polls until the zone's partitions are drained, and its sessions have left or had the time to. */
+    /** Polls until the zone's partitions are drained, and its sessions have left or had the time to. With requiresSurvival, its loss must also still be survivable. */
     public ZoneStatus waitUntilZoneDrained(String zoneName, boolean requiresSurvival, Duration timeout) {
         long sessionDeadlineNanos = System.nanoTime() + SESSION_MOVE_DURATION.toNanos();
         return getZone(zoneName, pollUntil(timeout, this::getStatus, status -> {

@@ -31,5 +31,11 @@ class AddedFeedTest {
                 stored, new AddMembersRequest(Role.FEED, List.of(new Address("127.0.0.2", 100)), false));
 
         checkPromise(changed.getFeeds(1).containsAll(stored.getFeeds(1)), "feeds=" + changed.getFeeds(1));
+
+        Catalog extendedFile = file.withMembers(changed.members());
+        assertThat(ClusterFileChanges.applyFile(stored, extendedFile, member -> false)
+                        .catalog()
+                        .getFeeds(1))
+                .containsExactlyInAnyOrderElementsOf(changed.getFeeds(1));
     }
 }
