@@ -12,10 +12,12 @@ import io.beacon.cluster.TradingRules;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.ClusterFileChanges;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader applies the file that its process has read, at the start of its term and at a finalization. */
 class ClusterFileTimingTest {
