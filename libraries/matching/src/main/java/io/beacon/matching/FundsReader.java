@@ -20,6 +20,11 @@ public final class FundsReader {
 
     private FundsReader() {}
 
+    /** Returns the history generation that the pair waits to be reconciled for, or 0. */
+    public static long getUnreconciledGeneration(PairState state) {
+        return state.isUnreconciled() ? state.getHistoryBounds().getGeneration() : 0;
+    }
+
     /** Returns the list of accounts, which is empty while the funds check is off. */
     public static List<AccountFunds> listAccounts(PairState state) {
         state.requireOpen();

@@ -150,7 +150,7 @@ class RedundancyTest {
     void shouldReportStalledSyncWithoutAnyAppend() {
         group.world.runFor(SECOND);
         group.getDisk(2).setSyncLatencyNanos(20 * SECOND, 20 * SECOND);
-        group.world.runFor(3 * SECOND);
+        group.world.runFor(4 * SECOND);
 
         assertDegradedFor(2, "a sync has not returned", 5 * SECOND);
     }

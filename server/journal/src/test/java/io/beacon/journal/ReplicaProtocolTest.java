@@ -184,6 +184,7 @@ class ReplicaProtocolTest {
         first.sendAppend(0, 0, 0, 1, 0);
         group.world.runFor(SimulatedGroup.SECOND);
         group.getDisk(0).failNextSync();
+        first.sendDelayNanos = 0; // The probe of an idle disk would otherwise be the next sync.
 
         assertThat(first.sendAppend(0, 1, 1, 1, 0)).isEqualTo(ScriptedWriter.NO_REPLY);
         assertThat(group.getProcess(0).isAlive()).isFalse();

@@ -101,8 +101,7 @@ final class FundsOperator implements AutoCloseable {
 
                 @Override
                 public void visitFinalState(PairState state) {
-                    long unreconciledGeneration =
-                            state.isUnreconciled() ? state.getHistoryBounds().getGeneration() : 0;
+                    long unreconciledGeneration = FundsReader.getUnreconciledGeneration(state);
                     for (FundsReader.AccountFunds funds : FundsReader.listAccounts(state)) {
                         allowances.add(new Allowance(
                                 funds.accountId(),

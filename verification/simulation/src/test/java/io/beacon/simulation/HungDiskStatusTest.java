@@ -50,7 +50,7 @@ class HungDiskStatusTest {
     void shouldRefuseAZoneDrainThatLeavesAnIdleReplicaWithAHungDisk() {
         run.world.runFor(15 * SECOND);
         run.cluster.getDisk(run.journals.get(2)).setSyncLatencyNanos(1_000 * SECOND, 1_001 * SECOND);
-        run.world.runFor(3 * SECOND);
+        run.world.runFor(4 * SECOND);
 
         assertThat(tryDrainZone()).isFalse();
     }

@@ -336,18 +336,18 @@ public final class OwnershipReconciler {
                     && suspectBatches.hasRoom(successor, pair);
         };
         IntPredicate withoutException = filter.and(partitionId -> !pair.quarantine.hasThrownOn(partitionId));
-        // An operator may stop a drained partition at any time once it has no copy, so even a suspected one precedes
-        // it.
-        int successorId = selectedPlan.assignSuccessor(pair.getId(), suspect, withoutException.and(partitionId -> {
+        IntPredicate untried =
+                withoutException.and(partitionId -> !failedTargets.contains(context.view.findPartition(partitionId)));
+        // An operator may stop a drained partition once it has no copy, so even a suspected one precedes it.
+        IntPredicate inService = untried.and(partitionId -> {
             PartitionView successor = Objects.requireNonNull(context.view.findPartition(partitionId));
-            return !failedTargets.contains(successor)
-                    && (!control.isDraining(successor.member) || pair.findCopy(successor) != null);
-        }));
-        if (successorId < 0) {
-            successorId = selectedPlan.assignSuccessor(pair.getId(), suspect, withoutException);
-        }
-        if (successorId < 0) {
-            successorId = selectedPlan.assignSuccessor(pair.getId(), suspect, filter);
+            return !control.isDraining(successor.member) || pair.findCopy(successor) != null;
+        });
+        int successorId = -1;
+        for (IntPredicate candidates : List.of(inService, untried, withoutException, filter)) {
+            if (successorId < 0) {
+                successorId = selectedPlan.assignSuccessor(pair.getId(), suspect, candidates);
+            }
         }
         return successorId < 0 && reserved != null && (reservedIsReady || lastResort) && filter.test(reserved.getId())
                 ? reserved

@@ -193,7 +193,7 @@ public final class Replica {
     private Optional<String> findRedundancyProblem() {
         return Stream.of(storage.getDegradedReason(), comparison.getDegradedReason(), repair.getDegradedReason())
                 .filter(Objects::nonNull)
-                .findFirst();
+                .reduce((first, second) -> first + "; " + second);
     }
 
     private boolean pollWork() {

@@ -52,7 +52,7 @@ public final class JournalStorage {
     private static final long STALLED_SYNC_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** An idle disk is written this often, because only a write shows that it still works. */
-    private static final long IDLE_SYNC_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long IDLE_SYNC_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Environment environment;
     private final JournalFiles files;
