@@ -89,8 +89,11 @@ public final class Segment {
 
     /** Writes and syncs zeros at position, where the next batch will start. They end the log, as the earlier content did. */
     void clearBatchHeader(long position) throws IOException {
-        DiskFile target = Objects.requireNonNull(file);
-        target.write(ByteBuffer.allocate(SegmentFormat.BATCH_HEADER_LENGTH), position);
+        writeDurably(Objects.requireNonNull(file), ByteBuffer.allocate(SegmentFormat.BATCH_HEADER_LENGTH), position);
+    }
+
+    private static void writeDurably(DiskFile target, ByteBuffer bytes, long position) throws IOException {
+        target.write(bytes, position);
         JournalFiles.syncFile(target);
     }
 
@@ -98,8 +101,7 @@ public final class Segment {
     public void writeBatch(ByteBuffer batch, long position, boolean last) throws IOException {
         DiskFile target = Objects.requireNonNull(file);
         SegmentFormat.encodeBatchHeader(batch, batch.position(), salt, last);
-        target.write(batch.duplicate().flip(), position);
-        JournalFiles.syncFile(target);
+        writeDurably(target, batch.duplicate().flip(), position);
         if (last) {
             try {
                 target.close();
