@@ -11,6 +11,7 @@ import io.beacon.cluster.Feature;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.MemberChanges;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Epochs;
@@ -64,6 +65,7 @@ final class ScriptedCluster {
     private final SimulatedProcess coordinatorProcess;
     private final GatewaySettings settings;
     private long catalogVersion;
+    private boolean drainsFirstGateway;
 
     ScriptedCluster() {
         this(1, Map.of());
@@ -165,6 +167,11 @@ final class ScriptedCluster {
         runForMillis(5);
     }
 
+    void drainFirstGateway() {
+        drainsFirstGateway = true;
+        publishCatalog();
+    }
+
     /** The source commits what it has, without publishing it, and names the target, which stays inactive. */
     void sealPair(int pairId, int targetPartitionId) {
         ScriptedPair pair = getPair(pairId);
@@ -231,7 +238,7 @@ final class ScriptedCluster {
     }
 
     private Catalog createCatalog() {
-        return new Catalog(
+        Catalog catalog = new Catalog(
                         catalogVersion,
                         List.copyOf(members),
                         List.copyOf(definitions),
@@ -240,6 +247,7 @@ final class ScriptedCluster {
                         List.copyOf(disabledAccountIds))
                 .withKeys(catalogKeys)
                 .withMinFeatureLevel(featureLevel);
+        return drainsFirstGateway ? MemberChanges.setGatewayDraining(catalog, catalog.findMember(Role.GATEWAY, 0), true) : catalog;
     }
 
     private final class Coordinator implements ConnectionHandler {

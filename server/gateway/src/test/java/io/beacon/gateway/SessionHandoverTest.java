@@ -1,0 +1,33 @@
+package io.beacon.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Times are simulated. */
+class SessionHandoverTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+
+    @Test
+    void shouldKeepASessionOnADrainingGatewayWhileItsResumeWouldWait() {
+        TestClient affected = startTrading(1, 2);
+        TestClient unaffected = startTrading(2, 1);
+        cluster.getPair(2).committing = false;
+        cluster.runForMillis(2000);
+
+        cluster.drainFirstGateway();
+        cluster.runForMillis(7000);
+        assertThat(unaffected.takeEvents()).containsExactly("DISCONNECT UNAVAILABLE retryable");
+        assertThat(affected.takeEvents()).isEmpty();
+
+        cluster.getPair(2).committing = true;
+        assertThat(affected.waitForClose()).containsExactly("DISCONNECT UNAVAILABLE retryable");
+    }
+
+    private TestClient startTrading(int sessionId, int pairId) {
+        TestClient client = TestClient.createLoggedIn(cluster, sessionId, 0);
+        client.sendList(pairId);
+        client.waitForResults();
+        return client;
+    }
+}
