@@ -20,9 +20,11 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,9 @@ public final class ClientContext {
 
     /** The latest failure of a TLS handshake. Any thread may read it. */
     volatile @Nullable String lastHandshakeFailure;
+
+    /** The servers that have sent a frame on any link. */
+    final Set<Address> answeredAddresses = new HashSet<>();
 
     long lastWaitNumber;
 

@@ -81,7 +81,6 @@ final class FailoverLink {
     /** Consecutive attempts that timed out. Each doubles the timeout, because a busy server is slow to complete TLS. */
     private int attemptTimeoutCount;
 
-    private boolean everAnswered;
     private boolean awaitingAnswer;
     private boolean readPaused;
     private boolean started;
@@ -364,6 +363,7 @@ final class FailoverLink {
     /** The events of one connection. Those of an abandoned attempt are ignored. */
     private final class Attempt implements ConnectionHandler {
         private final Address address = getAddress();
+        private boolean answered;
 
         @Override
         public void onOpen(Connection opened) {
@@ -384,7 +384,10 @@ final class FailoverLink {
                 return;
             }
             recordAnswer();
-            everAnswered = true;
+            if (!answered) {
+                answered = true;
+                context.answeredAddresses.add(address);
+            }
             if (monitor != null) {
                 monitor.recordFrame();
             }
@@ -413,11 +416,12 @@ final class FailoverLink {
             }
         }
 
-        /** A link that has worked keeps trying, because an operator can replace the servers' certificate. */
+        /** A client that has been connected keeps trying, because an operator can replace the servers' certificate. */
         @Override
         public void onHandshakeFailed(String cause, boolean permanent) {
             String description = address + ": " + cause;
             context.lastHandshakeFailure = description;
+            boolean everAnswered = addresses.stream().anyMatch(context.answeredAddresses::contains);
             if (permanent && !closed && !everAnswered && !rejectingAddresses.contains(address)) {
                 rejectingAddresses.add(address);
                 if (rejectingAddresses.containsAll(addresses)) {

@@ -12,6 +12,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
+import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -203,13 +204,13 @@ public final class Session {
         cancelGraceMillis = request.cancelGraceMillis();
         pairs.setCancelGraceMillis(cancelGraceMillis);
         checkAccess();
-        for (PairCursor cursor : request.cursors()) {
-            // This catalog may be older than the client's last gateway's, so the pair may hold unresolved commands.
-            if (manager.getRouter().findTradingChannel(cursor.pairId()) == null) {
-                disconnect(DisconnectReason.UNKNOWN_PAIR, "cursor names an unknown pair: pairId=" + cursor.pairId());
-            }
-        }
-        if (!isClosed()) {
+        PairCursor unknownCursor = request.cursors().stream()
+                .filter(cursor -> manager.getRouter().findTradingChannel(cursor.pairId()) == null)
+                .max(Comparator.comparingLong(PairCursor::sequence))
+                .orElse(null);
+        if (unknownCursor != null) {
+            UnknownPairCheck.refuseLogin(manager, this, request, unknownCursor);
+        } else if (!isClosed()) {
             recordLoginProgress();
             login = new SessionLogin(manager, this, request);
             login.requestGeneration(registryPosition);

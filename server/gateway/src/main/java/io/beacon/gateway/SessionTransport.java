@@ -51,6 +51,11 @@ public interface SessionTransport {
         return false;
     }
 
+    /** Names, for an error message, the pair of a cursor that the gateway's catalog lacks. */
+    default String describeUnknownPair(int pairId) {
+        return "pairId=" + pairId;
+    }
+
     /** Returns whether the login must wait until the gateway's catalog has every pair, even if it fences only some. */
     default boolean needsEveryPair() {
         return false;

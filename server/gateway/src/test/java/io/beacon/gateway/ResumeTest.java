@@ -3,6 +3,7 @@ package io.beacon.gateway;
 import static io.beacon.gateway.ScriptedCluster.SPARE_PARTITION_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.KeyState;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.simulatedruntime.BrokenPromiseException;
@@ -303,6 +304,38 @@ class ResumeTest {
         client.logIn(1);
 
         assertThat(client.takeEvents()).containsExactly("DISCONNECT UNKNOWN_PAIR retryable");
+    }
+
+    @Test
+    void shouldRefuseTheCursorOfAnAbsentPairOnceTheRegistrysOwnerConfirmsThat() {
+        client.cursors.put(7, 5L);
+
+        client.logIn(1);
+
+        assertThat(client.takeEvents()).containsExactly("DISCONNECT PROTOCOL_ERROR");
+    }
+
+    @Test
+    void shouldLetTheClientRetryWhileAPairsAbsenceIsNotConfirmed() {
+        client.cursors.put(7, 5L);
+        cluster.world.getNetwork().cut("gateway-1", "partition-0");
+
+        client.logIn(1);
+
+        assertThat(client.takeEvents()).containsExactly("DISCONNECT UNKNOWN_PAIR retryable");
+    }
+
+    @Test
+    void shouldRefuseAFirstCommandOnAPairThatARestoreHasLost() {
+        client.addCommand(7);
+        client.close();
+        cluster.catalogKeys =
+                KeyState.EMPTY.withLostRange(new KeyState.LostRange(new KeyState.SessionIdRange(10, 20), 5));
+        cluster.publishCatalog();
+
+        client.logIn(1);
+
+        assertThat(client.takeEvents()).containsExactly("DISCONNECT PROTOCOL_ERROR");
     }
 
     @Test

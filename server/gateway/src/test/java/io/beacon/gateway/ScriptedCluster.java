@@ -247,7 +247,9 @@ final class ScriptedCluster {
                         List.copyOf(disabledAccountIds))
                 .withKeys(catalogKeys)
                 .withMinFeatureLevel(featureLevel);
-        return drainsFirstGateway ? MemberChanges.setGatewayDraining(catalog, catalog.findMember(Role.GATEWAY, 0), true) : catalog;
+        return drainsFirstGateway
+                ? MemberChanges.setGatewayDraining(catalog, catalog.findMember(Role.GATEWAY, 0), true)
+                : catalog;
     }
 
     private final class Coordinator implements ConnectionHandler {

@@ -12,7 +12,7 @@ class SessionHandoverTest {
     void shouldKeepASessionOnADrainingGatewayWhileItsResumeWouldWait() {
         TestClient affected = startTrading(1, 2);
         TestClient unaffected = startTrading(2, 1);
-        cluster.getPair(2).committing = false;
+        cluster.partitions.get(2).process.kill();
         cluster.runForMillis(2000);
 
         cluster.drainFirstGateway();
@@ -20,7 +20,7 @@ class SessionHandoverTest {
         assertThat(unaffected.takeEvents()).containsExactly("DISCONNECT UNAVAILABLE retryable");
         assertThat(affected.takeEvents()).isEmpty();
 
-        cluster.getPair(2).committing = true;
+        cluster.takeOverPair(2, ScriptedCluster.SPARE_PARTITION_ID);
         assertThat(affected.waitForClose()).containsExactly("DISCONNECT UNAVAILABLE retryable");
     }
 

@@ -100,12 +100,10 @@ final class RequestDecoder {
         Map<String, Long> timestamps = input.getCursorTimestamps();
         for (Map.Entry<String, Long> cursor : input.getCursors().entrySet()) {
             DecimalPair pair = pairs.findPair(cursor.getKey());
-            if (pair == null) {
-                throw MessageException.createForField(
-                        ErrorCode.UNKNOWN_PAIR, CURSORS, "has a symbol that this gateway does not know");
-            }
             cursors.add(new PairCursor(
-                    pair.getPairId(),
+                    // The session refuses an unknown pair. Each gets its own pairId, because cursors must not repeat
+                    // one.
+                    pair == null ? UNKNOWN_PAIR_ID - cursors.size() : pair.getPairId(),
                     cursor.getValue(),
                     timestamps.getOrDefault(cursor.getKey(), Cursors.NO_TIMESTAMP)));
         }

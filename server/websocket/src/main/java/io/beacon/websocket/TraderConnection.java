@@ -143,6 +143,11 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     }
 
     @Override
+    public String describeUnknownPair(int pairId) {
+        return "a symbol of cursors is not in the pair list";
+    }
+
+    @Override
     public boolean needsEveryPair() {
         return loginPairCount > 0;
     }
@@ -214,10 +219,13 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
             output.writeError(
                     Labels.formatLabel(reason), false, Field.API_KEY.label, "api_key is not valid for trading");
         } else if (disconnectCause == null) {
-            output.writeError(Labels.formatLabel(reason), retryable, null, text);
+            output.writeError(
+                    Labels.formatLabel(reason),
+                    retryable,
+                    reason == DisconnectReason.UNKNOWN_PAIR ? Field.CURSORS.label : null,
+                    text);
         } else {
-            // The gateway's catalog may be older than that of the client's previous gateway.
-            boolean mayRetry = disconnectCause.code.isRetryable() || disconnectCause.code == ErrorCode.UNKNOWN_PAIR;
+            boolean mayRetry = disconnectCause.code.isRetryable();
             output.writeError(Labels.formatLabel(disconnectCause.code), mayRetry, disconnectCause.fieldName, text);
         }
         output.sendMessage(stream);

@@ -134,6 +134,16 @@ class OrderEntryTest {
     }
 
     @Test
+    void shouldRefuseTheCursorOfAnAbsentPairPermanently() {
+        JsonClient client = venue.connectClient(Role.GATEWAY, 0);
+
+        client.sendText(
+                "{'type':'login','api_key':'" + venue.createKey(1) + "','cursors':{'A-USD':0,'B-USD':5,'C-USD':0}}");
+
+        client.expectDisconnect("protocol_error", false);
+    }
+
+    @Test
     void shouldDisconnectAtEachLimit() {
         JsonClient silent = venue.connectClient(Role.GATEWAY, 0);
         JsonClient idle = venue.logIn(1);
