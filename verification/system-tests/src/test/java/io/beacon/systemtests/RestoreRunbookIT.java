@@ -53,8 +53,9 @@ class RestoreRunbookIT {
             for (String command : List.of("pair set BTC-USD --funds-check", "access confirm")) {
                 CommandResult result = TestCommands.runCommand(cluster.file, command.split(" ", -1));
                 assertThat(result.exitCode()).as(result.output()).isZero();
+                assertThat(TestCommands.runCommand(cluster.file, "status").output())
+                        .doesNotContain("in the file");
             }
-            assertThat(TestCommands.runCommand(cluster.file, "status").output()).doesNotContain("in the file");
         }
     }
 

@@ -10,6 +10,7 @@ import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.access.AccessChanges;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.catalog.CommandHistory.Command;
+import io.beacon.coordinator.catalog.CommandHistory.CommandType;
 import io.beacon.coordinator.view.NodeView;
 import java.util.List;
 import java.util.Map;
@@ -192,6 +193,12 @@ public final class CatalogKeeper {
         long baseVersion = getLatest().version();
         long version = computeNextVersion(Math.max(baseVersion, usedVersion));
         appendVersion(baseVersion, change.apply(getLatest().withVersion(version)), command, onStored);
+        if (command != null
+                && command.type() == CommandType.CHANGE_PAIR_SETTINGS
+                && fileApplied
+                && !problems.isEmpty()) {
+            var unused = applyClusterFile(getLatest()); // It updates problems: the pair's settings no longer conflict.
+        }
     }
 
     private void appendVersion(long baseVersion, Catalog changed, @Nullable Command command, Runnable onStored) {
