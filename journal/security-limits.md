@@ -1,6 +1,6 @@
 # Recorded limits of access control, examined again
 
-An independent reading listed these caveats as security bugs. Each was examined by reading the code. [One was fixed](bugs/revoked-key-reads-from-cut-off-feed.md).
+An independent reading listed these caveats as security bugs. Each was examined by reading the code. Two were fixed: [a cut-off feed](bugs/revoked-key-reads-from-cut-off-feed.md), and [links of the old secret](bugs/links-survive-rotation.md).
 
 ## No node has the evidence
 
@@ -16,6 +16,5 @@ An independent reading listed these caveats as security bugs. Each was examined 
 
 | Case | Options |
 |---|---|
-| A link that the old secret has opened stays open after `secret commit`, until a restart | Closing those links closes every link of the machine. The leader takes a partition's closed link for a crash, so each routine rotation would take over every pair. The fix is a second proof inside an open link, which is a new message of the transport. `RotatedLinkTest` is expected to fail until then. |
 | Without TLS, a node stops between an admin command's check of the port's owner and its request | The JDK's HTTP client does not expose its socket, so the owner of the established connection cannot be checked. The fix is another client, or a signature of each request instead of a bearer token. |
 | A fee rounds down for each fill, so small fills pay none | Carrying each order's remainder changes the matching rules and the order record. `min_notional_units` limits the size of orders, but not of fills. |

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** TLS and link authentication between two environments, over loopback sockets. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -97,6 +98,36 @@ class TransportSecurityTest {
             assertThat(recorder.frames.take()).isEqualTo(frame);
         }
         assertThat(client.call(connection::getQueuedBytes).join()).isZero();
+    }
+
+    /** Both links begin before the rotation, so the one that stays open has outlasted the timeout of the other. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCloseOnlyTheLinkOfAPeerThatLacksTheRotatedSecret(boolean remote) throws Exception {
+        if (remote) {
+            server.treatLoopbackAsRemote(3_000_000);
+            client.treatLoopbackAsRemote(3_000_000);
+        }
+        byte[] oldSecret = {1};
+        byte[] newSecret = {2};
+        ClusterSecrets secrets = new ClusterSecrets(oldSecret);
+        NetworkSecurity member = new NetworkSecurity(
+                new LinkKey(secrets, ClusterIdentity.createForTool(ClusterIdentity.NONE)), null, null, false);
+        startEchoServer(ConnectionKind.INTERNAL, member);
+        Recorder rotated = connectClient(address, ConnectionKind.INTERNAL, member);
+        Connection connection = rotated.opened.join();
+        Recorder outdated = connectClient(
+                address, ConnectionKind.INTERNAL, new NetworkSecurity(new LinkKey(oldSecret), null, null, false));
+        outdated.opened.join();
+
+        secrets.replaceSecrets(List.of(newSecret));
+
+        outdated.ended.join();
+        byte[] frame = {7};
+        client.execute(() -> connection.send(new UnsafeBuffer(frame), frame.length));
+        assertThat(rotated.frames.take()).isEqualTo(frame);
+        assertThat(rotated.ended).isNotDone();
+        assertThat(outdated.frames).isEmpty();
     }
 
     /** Single records bypass the pipeline, until the socket accepts only a part of one. */

@@ -6,6 +6,7 @@ import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.security.LinkHandshake;
 import io.beacon.runtime.security.LinkKey;
+import io.beacon.runtime.security.LinkProofs;
 import io.beacon.runtime.security.ListenerOwners;
 import io.beacon.runtime.security.TlsProtocol;
 import io.netty.buffer.Unpooled;
@@ -60,6 +61,11 @@ final class ConnectionSetup {
 
     boolean isComplete() {
         return !failed && !awaitingTls && (linkHandshake == null || linkHandshake.isComplete());
+    }
+
+    @Nullable
+    LinkProofs createLinkProofs() {
+        return linkHandshake == null ? null : linkHandshake.createProofs();
     }
 
     void onConnected() {

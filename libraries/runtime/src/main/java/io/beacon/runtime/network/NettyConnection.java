@@ -4,6 +4,7 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.network.BufferPool.PooledBuffer;
+import io.beacon.runtime.security.LinkProofs;
 import io.beacon.runtime.security.ServerTls;
 import io.beacon.runtime.security.TlsProtocol;
 import io.netty.buffer.ByteBuf;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private @Nullable IoRegistration priorityRegistration;
     /** Null for a client, and until a link between nodes is authenticated. */
     private @Nullable LinkFraming link;
+
+    private @Nullable LinkProofs proofs;
 
     /** Null once it is complete. Until then the connection has no handler. */
     private @Nullable ConnectionSetup setup;
@@ -265,7 +269,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public boolean onFrame(DirectBuffer buffer, int offset, int length) {
-        if (handler != null) {
+        if (handler != null && (proofs == null || !proofs.tryReadFrame(buffer, offset, length))) {
             handler.onFrame(this, buffer, offset, length);
         }
         return open;
@@ -388,6 +392,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             LOG.info("closing silent connection: remoteAddress={}", channel.remoteAddress());
             close();
         }
+        if (open && proofs != null && !proofs.renewProofs(frame -> send(new UnsafeBuffer(frame), frame.length))) {
+            LOG.warn("closing a link whose peer lacks the new secret: remoteAddress={}", channel.remoteAddress());
+            close();
+        }
     }
 
     /** One round can send more than the memory holds. The sender is running, so its handler learns of the close later. */
@@ -439,6 +447,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             return;
         }
         setup.cancelTimeout();
+        proofs = setup.createLinkProofs();
         setup = null;
         anonymous = account != null;
         ServerTls.removeHandshakeLimit(channel.pipeline());

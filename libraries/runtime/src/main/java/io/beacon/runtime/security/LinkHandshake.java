@@ -7,8 +7,10 @@ import io.beacon.runtime.Address;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One end of the mutual authentication of an internal connection. Each end sends MAGIC, its highest and lowest protocol
@@ -34,6 +36,7 @@ public final class LinkHandshake {
     private final boolean connector;
     private final Consumer<byte[]> output;
     private final Runnable closeAction;
+    private final List<byte[]> firstSecrets;
     private final byte[] ownHello;
     private final byte[] received = new byte[HELLO_LENGTH + Hmac.LENGTH];
     private int receivedLength;
@@ -43,6 +46,7 @@ public final class LinkHandshake {
             LinkKey key, Address listenAddress, boolean connector, Consumer<byte[]> output, Runnable closeAction) {
         this.closeAction = closeAction;
         this.key = key;
+        firstSecrets = key.listSecrets();
         versions = key.getIdentity().getProtocolVersions();
         this.listenAddress = listenAddress;
         this.connector = connector;
@@ -70,6 +74,14 @@ public final class LinkHandshake {
 
     public boolean isComplete() {
         return complete;
+    }
+
+    /** Requires a complete handshake. Returns null for a peer that cannot repeat its proof. */
+    public @Nullable LinkProofs createProofs() {
+        return readPeerMaxVersion() < LinkProofs.MIN_PROTOCOL_VERSION
+                ? null
+                : new LinkProofs(
+                        key, firstSecrets, createTranscript(connector), createTranscript(!connector), readPeerProof());
     }
 
     /** Returns how many of the first length bytes of input belong to the handshake. */
@@ -108,9 +120,12 @@ public final class LinkHandshake {
                 : Byte.toUnsignedInt(received[MIN_VERSION_OFFSET]) - '0';
     }
 
+    private byte[] readPeerProof() {
+        return Arrays.copyOfRange(received, HELLO_LENGTH, received.length);
+    }
+
     private void verifyProof() throws GeneralSecurityException {
-        complete = key.verifyProof(
-                createTranscript(!connector), Arrays.copyOfRange(received, HELLO_LENGTH, received.length));
+        complete = key.verifyProof(createTranscript(!connector), readPeerProof());
         if (!connector) {
             output.accept(complete ? key.createProof(createTranscript(false)) : new byte[Hmac.LENGTH]);
         }

@@ -26,6 +26,10 @@ public final class LinkKey {
         return identity;
     }
 
+    List<byte[]> listSecrets() {
+        return secrets.listAccepted();
+    }
+
     byte[] createNonce(int length) {
         byte[] nonce = new byte[length];
         random.nextBytes(nonce);
