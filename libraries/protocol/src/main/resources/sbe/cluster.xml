@@ -449,6 +449,8 @@
             <field name="replayWorkCount" id="60" type="int64"/>
       <!-- 1 if the pair neither trades nor transfers until `beacon funds reconcile`. -->
       <field name="unreconciled" id="141" type="uint8" sinceVersion="1"/>
+      <!-- 0 unless the pair is in an auction with an end time. -->
+      <field name="auctionEndNanos" id="142" type="int64" sinceVersion="1"/>
     </group>
     <!-- For each journal group in turn: how long a probe has waited for its quorum. -->
     <group name="journalGroups" id="122">

@@ -234,6 +234,7 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
                     .offeredCommandCount((long) copy.offeredCommandCount)
                     .replayWorkCount(log.replayWorkCount)
                     .migrationId(0)
+                    .auctionEndNanos(0)
                     .entrySequence(0)
                     .entryTimestampNanos(0);
         }

@@ -130,6 +130,7 @@ final class LoadRows {
                 .requiredBytes(MemoryBudget.computeRequiredBytes(pair.getChargedBytes()))
                 .outOfMemory((short) (owned != null && owned.isOutOfMemory() ? 1 : 0))
                 .unreconciled((short) (replica != null && replica.isUnreconciled() ? 1 : 0))
+                .auctionEndNanos(replica == null ? 0 : replica.getAuctionEndNanos())
                 .workUnitCount(replica == null ? 0 : replica.getWorkUnitCount())
                 .offeredCommandCount(owned == null ? 0 : owned.getOfferedCommandCount())
                 .replayWorkCount(lifecycle.getReplayWorkCount())

@@ -8,15 +8,19 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three partitions with 200 pairs each. All times are simulated. */
@@ -129,6 +133,32 @@ class ManyPairsFailoverTest {
 
         assertThat(countTakeovers()).isLessThanOrEqualTo(20);
         assertThat(run.simulation.findClusterProblem()).isNull();
+    }
+
+    /** The source's report of a completed handoff can arrive before any report of the target. */
+    @ParameterizedTest
+    @CsvSource({"0, 20", "20, 0"})
+    void shouldReportNoOtherReasonThanTheCutoverDuringADrain(int sourceDelayMillis, int targetDelayMillis) {
+        for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
+            long delayNanos = (partition.equals(run.source) ? sourceDelayMillis : targetDelayMillis) * MILLISECOND;
+            for (Member coordinator : run.cluster.catalog.getMembers(Role.COORDINATOR)) {
+                run.world.getNetwork().setLinkDelayNanos(partition.host(), coordinator.host(), delayNanos);
+            }
+        }
+        run.world.runFor(3 * SECOND);
+        var unusedResult = run.cluster.callAdmin(admin -> admin.setDraining(run.source.index(), true));
+
+        Set<String> reasons = new HashSet<>();
+        ClusterStatus status;
+        int sampleCount = 0;
+        do {
+            run.world.runFor(MILLISECOND);
+            status = run.cluster.callAdmin(AdminService::getStatus);
+            status.pairs().forEach(pair -> reasons.add(pair.unavailableReason()));
+        } while (!status.isDrained(run.source.index()) && ++sampleCount < 20_000);
+
+        assertThat(status.isDrained(run.source.index())).isTrue();
+        assertThat(reasons).isSubsetOf(null, "in cutover");
     }
 
     private void setJournalDelay(Member partition, long delayNanos) {

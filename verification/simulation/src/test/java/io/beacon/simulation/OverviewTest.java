@@ -75,6 +75,31 @@ class OverviewTest {
     }
 
     @Test
+    void shouldNotKnowTheStartOfAHaltAfterTheCoordinatorsRestart() {
+        run.world.runFor(2 * SECOND);
+        setTradingStatus(TradingStatus.HALTED);
+        run.world.runFor(3 * SECOND);
+        assertThat(getOverview().halts()).map(Overview.Outage::startObserved).containsExactly(true);
+
+        stopMembers(run.cluster.catalog.getMembers(Role.COORDINATOR), 1);
+        run.world.runFor(8 * SECOND);
+
+        assertThat(getOverview().halts()).map(Overview.Outage::startObserved).containsExactly(false);
+    }
+
+    @Test
+    void shouldReportEachChangeOfAnAuctionsEndTime() {
+        long endEpochNanos = getOverview().epochMillis() * MILLISECOND + 60 * SECOND;
+        for (long expectedNanos : List.of(endEpochNanos, 0L, endEpochNanos + SECOND)) {
+            var response = run.cluster.callAdmin(admin -> admin.setTradingStatus(PAIR_ID, TradingStatus.AUCTION, expectedNanos == 0 ? null : expectedNanos));
+            assertThat(run.world.runUntil(response::isDone, 5 * SECOND)).isTrue();
+            assertThat(getOverview().status().findPair(PAIR_ID).auctionEndEpochNanos()).isEqualTo(expectedNanos);
+        }
+        setTradingStatus(TradingStatus.OPEN);
+        assertThat(getOverview().status().findPair(PAIR_ID).auctionEndEpochNanos()).isNull();
+    }
+
+    @Test
     void shouldStartTheHistoryAtTheCoordinatorsRestart() {
         run.world.runFor(5 * SECOND);
         long killEpochMillis = getOverview().epochMillis();

@@ -1,11 +1,13 @@
 package io.beacon.systemtests;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.cluster.Json;
+import io.beacon.coordinator.admin.Overview.Takeover;
+import io.beacon.monitoring.HttpResult;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -15,7 +17,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whether the console says what a scripted overview contains, in a browser. Each test's venue has its own origin. */
 @Timeout(240)
@@ -113,36 +114,80 @@ class ConsoleAccuracyIT {
     }
 
     @Test
-    @ExpectedToFail(value = "the problems name only members", withExceptions = BrokenPromiseException.class)
     void shouldNameALostZone() throws Exception {
         openConsole(overview -> getNode(overview, "journal-19").put("connected", false));
 
-        checkText("#problems", "east-a", true);
+        assertThat(browser.getText("#problems")).contains("Zone east-a is down", "Every pair can trade", "would not survive the loss of east-b");
+        assertThat(browser.isOnFirstScreen("#problems .headline + p")).isTrue();
+        assertThat(browser.getText("#nodes")).containsPattern("east-a\\s+down");
+        assertThat(browser.getText("#summary")).doesNotContain("nobody can log in");
     }
 
     @Test
-    @ExpectedToFail(value = "the page ignores status.warnings", withExceptions = BrokenPromiseException.class)
+    void shouldNotCallAZoneDownWhileAMemberRuns() throws Exception {
+        openConsole(overview -> {});
+
+        assertThat(browser.getText("#problems")).contains("journal-19 is not ready").doesNotContain("Zone");
+    }
+
+    @Test
+    void shouldCountAZonesZooKeeperMember() throws Exception {
+        openConsole(overview -> overview.withObjectProperty("status").withArrayProperty("problems").add("zookeeper-0: no answer"));
+
+        assertThat(browser.getText("#nodes")).containsPattern("east-b\\s+loss not survivable\\s+1 of 2");
+    }
+
+    @Test
+    void shouldSummarizeTheTakeoversOfEveryFailedPartition() throws Exception {
+        for (int pairId = 1; pairId <= 1451; pairId++) {
+            venue.takeovers.add(new Takeover(pairId, "P" + pairId + "-USD", 1, 2, ScriptedVenue.NOW_MILLIS - 20_000));
+        }
+        venue.takeovers.add(new Takeover(0, "sessions", 4, 2, ScriptedVenue.NOW_MILLIS - 19_900));
+        openConsole(overview -> {});
+
+        assertThat(browser.getText("#summary")).contains("Took over the pairs of 2 partitions", "1,451 takeovers", "Before that: 1 takeover");
+        assertThat(browser.getText("#history")).contains("and 1,448 more");
+    }
+
+    @Test
     void shouldShowTheWarningsOfTheStatus() throws Exception {
         openConsole(overview ->
-                overview.withObjectProperty("status").putArray("warnings").add("two gateways are draining"));
+                overview.withObjectProperty("status").putArray("warnings").add("gateway-0 is draining until `beacon member undrain gateway-0`"));
 
-        checkText("body", "gateways are draining", true);
+        assertThat(browser.getText("#warnings")).contains("gateway-0 is draining until “beacon member undrain gateway-0”.");
+        assertThat(browser.getText("#cluster-state")).contains("1 warning");
+        assertThat(browser.getText("#nodes")).containsPattern("gateways\\s+1 draining");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the advice is the same for each restriction",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotAdviseToEndAnAuctionWithoutMentioningItsEndTime() throws Exception {
         openConsole(overview -> getPair(overview, 8).put("trading_status", "AUCTION"));
 
-        String text = browser.getText("#problems");
-        assertThat(text).contains("P8-USD", "auction");
-        checkPromise(!text.contains("pair resume") || text.contains("end time"), text);
+        assertThat(browser.getText("#problems")).contains("P8-USD", "auction", "does not report whether it has an end time");
     }
 
     @Test
-    @ExpectedToFail(value = "a halt starts at its first sample", withExceptions = BrokenPromiseException.class)
+    void shouldAdviseToEndOnlyAnAuctionWithoutAnEndTime() throws Exception {
+        openConsole(overview -> {
+            getPair(overview, 8).put("trading_status", "AUCTION").put("auction_end_epoch_nanos", (ScriptedVenue.NOW_MILLIS + 60_000) * 1_000_000);
+            getPair(overview, 9).put("trading_status", "AUCTION").put("auction_end_epoch_nanos", 0);
+        });
+
+        assertThat(browser.getText("#problems"))
+                .containsSubsequence("P8-USD cannot trade", "ends by itself at 2027-01-15 08:01:00 UTC", "P9-USD cannot trade", "pair resume P9-USD")
+                .containsOnlyOnce("pair resume");
+    }
+
+    @Test
+    void shouldLabelAnAuctionAndKeepItOffAnotherPairsChart() throws Exception {
+        openConsole(overview -> addHalt(overview, "P8-USD", "an auction is collecting orders"));
+
+        assertThat(browser.getText("#history")).contains("auction, ongoing").doesNotContain("halt, ongoing");
+        assertThat(browser.getText("#charts")).contains("BTC-USD");
+        assertThat(browser.countElements("#charts .band.phase-outage")).isZero();
+    }
+
+    @Test
     void shouldNotShowTheCoordinatorsStartAsThatOfAHalt() throws Exception {
         openConsole(overview -> overview.putArray("halts")
                 .addObject()
@@ -155,36 +200,77 @@ class ConsoleAccuracyIT {
                 .putArray("symbols")
                 .add("P8-USD"));
 
-        checkText("#summary", "could not trade for 60 min", false);
+        assertThat(browser.getText("#summary")).contains("could not trade for at least 60 min so far, from 07:00:00 UTC or earlier");
+        assertThat(browser.getText("#history")).contains("07:00:00 or earlier", "at least 60 min");
     }
 
     @Test
-    @ExpectedToFail(value = "an empty history counts as known", withExceptions = BrokenPromiseException.class)
     void shouldNotClaimOnAFollowerThatNoMigrationHasHappened() throws Exception {
         openConsole(overview -> {
             overview.putArray("migrations");
             overview.withObjectProperty("status").put("leader", false).putArray("active_migrations");
         });
 
-        checkText("#migration", "None yet", false);
+        assertThat(browser.getText("#migration")).contains("Unknown").doesNotContain("None yet");
     }
 
     @Test
-    @ExpectedToFail(value = "a row ignores the gateways", withExceptions = BrokenPromiseException.class)
+    void shouldNotShowUnknownFiguresAsZero() throws Exception {
+        openConsole(overview -> getPair(overview, 7).put("trading_status", "UNKNOWN").put("epoch", 0).put("resting_order_count", 0));
+
+        assertThat(browser.getText("#pairs tbody td:nth-child(4)")).as("epoch").isEqualTo("–");
+        assertThat(browser.getText("#pairs tbody td:nth-child(10)")).as("resting orders").isEqualTo("–");
+    }
+
+    @Test
+    void shouldNotShowACutoverAsUnavailable() throws Exception {
+        openConsole(overview -> getPair(overview, 7).put("available", false).put("unavailable_reason", "in cutover"));
+
+        assertThat(browser.getText("#pairs")).contains("moving").doesNotContain("unavailable");
+    }
+
+    @Test
+    void shouldSayThatARefusedTokenMayBeMistyped() throws Exception {
+        openConsole(overview -> {});
+        setErrorResult("/v1/traffic", 401, "the bearer token is missing");
+
+        browser.clickElement("#sign-in");
+        browser.typeText("#token", "00");
+        browser.clickElement("#sign-in-form .primary");
+        browser.waitForText("#sign-in-error", "token");
+
+        assertThat(browser.getText("#sign-in-error")).contains("mistyped").doesNotContain("missing");
+    }
+
+    @Test
+    void shouldNameThePairAndThePartitionOfARefusedMigration() throws Exception {
+        openConsole(overview -> {});
+        setErrorResult("/v1/pairs/2/migrate", 409, "the pair has moved: pairId=2, sourcePartitionId=1");
+        signIn();
+
+        browser.typeText("#pair-filter", "P2-USD");
+        browser.clickElement("#pairs [data-action=migrate]");
+        browser.clickElement("#migrate-form .primary");
+        browser.waitForText("#notice", "Refused");
+
+        assertThat(browser.getText("#notice")).contains("The pair has moved: P2-USD, source partition-1.");
+    }
+
+    @Test
     void shouldNotShowAPairAsOpenWhileNoGatewayRuns() throws Exception {
         openConsole(overview -> overview.put("running_gateway_count", 0));
 
         assertThat(browser.getText("#problems")).contains("No pair can trade");
-        checkPromise(browser.countElements("#pairs .badge.good") == 0, browser.getText("#pairs"));
+        assertThat(browser.countElements("#pairs .badge.good")).isZero();
+        assertThat(browser.getText("#pairs")).contains("unavailable");
     }
 
     @Test
-    @ExpectedToFail(value = "the unit is always plural", withExceptions = BrokenPromiseException.class)
     void shouldFormatALagOfOneEntry() throws Exception {
         openConsole(overview ->
                 ((ObjectNode) overview.requiredAt("/status/active_migrations/0/progress")).put("lag_entry_count", 1));
 
-        checkText("#migration", "1 entries", false);
+        assertThat(browser.getText("#migration")).contains("1 entry");
     }
 
     private void openConsole(Consumer<ObjectNode> changeOverview) throws InterruptedException {
@@ -209,10 +295,18 @@ class ConsoleAccuracyIT {
                 clickCount);
     }
 
-    private static void checkText(String selector, String text, boolean expected) {
-        String actualText = browser.getText(selector);
-        assertThat(actualText).isNotEmpty();
-        checkPromise(actualText.contains(text) == expected, "text=" + text + ", actualText=" + actualText);
+    private static void addHalt(ObjectNode overview, String symbol, String reason) {
+        overview.withArrayProperty("halts")
+                .addObject()
+                .put("start_epoch_millis", ScriptedVenue.NOW_MILLIS - 60_000)
+                .put("start_observed", true)
+                .put("end_epoch_millis", 0)
+                .put("pair_count", 1)
+                .put("reason", reason).putArray("symbols").add(symbol);
+    }
+
+    private void setErrorResult(String path, int status, String message) {
+        venue.resultsByPath.put(path, new HttpResult(status, "application/json", Json.formatJson(Map.of("message", message)).getBytes(UTF_8)));
     }
 
     private static ObjectNode getPair(ObjectNode overview, int pairId) {

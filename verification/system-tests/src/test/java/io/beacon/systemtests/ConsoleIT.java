@@ -49,9 +49,13 @@ class ConsoleIT {
             cluster.start();
             browser.waitForText("#summary", "Earlier: an outage of ");
             assertThat(browser.getText("#summary")).containsPattern("BTC-USD, ETH-USD could not trade for [1-9]\\d* s");
-            assertThat(browser.countElements("#charts .band.phase-outage"))
-                    .as("the halt and the outage, in two charts")
-                    .isEqualTo(4);
+            for (int pairId = 1; pairId <= 2; pairId++) {
+                browser.clickElement("#pairs [data-action=select-pair][data-id='" + pairId + "']");
+                browser.waitForText("#charts h2", pairId == 1 ? "BTC-USD" : "ETH-USD");
+                assertThat(browser.countElements("#charts .band.phase-outage"))
+                        .as("the outage, and the halt only for ETH-USD, in two charts")
+                        .isEqualTo(2 * pairId);
+            }
 
             List<Member> spares = cluster.getMembers(Role.PARTITION).subList(1, 3);
             List.of(

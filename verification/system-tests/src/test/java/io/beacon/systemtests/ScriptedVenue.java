@@ -50,6 +50,7 @@ final class ScriptedVenue implements AutoCloseable {
     final List<Overview.Takeover> takeovers =
             new CopyOnWriteArrayList<>(List.of(new Overview.Takeover(12, "P12-USD", 11, 12, NOW_MILLIS - 300_000)));
     final Map<Integer, Integer> worstP99MicrosByPairId = new ConcurrentHashMap<>();
+    final Map<String, HttpResult> resultsByPath = new ConcurrentHashMap<>();
     final List<String> abortPaths = new CopyOnWriteArrayList<>();
     final Set<Integer> migratingPairIds = new CopyOnWriteArraySet<>(Set.of(HOT_PAIR_ID));
     final Set<Integer> stoppedDelistedPairIds = new CopyOnWriteArraySet<>();
@@ -98,7 +99,7 @@ final class ScriptedVenue implements AutoCloseable {
             abortPaths.add(path);
             migratingPairIds.removeIf(pairId -> path.equals("/v1/pairs/" + pairId + "/abort"));
         }
-        HttpResult result = ConsoleFiles.findFile(path);
+        HttpResult result = resultsByPath.getOrDefault(path, ConsoleFiles.findFile(path));
         if (result == null) {
             Object body =
                     path.equals("/v1/overview") ? createChangedOverview() : createHistory(path.equals("/v1/traffic"));
@@ -189,6 +190,7 @@ final class ScriptedVenue implements AutoCloseable {
                 NOW_MILLIS - 3_600_000,
                 20,
                 List.of("zookeeper-0"),
+                Map.of("zookeeper-0", "east-b"),
                 LongStream.range(0, 8).map(group -> 300 * group).boxed().toList());
     }
 
@@ -224,7 +226,7 @@ final class ScriptedVenue implements AutoCloseable {
                 -1,
                 hot ? 100 : 0,
                 hot ? new FundsRules(true, 1_000, 2_000, 0) : null,
-                false);
+                false, null);
     }
 
     private static PartitionStatus createPartition(int partitionId, List<PairStatus> pairs) {
@@ -293,6 +295,6 @@ final class ScriptedVenue implements AutoCloseable {
                 IntStream.range(0, 600)
                         .map(second -> second < 597 ? 3500 + second * 7919 % 900 : venue ? 61_000 : 84_000)
                         .toArray(),
-                IntStream.range(0, 600).map(second -> second < 598 ? 0 : 7000).toArray());
+                IntStream.range(0, 600).map(second -> second < 598 ? 0 : 7000).toArray(), List.of(), List.of());
     }
 }

@@ -107,6 +107,7 @@ public record ClusterStatus(
      * @param standbyPartitionId -1 without a standby that has finished loading
      * @param migrationId 0 outside a migration
      * @param unreconciled whether the pair rejects orders and transfers until `beacon funds reconcile`
+     * @param auctionEndEpochNanos 0 for an auction without an end time; null outside an auction, or if the owner's release does not report it
      */
     public record PairStatus(
             int pairId,
@@ -130,7 +131,9 @@ public record ClusterStatus(
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             FundsRules funds,
 
-            boolean unreconciled) {}
+            boolean unreconciled,
+
+@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long auctionEndEpochNanos) {}
 
     public @Nullable PairStatus findPair(int pairId) {
         return pairs.stream().filter(pair -> pair.pairId() == pairId).findAny().orElse(null);

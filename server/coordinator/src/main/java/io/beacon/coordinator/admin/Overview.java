@@ -1,6 +1,7 @@
 package io.beacon.coordinator.admin;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * Everything on the console's page except the charts. Latencies are those of acks at the gateways, at most 12.5% above the
@@ -14,7 +15,7 @@ import java.util.List;
  * @param takeovers the newest takeovers that this coordinator has observed, one item for each pair
  * @param failovers the takeovers, grouped by former owner and time, newest first
  * @param outages the newest outages that this coordinator has observed, oldest first
- * @param halts like outages, for pairs that an operator had halted or restricted to cancels
+ * @param halts like outages, for halted, cancel-only and unreconciled pairs and for auctions; each has one reason
  * @param historyStartEpochMillis when this coordinator started to observe traffic, takeovers, outages and halts
  * @param commitStallMicros for each journal group, the longest current wait of an owner for a commit
  */
@@ -33,17 +34,19 @@ public record Overview(
         long historyStartEpochMillis,
         int runningGatewayCount,
         List<String> zookeeperNames,
+        Map<String, String> zonesByZookeeperName,
         List<Long> commitStallMicros) {
 
     /**
      * A period of at least a second in which each of some pairs could not trade, to within a second.
      *
+     * @param startObserved false if the coordinator did not hear their owners just before, so that it may have started earlier
      * @param endEpochMillis 0 while it lasts
      * @param symbols the first few of its pairCount pairs
      * @param reason its first few causes, in order and separated by semicolons
      */
     public record Outage(
-            long startEpochMillis, long endEpochMillis, int pairCount, List<String> symbols, String reason) {}
+            long startEpochMillis, boolean startObserved, long endEpochMillis, int pairCount, List<String> symbols, String reason) {}
 
     /**
      * The takeovers of the pairs that left one partition at one time.
@@ -81,7 +84,7 @@ public record Overview(
     /** The worst seconds from a migration's start until 2 s after its end. */
     public record MigrationImpact(long migrationId, int pairP99Micros, int otherPairsP99Micros, long refusedCount) {}
 
-    /** One value for each second of up to 10 minutes, oldest first. */
+    /** One value for each second of up to 10 minutes, oldest first. outages and halts are those of the pair, and empty for the venue. */
     @SuppressWarnings("ArrayRecordComponent") // Only converted to JSON.
-    public record TrafficHistory(long[] epochMillis, int[] commandsPerSecond, int[] p99Micros, int[] refusedCounts) {}
+    public record TrafficHistory(long[] epochMillis, int[] commandsPerSecond, int[] p99Micros, int[] refusedCounts, List<Outage> outages, List<Outage> halts) {}
 }

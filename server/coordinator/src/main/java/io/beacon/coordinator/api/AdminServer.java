@@ -159,7 +159,7 @@ public final class AdminServer implements AutoCloseable {
         }
         if (!authorized) {
             return CompletableFuture.failedFuture(
-                    new AdminException(Kind.UNAUTHORIZED, "the bearer token is missing or belongs to another cluster"));
+                    new AdminException(Kind.UNAUTHORIZED, "the bearer token is missing, is mistyped, or belongs to another cluster"));
         }
         String body = request.content().toString(UTF_8);
         return CompletableFuture.completedFuture(admin)

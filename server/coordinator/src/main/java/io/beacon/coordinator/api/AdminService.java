@@ -121,11 +121,11 @@ public final class AdminService {
     }
 
     public Overview.TrafficHistory getVenueTraffic() {
-        return context.traffic.venue.copyHistory();
+        return context.traffic.copyVenueHistory();
     }
 
     public Overview.TrafficHistory getPairTraffic(int pairId) {
-        return requirePair(context.view, pairId).traffic.copyHistory();
+        return context.traffic.copyPairHistory(requirePair(context.view, pairId));
     }
 
     public List<MigrationRecord> getMigrations() {

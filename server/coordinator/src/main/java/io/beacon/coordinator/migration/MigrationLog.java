@@ -63,8 +63,8 @@ public final class MigrationLog {
 
     public void applyStatus(MigrationStatusDecoder status) {
         MigrationRecord known = records.get(status.migrationId());
+        PairView pair = view.findPair(status.pairId());
         if (known == null) {
-            PairView pair = view.findPair(status.pairId());
             known = new MigrationRecord(
                     status.migrationId(),
                     status.pairId(),
@@ -80,6 +80,13 @@ public final class MigrationLog {
                     Progress.NOT_STARTED);
         }
         MigrationRecord updated = known.withProgress(decodeProgress(status));
+        if (pair != null
+                && updated.isCompleted()
+                && !known.isFinished()
+                && (pair.lastHandoff == null || pair.lastHandoff.sourceEpoch() < updated.sourceEpoch())) {
+            pair.lastHandoff = updated;
+            pair.handoffReportNanos = clock.getNanos();
+        }
         if (updated.isFinished() || !known.isFinished()) {
             putRecord(updated);
         }

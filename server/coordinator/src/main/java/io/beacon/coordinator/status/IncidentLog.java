@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class IncidentLog {
     private static final int MAX_TAKEOVER_COUNT = 1000;
 
-    final OutageLog outages = new OutageLog();
+    final OutageLog outages = new OutageLog(false);
 
     /** Separate from outages, because a halt can last for days and would absorb them. */
-    final OutageLog halts = new OutageLog();
+    final OutageLog halts = new OutageLog(true);
 
     final FailoverLog failovers = new FailoverLog();
     final RecentMigrations migrations = new RecentMigrations();

@@ -38,6 +38,7 @@ public final class StatusBuilder {
     private static final int MAX_LISTED_PAIR_COUNT = 10;
     private static final String CUTOVER_REASON = "in cutover";
     private static final int OVERVIEW_MIGRATION_COUNT = 50;
+    private static final long TARGET_REPORT_TIMEOUT_MILLIS = 2_000;
 
     private final CoordinatorContext context;
     private final FailureDetector failures;
@@ -156,6 +157,8 @@ public final class StatusBuilder {
                 context.view.getCatalog().getMembers(Role.ZOOKEEPER).stream()
                         .map(Member::getName)
                         .toList(),
+                context.view.getCatalog().getMembers(Role.ZOOKEEPER).stream()
+                        .collect(Collectors.toMap(Member::getName, context.view.getCatalog().zones()::getZone)),
                 Arrays.stream(commitStallMicros).boxed().toList());
     }
 
@@ -359,7 +362,8 @@ public final class StatusBuilder {
                 standby == null ? -1 : standby.partition.getId(),
                 migration == null ? 0 : migration.migrationId(),
                 pair.definition.rules().funds(),
-                isUnreconciled(pair));
+                isUnreconciled(pair),
+                figures != null && hasTradingStatus(pair, TradingStatus.AUCTION) && figures.auctionEndNanos >= 0 ? figures.auctionEndNanos : null);
     }
 
     private @Nullable String getUnavailableReason(PairView pair, @Nullable PairCopy owner) {
@@ -382,9 +386,7 @@ public final class StatusBuilder {
         PairCopy successor = failures.findRunningCopy(pair, PairRole.TAKING_OVER);
 
         if (successor != null) {
-            return isHandoffTarget(successor)
-                    ? CUTOVER_REASON
-                    : successor.partition.member.getName() + " is taking over";
+            return successor.partition.member.getName() + " is taking over";
         }
         String cause = pair.describeMissingSuccessor(
                 context.view.partitions.stream().filter(failures::isReady).toList());
@@ -404,19 +406,20 @@ public final class StatusBuilder {
     private boolean isInCutover(PairView pair) {
         MigrationRecord migration = context.migrations.findActiveRecord(pair.getId());
         return failures.findRunningCopy(pair, PairRole.SEALED) != null
+                || isAwaitingTargetReport(pair)
                 || (migration != null
                         && isRunning(migration.sourcePartitionId())
                         && isRunning(migration.targetPartitionId()));
     }
 
     /** The source can report the completion before the target reports that it owns the pair. */
-    private boolean isHandoffTarget(PairCopy successor) {
-        return Epochs.getHandoffCount(successor.epoch) > 0
-                && context.migrations.getNewestRecords(OVERVIEW_MIGRATION_COUNT).stream()
-                        .anyMatch(migration -> migration.isCompleted()
-                                && migration.pairId() == successor.pair.getId()
-                                && migration.targetPartitionId() == successor.partition.getId()
-                                && migration.sourceEpoch() + 1 == successor.epoch);
+    private boolean isAwaitingTargetReport(PairView pair) {
+        MigrationRecord handoff = pair.lastHandoff;
+        return handoff != null
+                && pair.highestEpoch <= Epochs.getNextHandoffEpoch(handoff.sourceEpoch())
+                && (pair.lastOwner == null || pair.lastOwner.partition.getId() != handoff.targetPartitionId())
+                && isRunning(handoff.targetPartitionId())
+                && !context.clock.hasElapsed(pair.handoffReportNanos, TARGET_REPORT_TIMEOUT_MILLIS);
     }
 
     private boolean isRunning(int partitionId) {

@@ -4,15 +4,19 @@ import io.beacon.cluster.Catalog;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview.MigrationImpact;
+import io.beacon.coordinator.admin.Overview.TrafficHistory;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.runtime.metrics.LatencyBuckets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What traders have received, merged from all gateways. It is for display only; no automatic decision depends on it. */
@@ -91,8 +95,21 @@ public final class TrafficLog {
         }
         incidents.migrations.addSample(nowEpochNanos, context.migrations.getRecords());
         venue.closeSecond(nowEpochNanos / 1_000_000, venueRate);
-        incidents.outages.addSample(nowEpochNanos / 1_000_000, status.findStoppedPairs());
-        incidents.halts.addSample(nowEpochNanos / 1_000_000, status.findHaltedPairs());
+        Set<String> observedSymbols = context.view.pairs.stream()
+                .filter(pair -> context.failures.findOwner(pair) != null)
+                .map(pair -> pair.definition.symbol())
+                .collect(Collectors.toSet());
+        incidents.outages.addSample(nowEpochNanos / 1_000_000, status.findStoppedPairs(), observedSymbols);
+        incidents.halts.addSample(nowEpochNanos / 1_000_000, status.findHaltedPairs(), observedSymbols);
+    }
+
+    public TrafficHistory copyVenueHistory() {
+        return venue.copyHistory(List.of(), List.of());
+    }
+
+    public TrafficHistory copyPairHistory(PairView pair) {
+        String symbol = pair.definition.symbol();
+        return pair.traffic.copyHistory(incidents.outages.listPairOutages(symbol), incidents.halts.listPairOutages(symbol));
     }
 
     @Nullable

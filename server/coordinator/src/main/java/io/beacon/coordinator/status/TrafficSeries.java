@@ -3,6 +3,7 @@ package io.beacon.coordinator.status;
 import io.beacon.coordinator.admin.Overview;
 import io.beacon.runtime.metrics.LatencyBuckets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The traffic of one pair or of the venue: the open second's histogram, and a ring of closed seconds. */
@@ -97,7 +98,7 @@ public final class TrafficSeries {
         return totalRefusedCount;
     }
 
-    public Overview.TrafficHistory copyHistory() {
+    Overview.TrafficHistory copyHistory(List<Overview.Outage> outages, List<Overview.Outage> halts) {
         long[] epochMillis =
                 listIndexes().mapToLong(index -> intervalsMillis[index]).toArray();
         long sampleEpochMillis = latestEpochMillis;
@@ -109,7 +110,7 @@ public final class TrafficSeries {
                 epochMillis,
                 listIndexes().map(index -> commandsPerSecond[index]).toArray(),
                 listIndexes().map(index -> p99Micros[index]).toArray(),
-                listIndexes().map(index -> refusedCounts[index]).toArray());
+                listIndexes().map(index -> refusedCounts[index]).toArray(), outages, halts);
     }
 
     private IntStream listIndexes() {

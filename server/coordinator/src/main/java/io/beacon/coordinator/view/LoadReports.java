@@ -217,6 +217,7 @@ public final class LoadReports {
         copy.replayWorkCount = row.replayWorkCount();
         copy.requiredBytes = row.requiredBytes();
         copy.unreconciled = row.unreconciled() == 1;
+        copy.auctionEndNanos = row.auctionEndNanos();
         copy.outOfMemory = row.outOfMemory() == 1;
         copy.busyNanos = row.busyNanos();
         copy.pendingQueueDelayNanos = Math.max(copy.pendingQueueDelayNanos, row.queueDelayNanos());

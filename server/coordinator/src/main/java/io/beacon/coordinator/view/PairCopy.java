@@ -12,6 +12,9 @@ public final class PairCopy {
     public short tradingStatus;
     public int rulesRevision;
     public boolean unreconciled;
+    /** 0 without an end time, and negative if the partition does not report it. */
+    public long auctionEndNanos;
+
     public long statusRevision;
     public long accessRevision;
     public long epoch;

@@ -1,6 +1,7 @@
 package io.beacon.coordinator.view;
 
 import io.beacon.cluster.PairDefinition;
+import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.Overview;
 import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.coordinator.policy.SurgeDetector;
@@ -30,6 +31,11 @@ public final class PairView {
     public @Nullable PairCopy lastOwner;
     /** What an earlier leader has stored. It applies while {@link #lastOwner} is null. */
     public PairSizes.PairSize storedSize = PairSizes.PairSize.UNKNOWN;
+
+    /** The last migration whose source has reported its completion, and when this coordinator received that report. */
+    public @Nullable MigrationRecord lastHandoff;
+
+    public long handoffReportNanos = RunClock.NEVER;
 
     public Overview.@Nullable Takeover lastTakeover;
     /** When the pair was last the only hot pair of a spare, where a surge needs no migration. */

@@ -23,7 +23,9 @@ export function hasToken() {
 /** Throws ApiError, and stores nothing, if the coordinator refuses the token. */
 export async function signIn(token) {
   if (!/^[0-9a-f]+$/.test(token)) throw new ApiError(401, "A token has only lower-case hexadecimal digits. Paste it without quotes or other text.");
-  await sendRequest(baseUrl, "v1/traffic", { token });
+  await sendRequest(baseUrl, "v1/traffic", { token }).catch((error) => {
+    throw error.status === 401 ? new ApiError(401, "This token is mistyped or incomplete, or it belongs to another cluster.") : error;
+  });
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 

@@ -14,8 +14,8 @@ export function formatCompactCount(count) {
   return COMPACT_FORMAT.format(count);
 }
 
-export function formatQuantity(count, noun) {
-  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+export function formatQuantity(count, noun, pluralNoun = `${noun}s`) {
+  return `${formatCount(count)} ${count === 1 ? noun : pluralNoun}`;
 }
 
 export function formatMillis(millis) {
@@ -37,8 +37,9 @@ export function formatTime(epochMillis) {
   return new Date(epochMillis).toISOString().slice(11, 19);
 }
 
+/** epoch is 0 while it is unknown. */
 export function formatEpoch(epoch) {
-  return `${Math.floor(epoch / 2 ** 32)}.${epoch % 2 ** 32}`;
+  return epoch === 0 ? "–" : `${Math.floor(epoch / 2 ** 32)}.${epoch % 2 ** 32}`;
 }
 
 /** Converts CATCH_UP or catch_up to "catch up". */
@@ -49,6 +50,8 @@ export function formatConstant(name) {
 /** Converts a node's message to a sentence: "no memory: requiredBytes=2048" becomes "No memory: required bytes 2,048." */
 export function formatSentence(message) {
   const text = message
+    .replace(/`([^`]*)`/g, "“$1”")
+    .replace(/\b(?:([a-z]+)P|p)artitionId=(\d+)/g, (match, role, partitionId) => `${role ? `${role} ` : ""}partition-${partitionId}`)
     .replace(/\b([a-z]+(?:[A-Z][a-z]*)*)=(\d+)/g, (match, name, value) =>
       `${name.replace(/[A-Z]/g, (letter) => ` ${letter.toLowerCase()}`)} ${formatCount(BigInt(value))}`)
     .replace(/^[a-z](?=[a-z]*[ :,])/, (letter) => letter.toUpperCase());

@@ -1,8 +1,8 @@
 // One table of migrations, takeovers, outages and halts, newest first.
 import { createBadge, createElement, createTable } from "./dom.js";
-import { formatAge, formatConstant, formatMillis, formatSentence } from "./format.js";
+import { formatConstant, formatMillis } from "./format.js";
 import { createRefusedCount, createResultBadge } from "./migrations.js";
-import { createLatency, createPairLink, formatPartition, formatRoute, getEndMillis, getStartMillis } from "./model.js";
+import { createLatency, createPairLink, formatMessage, formatPartition, formatRoute, getEndMillis, getStartMillis } from "./model.js";
 
 export function renderHistory(model) {
   const rows = [
@@ -13,7 +13,7 @@ export function renderHistory(model) {
       result: createResultBadge(migration),
       duration: formatMillis(getEndMillis(migration, model) - getStartMillis(migration)),
       impact: migration.impact,
-      reason: [createBadge("", formatConstant(migration.trigger)), " ", formatSentence(migration.explanation)],
+      reason: [createBadge("", formatConstant(migration.trigger)), " ", formatMessage(migration.explanation, model)],
     })),
     ...model.failovers.map((takeover) => ({
       startMillis: takeover.startMillis,
@@ -24,16 +24,17 @@ export function renderHistory(model) {
     })),
     ...model.outages.map((outage) => ({
       startMillis: outage.startMillis,
+      startSuffix: outage.startSuffix,
       pairs: outage.subject,
-      result: createBadge(outage.kind === "halt" ? "warn" : "bad", outage.ongoing ? `${outage.kind}, ongoing` : outage.kind),
-      duration: formatAge(outage.durationMillis),
-      reason: formatSentence(outage.reason),
+      result: createBadge(outage.kind === "outage" ? "bad" : "warn", outage.ongoing ? `${outage.kind}, ongoing` : outage.kind),
+      duration: outage.duration,
+      reason: formatMessage(outage.reason, model),
     })),
   ].sort((first, second) => second.startMillis - first.startMillis);
   return [
     createElement("h2", {}, "History"),
     rows.length === 0 ? createElement("p", { class: "muted" }, model.status.leader ? "None yet." : "None that this follower knows.") : createTable([
-      ["Start, UTC", "", (row) => formatDateTime(row.startMillis)],
+      ["Start, UTC", "", (row) => formatDateTime(row.startMillis) + (row.startSuffix ?? "")],
       ["Pairs", "", (row) => row.pairs],
       ["Route", "", (row) => row.route ?? "–"],
       ["Result", "", (row) => row.result],

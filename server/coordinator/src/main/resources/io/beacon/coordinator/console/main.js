@@ -4,9 +4,9 @@ import { createElement, updateChildren } from "./dom.js";
 import { formatQuantity, formatTime } from "./format.js";
 import { renderHistory } from "./history.js";
 import { renderCharts, renderMigrations, selectMigrations } from "./migrations.js";
-import { countTradingPairs, createModel, formatPartition, formatRoute } from "./model.js";
+import { countTradingPairs, createModel, formatMessage, formatPartition, formatRoute } from "./model.js";
 import { refreshOverview } from "./overview.js";
-import { listProblems, renderProblems } from "./problems.js";
+import { listProblems, renderProblems, renderWarnings } from "./problems.js";
 import { formatProblemSummary, renderClusterState, renderSummary } from "./summary.js";
 import { renderNodes, renderPairs, renderPartitions, selectPairs } from "./topology.js";
 
@@ -100,7 +100,8 @@ function renderPage() {
   if (!model) return;
   mainElement.hidden = false;
   getElement("problems").hidden = model.problems.length === 0;
-  mainElement.classList.toggle("stopped", model.problems.some((problem) => problem.headline));
+  getElement("warnings").hidden = model.status.warnings.length === 0;
+  mainElement.classList.toggle("stopped", model.problems.some((problem) => problem.isStop));
   // Rows keep their positions under the pointer and the keyboard focus, so that a click reaches the intended pair.
   const filter = getElement("pair-filter").value;
   if (filter !== state.pairSelection?.filter) state.pairSelection = selectPairs(model, filter, 1);
@@ -113,6 +114,7 @@ function renderPage() {
     "cluster-state": stale ? [] : renderClusterState(model),
     summary: renderSummary(model, histories.venue),
     problems: renderProblems(model),
+    warnings: renderWarnings(model),
     migration: renderMigrations(model, state.shownMigrations),
     charts: state.chartPairId === null ? [] : renderCharts(model, model.pairsById.get(state.chartPairId), histories, state.rangeSeconds, chartWidth),
     pairs: renderPairs(model, state.pairSelection),
@@ -147,8 +149,8 @@ async function runOperation(request, formatResult) {
     showNotice(formatResult(await request), false);
   } catch (error) {
     if (error.status === 401) showNotice("Refused: this operation needs the admin token.", true);
-    else if (error.status < 504 && error.status !== 500) showNotice(`Refused: ${error.message}`, true);
-    else showNotice(`The result is unknown; check the migration history. Cause: ${error.message}`, true);
+    else if (error.status < 504 && error.status !== 500) showNotice(`Refused. ${formatMessage(error.message, state.model)}`, true);
+    else showNotice(`The result is unknown; check the migration history. ${formatMessage(error.message, state.model)}`, true);
   }
 }
 

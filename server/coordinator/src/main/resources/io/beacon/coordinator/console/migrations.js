@@ -2,9 +2,9 @@
 import { createChart } from "./chart.js";
 import { createBadge, createElement, createTable } from "./dom.js";
 import {
-  LATENCY_LIMIT_MILLIS, formatAge, formatCompactCount, formatConstant, formatCount, formatEpoch, formatMillis, formatSentence, formatTime,
+  LATENCY_LIMIT_MILLIS, formatAge, formatCompactCount, formatConstant, formatCount, formatEpoch, formatMillis, formatQuantity, formatTime,
 } from "./format.js";
-import { createLatency, formatRoute, getEndMillis, getStartMillis, isFinished } from "./model.js";
+import { convertOutages, createLatency, formatMessage, formatRoute, getEndMillis, getStartMillis, isFinished } from "./model.js";
 
 const PHASES = ["prepare", "snapshot", "catch_up", "cutover"];
 const MAX_SHOWN_MIGRATION_COUNT = 16;
@@ -24,7 +24,7 @@ export function renderMigrations(model, migrations) {
   const activeCount = model.activeMigrations.length;
   return [
     createElement("h2", {}, activeCount > 0 ? `Migrations in progress: ${activeCount}` : "Last migration"),
-    migrations.length === 0 && createElement("p", { class: "muted" }, "None yet."),
+    migrations.length === 0 && createElement("p", { class: "muted" }, model.status.leader ? "None yet." : "Unknown. Only the leader has the history of migrations."),
     migrations.map((migration) => createMigrationView(migration, model)),
   ];
 }
@@ -47,13 +47,13 @@ export function renderCharts(model, pair, histories, rangeSeconds, width) {
       className: "phase-migration",
       startTime: getStartMillis(migration) / 1000,
       endTime: getEndMillis(migration, model) / 1000,
-      description: `${formatRoute(migration)}: ${formatSentence(migration.explanation)}`,
-    })).concat(model.outages.map((outage) => ({
+      description: `${formatRoute(migration)}: ${formatMessage(migration.explanation, model)}`,
+    })).concat(convertOutages(histories.pair, model.nowMillis).map((outage) => ({
       name: outage.kind,
       className: "phase-outage",
       startTime: outage.startMillis / 1000,
       endTime: outage.endMillis / 1000,
-      description: `${outage.subject}: ${formatAge(outage.durationMillis)}. ${formatSentence(outage.reason)}`,
+      description: `${outage.subject}: ${outage.duration}. ${formatMessage(outage.reason, model)}`,
     }))),
     markers: model.takeovers.filter((takeover) => takeover.pair_id === pair.pair_id)
       .map((takeover) => ({ time: takeover.epoch_millis / 1000, label: "takeover" })),
@@ -92,7 +92,7 @@ function createMigrationView(migration, model) {
   const throttle = progress.throttle_per_second;
   const figures = [
     ["Epoch", progress.phase === "ABORTED" ? sourceEpoch : `${sourceEpoch} → ${formatEpoch(migration.source_epoch + 1)}`],
-    ["Replay lag", `${formatCount(progress.lag_entry_count)} entries`],
+    ["Replay lag", formatQuantity(progress.lag_entry_count, "entry", "entries")],
     ["Intake / replay", `${formatCompactCount(progress.intake_per_second)} / ${progress.replay_per_second ? formatCompactCount(progress.replay_per_second) : "–"}`],
     ["Throttle", createElement("span", { class: progress.throttled && "warn-text" },
       throttle ? `${formatCount(throttle)}/s` : progress.throttled ? "was on" : "off")],
@@ -109,7 +109,7 @@ function createMigrationView(migration, model) {
     createElement("ol", { class: "phases" }, createPhases(migration, model)),
     createElement("dl", { class: "figures" }, figures.map(([name, value]) =>
       createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)))),
-    createElement("p", {}, createBadge("", formatConstant(migration.trigger)), " ", formatSentence(migration.explanation)),
+    createElement("p", {}, createBadge("", formatConstant(migration.trigger)), " ", formatMessage(migration.explanation, model)),
     createElement("p", { class: "muted" },
       `Started at ${formatTime(getStartMillis(migration))} UTC, ${formatAge(model.nowMillis - getStartMillis(migration))} ago.`));
 }

@@ -1,12 +1,16 @@
 // Joins the parts of an overview, and ranks them for display.
 import { createElement } from "./dom.js";
-import { LATENCY_LIMIT_MILLIS, formatMillis } from "./format.js";
+import { LATENCY_LIMIT_MILLIS, formatAge, formatCount, formatMillis, formatSentence } from "./format.js";
 
 export const LATENCY_LIMIT_MICROS = LATENCY_LIMIT_MILLIS * 1000;
 export const SESSION_REGISTRY_PAIR_ID = 0;
 const MAX_NAMED_PAIR_COUNT = 3;
 const JOURNAL_GROUP_SIZE = 3;
 const RANK_CHANGE_FACTOR = 2;
+export const CUTOVER_REASON = "in cutover";
+
+/** Each rule is [a pattern of the server's reason for a halt, its kind]. The first match applies. */
+const HALT_KINDS = [[/auction/, "auction"], [/cancels/, "cancel-only period"], [/reconciled/, "unreconciled period"], [/./, "halt"]];
 
 /** previousModel is null at first. */
 export function createModel(overview, previousModel) {
@@ -20,6 +24,11 @@ export function createModel(overview, previousModel) {
   }));
   pairs.sort((first, second) => second.hot - first.hot || second.rankedRate - first.rankedRate);
   const addImpact = (migration) => ({ ...migration, impact: impactsById.get(migration.migration_id) });
+  const zookeepers = overview.zookeeper_names.map((name) => ({
+    role: "zookeeper",
+    zone: overview.zones_by_zookeeper_name?.[name],
+    ready: !status.problems.some((problem) => problem.startsWith(`${name}:`)),
+  }));
   return {
     status,
     runningGatewayCount,
@@ -27,12 +36,10 @@ export function createModel(overview, previousModel) {
     venue: overview.venue,
     takeovers: overview.takeovers,
     failovers: overview.failovers.map(convertFailover),
-    zookeeperNames: overview.zookeeper_names,
+    zookeepers,
+    zones: (status.zones ?? []).map((zone) => convertZone(zone, status.nodes, zookeepers)),
     recentMigrationCount: overview.recent_migration_count,
-    outages: [
-      ...overview.outages.map((outage) => convertOutage(outage, "outage", overview.epoch_millis)),
-      ...overview.halts.map((halt) => convertOutage(halt, "halt", overview.epoch_millis)),
-    ],
+    outages: convertOutages(overview, overview.epoch_millis),
     historyStartMillis: overview.history_start_epoch_millis,
     commitStallMicros: overview.commit_stall_micros,
     pairs,
@@ -48,13 +55,32 @@ function computeRankedRate(rate, rankedRate = rate) {
   return Math.max(rate, rankedRate) > RANK_CHANGE_FACTOR * Math.min(rate, rankedRate) ? rate : rankedRate;
 }
 
+/** The server's zone omits ZooKeeper's members. A zone is down if none of its members is heard. */
+function convertZone(zone, nodes, allZookeepers) {
+  const zookeepers = allZookeepers.filter((zookeeper) => zookeeper.zone === zone.name);
+  const memberCount = zone.members.length + zookeepers.length;
+  const readyCount = zone.ready_member_count + zookeepers.filter((zookeeper) => zookeeper.ready).length;
+  const isSilent = (node) => !node.connected || node.unavailable_reason?.startsWith("no heartbeat");
+  const down = memberCount > 0 && readyCount === 0 && nodes.filter((node) => zone.members.includes(node.name)).every(isSilent);
+  return { ...zone, memberCount, readyCount, down };
+}
+
 function convertFailover(failover) {
   return {
+    pairCount: failover.pair_count,
     startMillis: failover.start_epoch_millis,
     formerPartitionId: failover.former_partition_id,
     subject: formatSymbols(failover.symbols, failover.pair_count),
     route: `${formatPartition(failover.former_partition_id)} → ${failover.partition_ids.join(", ")}`,
   };
+}
+
+/** The first argument is an overview, or a pair's traffic history. */
+export function convertOutages({ outages = [], halts = [] }, nowMillis) {
+  return [
+    ...outages.map((outage) => convertOutage(outage, "outage", nowMillis)),
+    ...halts.map((halt) => convertOutage(halt, HALT_KINDS.find(([pattern]) => pattern.test(halt.reason))[1], nowMillis)),
+  ];
 }
 
 function convertOutage(outage, kind, nowMillis) {
@@ -64,6 +90,8 @@ function convertOutage(outage, kind, nowMillis) {
     startMillis: outage.start_epoch_millis,
     endMillis,
     durationMillis: endMillis - outage.start_epoch_millis,
+    duration: `${outage.start_observed ? "" : "at least "}${formatAge(endMillis - outage.start_epoch_millis)}`,
+    startSuffix: outage.start_observed ? "" : " or earlier",
     ongoing: outage.end_epoch_millis === 0,
     subject: formatSymbols(outage.symbols, outage.pair_count),
     reason: outage.reason,
@@ -85,7 +113,7 @@ export function countTradingPairs(pairIds) {
 function formatSymbols(symbols, pairCount) {
   if (pairCount === 0) return "the session registry";
   const namedSymbols = symbols.slice(0, MAX_NAMED_PAIR_COUNT);
-  return namedSymbols.join(", ") + (pairCount > namedSymbols.length ? ` and ${pairCount - namedSymbols.length} more` : "");
+  return namedSymbols.join(", ") + (pairCount > namedSymbols.length ? ` and ${formatCount(pairCount - namedSymbols.length)} more` : "");
 }
 
 /** The session registry is named only if it is the only item. */
@@ -94,10 +122,11 @@ export function formatPairs(pairs) {
   return formatSymbols(symbols, symbols.length);
 }
 
-/** Replaces "pairId=7", "pair 7" and "pairIds=[7, 8]" in a node's message with symbols. */
-export function replacePairIds(message, { pairsById }) {
+/** Converts a node's message to a sentence, with symbols for "pairId=7", "pair 7" and "pairIds=[7, 8]". */
+export function formatMessage(message, { pairsById }) {
   const findSymbol = (pairId) => (pairsById.has(Number(pairId)) ? formatPairs([pairsById.get(Number(pairId))]) : `pair ${pairId}`);
-  return message.replace(/\bpair(?:Ids?=|s? )(\d+|\[[\d, ]+\])/g, (match, pairIds) => pairIds.match(/\d+/g).map(findSymbol).join(", "));
+  return formatSentence(
+    message.replace(/\bpair(?:Ids?=|s? )(\d+|\[[\d, ]+\])/g, (match, pairIds) => pairIds.match(/\d+/g).map(findSymbol).join(", ")));
 }
 
 export function isDegraded({ traffic }) {

@@ -1,7 +1,6 @@
 // What cannot trade, why, and what to do: the problems of an overview as sentences, worst first.
 import { createElement } from "./dom.js";
-import { formatSentence } from "./format.js";
-import { SESSION_REGISTRY_PAIR_ID, formatPairs, listJournalGroups, replacePairIds } from "./model.js";
+import { CUTOVER_REASON, SESSION_REGISTRY_PAIR_ID, formatMessage, formatPairs, listJournalGroups } from "./model.js";
 
 /** Each rule is [a pattern of the server's reason, the operator's action]. The first match applies. */
 const PAIR_ACTIONS = [
@@ -15,10 +14,11 @@ const PAIR_ACTIONS = [
 const RESTRICTIONS = { HALTED: "halted", CANCEL_ONLY: "restricted to cancels", AUCTION: "in an auction" };
 const ROLES_BY_SEVERITY = ["journal", "gateway", "partition", "feed", "coordinator"];
 
-/** Returns [{pairs, headline, text}], where pairs are those that the problem stops. */
+/** Returns [{isStop, isRestriction, pairs, headline, text}]. A stop prevents trading in its pairs, or logins. A restriction is an operator's stop. */
 export function listProblems(model) {
   const stops = [...listGatewayStops(model), ...listPairStops(model), ...listUnreconciledStops(model)].sort((first, second) => second.pairs.length - first.pairs.length);
-  return [...stops, ...listRestrictions(model), ...listOtherProblems(model)];
+  const restrictions = listRestrictions(model).map((stop) => ({ ...stop, isRestriction: true }));
+  return [...stops, ...listLostZones(model, stops, restrictions), ...restrictions, ...listOtherProblems(model)];
 }
 
 export function renderProblems({ problems }) {
@@ -30,21 +30,32 @@ export function renderProblems({ problems }) {
   ];
 }
 
+export function renderWarnings(model) {
+  return [
+    createElement("h2", {}, "Warnings"),
+    createElement("ul", {}, model.status.warnings.map((warning) => createElement("li", {}, formatMessage(warning, model)))),
+  ];
+}
+
 function createStop(model, pairs, reason, action) {
   const tradingPairs = pairs.filter((pair) => pair.pair_id !== SESSION_REGISTRY_PAIR_ID);
   const effects = [
     tradingPairs.length > 0 && (tradingPairs.length === model.tradingPairs.filter(isListed).length ? "No pair can trade" : `${formatPairs(tradingPairs)} cannot trade`),
     tradingPairs.length < pairs.length && "Nobody can log in",
   ];
-  return { pairs: tradingPairs, headline: effects.filter(Boolean).join(". "), text: `${formatSentence(replacePairIds(reason, model))} ${action}` };
+  return { isStop: true, pairs: tradingPairs, headline: effects.filter(Boolean).join(". "), text: `${formatMessage(reason, model)} ${action}` };
 }
 
 function isListed(pair) {
   return pair.trading_status !== "DELISTED";
 }
 
+function formatNames(items, type = "conjunction") {
+  return new Intl.ListFormat("en-US", { type }).format(items.map((item) => item.name));
+}
+
 function formatStartAction(nodes) {
-  return `Start ${new Intl.ListFormat("en-US").format(nodes.map((node) => node.name))}`;
+  return `Start ${formatNames(nodes)}`;
 }
 
 function listGatewayStops(model) {
@@ -56,7 +67,7 @@ function listGatewayStops(model) {
 /** A cutover takes milliseconds and needs no action, so it is omitted. */
 function listPairStops(model) {
   const groups = listJournalGroups(model);
-  const stoppedPairs = model.status.pairs.filter((pair) => !pair.available && pair.unavailable_reason !== "in cutover" && isListed(pair));
+  const stoppedPairs = model.status.pairs.filter((pair) => !pair.available && pair.unavailable_reason !== CUTOVER_REASON && isListed(pair));
   return [...Map.groupBy(stoppedPairs, (pair) => pair.unavailable_reason)].map(([reason, pairs]) => {
     const { hasQuorum, replicas } = groups[pairs[0].journal_group];
     const stoppedReplicas = replicas.filter((node) => !node.connected);
@@ -72,12 +83,35 @@ function listUnreconciledStops(model) {
     `Run “beacon funds show ${pairs.length === 1 ? pairs[0].symbol : "PAIR"}”; see the runbook “Unreconciled funds”.`)];
 }
 
+function listLostZones({ status, zones }, stops, restrictions) {
+  const lostZones = zones.filter((zone) => zone.down);
+  if (lostZones.length === 0) return [];
+  const criticalZones = zones.filter((zone) => !zone.down && !zone.survivable);
+  const sentences = [
+    status.trading && stops.length === 0 && (restrictions.length === 0 ? "Every pair can trade." : "That stops no pair."),
+    status.trading && criticalZones.length > 0 && `The cluster would not survive the loss of ${formatNames(criticalZones, "disjunction")} as well.`,
+    "See the runbook “Zone loss”.",
+  ];
+  const subject = lostZones.length === 1 ? `Zone ${lostZones[0].name} is` : `Zones ${formatNames(lostZones)} are`;
+  return [{ pairs: [], headline: `${subject} down or unreachable`, text: sentences.filter(Boolean).join(" ") }];
+}
+
 function listRestrictions(model) {
   return Object.entries(RESTRICTIONS).flatMap(([tradingStatus, description]) => {
     const pairs = model.status.pairs.filter((pair) => pair.trading_status === tradingStatus);
-    return pairs.length === 0 ? [] : createStop(model, pairs, `trading is ${description}`,
-      `To reopen it, run “beacon pair resume ${pairs.length === 1 ? pairs[0].symbol : "PAIR"}”.`);
+    return [...Map.groupBy(pairs, (pair) => pair.auction_end_epoch_nanos).values()]
+      .map((group) => createStop(model, group, `trading is ${description}`, formatResumeAction(group)));
   });
+}
+
+/** pairs have the same trading status and auction end time. */
+function formatResumeAction(pairs) {
+  const [{ symbol, trading_status: tradingStatus, auction_end_epoch_nanos: endNanos }] = pairs;
+  const command = `“beacon pair resume ${pairs.length === 1 ? symbol : "PAIR"}”`;
+  if (tradingStatus !== "AUCTION") return `To reopen it, run ${command}.`;
+  if (endNanos === undefined) return `Its owner does not report whether it has an end time. ${command} would end it at once.`;
+  if (endNanos === 0) return `It has no end time. To end it, run ${command}.`;
+  return `It ends by itself at ${new Date(Math.round(endNanos / 1e6)).toISOString().slice(0, 19).replace("T", " ")} UTC.`;
 }
 
 /** The server's lines about nodes and pairs are rebuilt from their fields. The remaining lines concern the whole cluster. */
@@ -91,5 +125,5 @@ function listOtherProblems(model) {
     ...failedNodes.map((node) => (node.connected
       ? `${node.name} is ${node.degraded ? "degraded" : "not ready"}: ${node.unavailable_reason}`
       : `${node.name} is down or unreachable. Start it, or check its network`)),
-  ].map((line) => ({ pairs: [], text: formatSentence(replacePairIds(line, model)) }));
+  ].map((line) => ({ pairs: [], text: formatMessage(line, model) }));
 }

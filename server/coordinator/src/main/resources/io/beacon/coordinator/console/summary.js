@@ -7,10 +7,13 @@ import {
 
 const RECENT_MILLIS = 600_000;
 
+/** Failovers that start within this time of the newest one are shown together, as after the loss of a zone. */
+const INCIDENT_MILLIS = 10_000;
+
 /** Returns null if there is no problem. */
 export function formatProblemSummary(model) {
   const stoppedCount = listStoppedPairs(model).length;
-  if (stoppedCount > 0) return `${stoppedCount} of ${formatQuantity(model.tradingPairs.length, "pair")} cannot trade`;
+  if (stoppedCount > 0) return `${formatCount(stoppedCount)} of ${formatQuantity(model.tradingPairs.length, "pair")} cannot trade`;
   return model.problems.length > 0 ? formatQuantity(model.problems.length, "problem") : null;
 }
 
@@ -19,6 +22,7 @@ export function renderClusterState(model) {
   const problemSummary = formatProblemSummary(model);
   return [
     problemSummary ? createBadge("bad", problemSummary) : createBadge("good", "Ready"),
+    status.warnings.length > 0 && createBadge("warn", formatQuantity(status.warnings.length, "warning")),
     createElement("span", {}, `${formatCount(sumRates(tradingPairs))} commands/s on ${formatQuantity(tradingPairs.length, "pair")}`),
     status.leader
       ? createElement("span", { class: "muted" }, `Leader: ${status.coordinator}`)
@@ -46,7 +50,7 @@ function createHotCard({ status, tradingPairs }) {
   const title = "What is hot";
   const [busiest] = tradingPairs.toSorted((first, second) => second.hot - first.hot || second.commands_per_second - first.commands_per_second);
   const totalRate = sumRates(tradingPairs);
-  if (totalRate === 0) return createCard(title, "good", "Nothing", "No pair receives commands.");
+  if (totalRate === 0) return createCard(title, "good", "Nothing", "Every pair is at 0 commands/s.");
   const hotPairs = tradingPairs.filter((pair) => pair.hot);
   const owner = status.partitions.find((partition) => partition.partition_id === busiest.owner_partition_id);
   const otherCount = owner ? countTradingPairs(owner.owned_pair_ids) - 1 : 0;
@@ -58,14 +62,35 @@ function createHotCard({ status, tradingPairs }) {
       + `at ${Math.round(100 * owner.utilization)}% of capacity.`);
 }
 
+/** Returns null without a recent failover. */
+function summarizeFailovers({ failovers, nowMillis }) {
+  const recent = failovers.filter(({ startMillis }) => nowMillis - startMillis < RECENT_MILLIS);
+  if (recent.length === 0) return null;
+  const startMillis = Math.max(...recent.map((failover) => failover.startMillis));
+  const newest = recent.filter((failover) => startMillis - failover.startMillis < INCIDENT_MILLIS);
+  const earlier = recent.filter((failover) => !newest.includes(failover));
+  // A pair can leave two partitions, so a sum over several failovers counts takeovers, not pairs.
+  const sumPairCounts = (items) => items.reduce((sum, failover) => sum + failover.pairCount, 0);
+  const age = `${formatAge(nowMillis - startMillis)} ago`;
+  return {
+    startMillis,
+    headline: newest.length === 1 || sumPairCounts(newest) === 0
+      ? `Took over ${newest[0].subject} ${age}`
+      : `Took over the pairs of ${formatQuantity(new Set(newest.map((failover) => failover.formerPartitionId)).size, "partition")} ${age}`,
+    routes: newest.length === 1
+      ? `${newest[0].route}, after the owner failed.`
+      : `${formatQuantity(sumPairCounts(newest), "takeover")}: ${newest.map((failover) => failover.route).join("; ")}.`,
+    earlierLine: sumPairCounts(earlier) > 0 && `Before that: ${formatQuantity(sumPairCounts(earlier), "takeover")} in the last 10 min.`,
+  };
+}
+
 function createActionCard(model) {
   const title = "What Beacon did";
   const migration = model.activeMigrations[0] ?? model.migrations[0];
-  const takeover = model.failovers.find(({ startMillis }) => model.nowMillis - startMillis < RECENT_MILLIS);
-  const takeoverHeadline = takeover && `Took over ${takeover.subject} ${formatAge(model.nowMillis - takeover.startMillis)} ago`;
-  const takeoverLine = takeover && `${takeoverHeadline}.`;
+  const takeover = summarizeFailovers(model);
+  const takeoverLine = takeover && [`${takeover.headline}. ${takeover.routes} `, takeover.earlierLine];
   if (takeover && (!migration || takeover.startMillis > getEndMillis(migration, model))) {
-    return createCard(title, "warn", takeoverHeadline, `${takeover.route}, after the owner failed.`);
+    return createCard(title, "warn", takeover.headline, takeover.routes, takeover.earlierLine);
   }
   if (!migration && !model.status.leader) return createCard(title, "", "Unknown", "Only the leader has the history of migrations.");
   if (!migration) return createCard(title, "good", "No migration", "The history is empty.");
@@ -93,13 +118,13 @@ function createImpactCard(model, venueHistory) {
   const worst = pairs.reduce((first, second) => (second.traffic.worst_p99_micros > first.traffic.worst_p99_micros ? second : first));
   const worstMicros = worst.traffic.worst_p99_micros;
   const [outage] = model.outages.filter(({ endMillis }) => nowMillis - endMillis < RECENT_MILLIS)
-    .sort((first, second) => second.ongoing - first.ongoing || (first.kind === "halt") - (second.kind === "halt")
+    .sort((first, second) => second.ongoing - first.ongoing || (second.kind === "outage") - (first.kind === "outage")
       || second.durationMillis - first.durationMillis);
   const refusingPairs = pairs.filter(({ traffic }) => traffic.recent_refused_count > 0)
     .sort((first, second) => second.traffic.recent_refused_count - first.traffic.recent_refused_count);
   const lines = [
-    outage && `${outage.subject} could not trade for ${formatAge(outage.durationMillis)}`
-      + `${outage.ongoing ? " so far" : ""}, from ${formatTime(outage.startMillis)} UTC.`,
+    outage && `${outage.subject} could not trade for ${outage.duration}`
+      + `${outage.ongoing ? " so far" : ""}, from ${formatTime(outage.startMillis)} UTC${outage.startSuffix}.`,
     ["Now, all pairs: p99 ", createLatency(venue.p99_micros), `, ${formatCount(venue.refused_count)} refused`,
       venue.waiting_micros > LATENCY_LIMIT_MICROS && [", a command waiting for ", createLatency(venue.waiting_micros)], "."],
     worstMicros + venue.recent_refused_count > 0 && [`Last ${period}: worst p99 `, createLatency(worstMicros),
@@ -110,10 +135,10 @@ function createImpactCard(model, venueHistory) {
   const degradedPairs = tradingPairs.filter(isDegraded);
   const missingCount = status.nodes.filter((node) => node.role === "gateway" && !node.connected).length;
   if (stoppedPairs.length > 0) return createCard(title, "bad", `Yes: ${formatPairs(stoppedPairs)} cannot trade`, ...lines);
-  if (model.problems[0]?.headline) return createCard(title, "bad", "Yes: nobody can log in", ...lines);
+  if (model.problems.some((problem) => problem.isStop)) return createCard(title, "bad", "Yes: nobody can log in", ...lines);
   if (degradedPairs.length > 0) return createCard(title, "bad", `Yes, now: ${formatPairs(degradedPairs)}`, ...lines);
   if (outage) {
-    return createCard(title, "warn", `Earlier: ${outage.kind === "halt" ? "a halt" : "an outage"} of ${formatAge(outage.durationMillis)}`, ...lines);
+    return createCard(title, "warn", `Earlier: ${/^[aeiou]/.test(outage.kind) ? "an" : "a"} ${outage.kind} of ${outage.duration}`, ...lines);
   }
   if (missingCount > 0) return createCard(title, "warn", `Possibly: ${formatQuantity(missingCount, "gateway")} down`, ...lines);
   if (worstMicros > LATENCY_LIMIT_MICROS || venue.recent_refused_count > 0) return createCard(title, "warn", "Earlier, not now", ...lines);

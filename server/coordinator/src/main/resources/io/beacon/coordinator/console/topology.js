@@ -1,7 +1,7 @@
 // The tables of pairs, partitions, journal groups and other nodes.
 import { createBadge, createElement, createTable } from "./dom.js";
 import { formatCompactCount, formatConstant, formatCount, formatEpoch, formatQuantity, formatSentence } from "./format.js";
-import { countTradingPairs, createLatency, createPairLink, formatPartition, isDegraded, listJournalGroups } from "./model.js";
+import { CUTOVER_REASON, countTradingPairs, createLatency, createPairLink, formatPartition, isDegraded, listJournalGroups } from "./model.js";
 
 const LISTED_PAIR_COUNT = 8;
 const MATCH_COUNT_PER_PAGE = 50;
@@ -22,10 +22,12 @@ export function selectPairs(model, filter, pageCount) {
 /** selection is a result of selectPairs, possibly for an earlier model. */
 export function renderPairs(model, selection) {
   const rows = selection.pairIds.flatMap((pairId) => model.pairsById.get(pairId) ?? []);
+  const stopsByPairId = new Map(model.problems.filter((problem) => !problem.isRestriction)
+    .flatMap((problem) => problem.pairs.map((pair) => [pair.pair_id, problem])));
   return [
     createTable([
       ["Pair", "", createPairLink],
-      ["State", "", createPairBadges],
+      ["State", "", (pair) => createPairBadges(pair, stopsByPairId.get(pair.pair_id))],
       ["Owner", "", (pair) => formatPartition(pair.owner_partition_id)],
       ["Epoch", "number", (pair) => formatEpoch(pair.epoch)],
       ["Commands/s", "number", (pair) => formatCount(pair.commands_per_second)],
@@ -33,12 +35,12 @@ export function renderPairs(model, selection) {
       ["p99", "number", ({ traffic }) => createLatency(traffic.p99_micros)],
       ["Worst p99", "number", ({ traffic }) => createLatency(traffic.worst_p99_micros)],
       ["Refused", "number", ({ traffic }) => formatCount(traffic.recent_refused_count)],
-      ["Resting", "number", (pair) => formatCount(pair.resting_order_count)],
+      ["Resting", "number", (pair) => (pair.trading_status === "UNKNOWN" ? "–" : formatCount(pair.resting_order_count))],
       ["", "number", (pair) => createElement("button", {
         "data-action": "migrate", "data-id": pair.pair_id, disabled: !pair.available || pair.migration_id !== 0,
       }, "Migrate")],
     ], rows),
-    createElement("p", { class: "muted" }, `${rows.length} of ${selection.matchCount}. Worst p99 and Refused cover 10 min.`),
+    createElement("p", { class: "muted" }, `${formatCount(rows.length)} of ${formatCount(selection.matchCount)}. Worst p99 and Refused cover 10 min.`),
     selection.filter.trim() !== "" && rows.length < selection.matchCount && createElement("button", { "data-action": "list-more" }, "Show more"),
   ];
 }
@@ -54,9 +56,7 @@ export function renderPartitions(model) {
 }
 
 export function renderNodes(model) {
-  const zookeepers = model.zookeeperNames.map((name) =>
-    ({ role: "zookeeper", ready: !model.status.problems.some((problem) => problem.startsWith(`${name}:`)) }));
-  const listNodes = (role) => [...model.status.nodes, ...zookeepers].filter((node) => node.role === role);
+  const listNodes = (role) => [...model.status.nodes, ...model.zookeepers].filter((node) => node.role === role);
   const groups = listJournalGroups(model).sort((first, second) => first.readyCount - second.readyCount);
   return [
     createElement("h2", {}, "Journal"),
@@ -67,13 +67,17 @@ export function renderNodes(model) {
         hasQuorum ? createBadge(readyCount === 3 ? "good" : "warn", `${readyCount} of 3`) : createBadge("bad", "no quorum"),
         replicas.filter((node) => !node.ready).map((node) =>
           createBadge(node.connected ? "warn" : "bad", node.connected ? node.name : `${node.name} down`, node.unavailable_reason))))),
-    model.status.zones?.length > 0 && [createElement("h2", {}, "Zones"), model.status.zones.map(createZoneRow)],
+    model.zones.length > 0 && [createElement("h2", {}, "Zones"), model.zones.map(createZoneRow)],
     createElement("h2", {}, "Nodes ready"),
     ["gateway", "partition", "feed", "coordinator", "zookeeper"].map((role) => {
       const nodes = listNodes(role);
       const readyCount = nodes.filter((node) => node.ready).length;
+      const drainingCount = role === "partition"
+        ? model.status.partitions.filter((partition) => partition.draining).length
+        : nodes.filter((node) => model.status.warnings.some((warning) => warning.startsWith(`${node.name} is draining`))).length;
       return nodes.length > 0 && createElement("div", { class: "node-row" },
         createElement("span", {}, `${role}s`),
+        drainingCount > 0 && createBadge("warn", `${drainingCount} draining`),
         createBadge(readyCount === nodes.length ? "good" : "bad", `${readyCount} of ${nodes.length}`));
     }),
   ];
@@ -83,18 +87,22 @@ function createZoneRow(zone) {
   return createElement("div", { class: "node-row" },
     createElement("span", {}, zone.name),
     zone.draining && createBadge("warn", "draining"),
-    createBadge(zone.survivable ? "good" : "warn", zone.survivable ? "loss survivable" : "loss not survivable"),
-    createBadge(zone.ready_member_count === zone.members.length ? "good" : "bad", `${zone.ready_member_count} of ${zone.members.length}`),
+    zone.down ? createBadge("bad", "down") : createBadge(zone.survivable ? "good" : "warn", zone.survivable ? "loss survivable" : "loss not survivable"),
+    createBadge(zone.readyCount === zone.memberCount ? "good" : "bad", `${zone.readyCount} of ${zone.memberCount}`),
     !zone.survivable && createElement("span", { class: "muted" }, formatSentence(zone.shortages.join("; "))));
 }
 
-function createPairBadges(pair) {
+/** stop is the problem, other than its trading status, that prevents trading in the pair, if any. */
+function createPairBadges(pair, stop) {
+  const inCutover = pair.unavailable_reason === CUTOVER_REASON;
+  const unavailable = stop !== undefined || (!pair.available && !inCutover);
+  const open = pair.trading_status === "OPEN";
   return [
     pair.hot && createBadge("warn", "hot"),
-    pair.migration_id !== 0 && createBadge("active", "moving"),
-    !pair.available && createBadge("bad", "unavailable", pair.unavailable_reason),
+    (pair.migration_id !== 0 || inCutover) && createBadge("active", "moving"),
+    unavailable && createBadge("bad", "unavailable", stop?.text ?? pair.unavailable_reason),
     pair.available && isDegraded(pair) && createBadge("bad", pair.traffic.refused_count > 0 ? "refusing" : "slow"),
-    pair.available && createBadge(pair.trading_status === "OPEN" ? "good" : "warn", formatConstant(pair.trading_status)),
+    pair.available && !(open && unavailable) && createBadge(open ? "good" : "warn", formatConstant(pair.trading_status)),
     pair.funds?.funds_check && createBadge("", "funds check", `Fees: maker ${pair.funds.maker_fee_ppm} ppm, taker ${pair.funds.taker_fee_ppm} ppm`),
     pair.standby_partition_id >= 0 && createBadge("", "has standby", formatPartition(pair.standby_partition_id)),
   ];
@@ -117,7 +125,7 @@ function createPartitionTile(partition, pairs) {
     createElement("div", { class: "pair-names" },
       pairs.slice(0, TILE_PAIR_COUNT).map(createPairLink),
       omittedCount > 0 && createElement("button",
-        { class: "link", "data-action": "list-partition", "data-id": partition.partition_id, title: `List the pairs of ${name}` }, `+${omittedCount}`),
+        { class: "link", "data-action": "list-partition", "data-id": partition.partition_id, title: `List the pairs of ${name}` }, `+${formatCount(omittedCount)}`),
       pairs.length === 0 && createElement("span", { class: "muted" }, "no pairs"),
       standbyCount > 0 && createElement("span", { class: "muted" }, formatQuantity(standbyCount, "standby"))));
 }

@@ -10,6 +10,7 @@ import io.beacon.coordinator.admin.Overview.Takeover;
 import io.beacon.protocol.codec.MigrationPhase;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -19,37 +20,37 @@ class IncidentLogTest {
 
     @Test
     void shouldRecordEachPairFromItsFirstSampleUntilItTrades() {
-        log.addSample(1000, Map.of("A", "no quorum"));
-        log.addSample(2000, Map.of("A", "no quorum", "B", "no owner"));
-        assertThat(log.listOutages()).containsExactly(new Outage(1000, 0, 1, List.of("A"), "no quorum"));
-        log.addSample(3000, Map.of("B", "no owner"));
+        addSample(1000, Map.of("A", "no quorum"));
+        addSample(2000, Map.of("A", "no quorum", "B", "no owner"));
+        assertThat(log.listOutages()).containsExactly(new Outage(1000, false, 0, 1, List.of("A"), "no quorum"));
+        addSample(3000, Map.of("B", "no owner"));
         assertThat(log.listOutages())
                 .containsExactly(
-                        new Outage(1000, 3000, 1, List.of("A"), "no quorum"),
-                        new Outage(2000, 0, 1, List.of("B"), "no owner"));
-        log.addSample(4000, Map.of());
-        log.addSample(5000, Map.of());
+                        new Outage(1000, false, 3000, 1, List.of("A"), "no quorum"),
+                        new Outage(2000, true, 0, 1, List.of("B"), "no owner"));
+        addSample(4000, Map.of());
+        addSample(5000, Map.of());
         assertThat(log.listOutages())
                 .containsExactly(
-                        new Outage(1000, 3000, 1, List.of("A"), "no quorum"),
-                        new Outage(2000, 4000, 1, List.of("B"), "no owner"));
+                        new Outage(1000, false, 3000, 1, List.of("A"), "no quorum"),
+                        new Outage(2000, true, 4000, 1, List.of("B"), "no owner"));
     }
 
     @Test
     void shouldNotRecordCutoversOfDifferentPairsAsAnOutage() {
-        log.addSample(1000, Map.of("A", "in cutover"));
-        log.addSample(2000, Map.of("B", "in cutover"));
+        addSample(1000, Map.of("A", "in cutover"));
+        addSample(2000, Map.of("B", "in cutover"));
         assertThat(log.listOutages()).isEmpty();
     }
 
     @Test
     void shouldKeepOnlyTheNewestOutages() {
         for (int second = 0; second < 300; second++) {
-            log.addSample(second, second % 3 == 2 ? Map.of() : Map.of("A", "no owner"));
+            addSample(second, second % 3 == 2 ? Map.of() : Map.of("A", "no owner"));
         }
         assertThat(log.listOutages())
                 .hasSize(OutageLog.MAX_OUTAGE_COUNT)
-                .endsWith(new Outage(297, 299, 1, List.of("A"), "no owner"));
+                .endsWith(new Outage(297, true, 299, 1, List.of("A"), "no owner"));
     }
 
     @Test
@@ -88,6 +89,10 @@ class IncidentLogTest {
                 .endsWith(history.get(0));
         incidents.migrations.addSample(601_000_000_000L, history.subList(501, 1501));
         assertThat(incidents.migrations.getMigrationCount()).isZero();
+    }
+
+    private void addSample(long epochMillis, Map<String, String> reasonsBySymbol) {
+        log.addSample(epochMillis, reasonsBySymbol, Set.of("A", "B"));
     }
 
     private static MigrationRecord createMigration(long migrationId, Trigger trigger) {

@@ -3,6 +3,7 @@ package io.beacon.coordinator.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.runtime.metrics.LatencyBuckets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class TrafficSeriesTest {
@@ -22,7 +23,7 @@ class TrafficSeriesTest {
         assertThat(series.getLatest().worstP99Micros()).isBetween(1000, 1125);
         assertThat(series.getLatest().recentRefusedCount()).isEqualTo(2);
         assertThat(series.getTotalRefusedCount()).isEqualTo(9);
-        assertThat(series.copyHistory().epochMillis())
+        assertThat(series.copyHistory(List.of(), List.of()).epochMillis())
                 .hasSize(TrafficSeries.SAMPLE_CAPACITY)
                 .startsWith(1000)
                 .isSorted();
