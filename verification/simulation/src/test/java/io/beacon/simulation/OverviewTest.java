@@ -91,12 +91,15 @@ class OverviewTest {
     void shouldReportEachChangeOfAnAuctionsEndTime() {
         long endEpochNanos = getOverview().epochMillis() * MILLISECOND + 60 * SECOND;
         for (long expectedNanos : List.of(endEpochNanos, 0L, endEpochNanos + SECOND)) {
-            var response = run.cluster.callAdmin(admin -> admin.setTradingStatus(PAIR_ID, TradingStatus.AUCTION, expectedNanos == 0 ? null : expectedNanos));
+            var response = run.cluster.callAdmin(admin ->
+                    admin.setTradingStatus(PAIR_ID, TradingStatus.AUCTION, expectedNanos == 0 ? null : expectedNanos));
             assertThat(run.world.runUntil(response::isDone, 5 * SECOND)).isTrue();
-            assertThat(getOverview().status().findPair(PAIR_ID).auctionEndEpochNanos()).isEqualTo(expectedNanos);
+            assertThat(getOverview().status().findPair(PAIR_ID).auctionEndEpochNanos())
+                    .isEqualTo(expectedNanos);
         }
         setTradingStatus(TradingStatus.OPEN);
-        assertThat(getOverview().status().findPair(PAIR_ID).auctionEndEpochNanos()).isNull();
+        assertThat(getOverview().status().findPair(PAIR_ID).auctionEndEpochNanos())
+                .isNull();
     }
 
     @Test

@@ -117,7 +117,8 @@ class ConsoleAccuracyIT {
     void shouldNameALostZone() throws Exception {
         openConsole(overview -> getNode(overview, "journal-19").put("connected", false));
 
-        assertThat(browser.getText("#problems")).contains("Zone east-a is down", "Every pair can trade", "would not survive the loss of east-b");
+        assertThat(browser.getText("#problems"))
+                .contains("Zone east-a is down", "Every pair can trade", "would not survive the loss of zone east-b");
         assertThat(browser.isOnFirstScreen("#problems .headline + p")).isTrue();
         assertThat(browser.getText("#nodes")).containsPattern("east-a\\s+down");
         assertThat(browser.getText("#summary")).doesNotContain("nobody can log in");
@@ -127,12 +128,16 @@ class ConsoleAccuracyIT {
     void shouldNotCallAZoneDownWhileAMemberRuns() throws Exception {
         openConsole(overview -> {});
 
-        assertThat(browser.getText("#problems")).contains("journal-19 is not ready").doesNotContain("Zone");
+        assertThat(browser.getText("#problems"))
+                .contains("journal-19 is not ready")
+                .doesNotContain("Zone");
     }
 
     @Test
     void shouldCountAZonesZooKeeperMember() throws Exception {
-        openConsole(overview -> overview.withObjectProperty("status").withArrayProperty("problems").add("zookeeper-0: no answer"));
+        openConsole(overview -> overview.withObjectProperty("status")
+                .withArrayProperty("problems")
+                .add("zookeeper-0: no answer"));
 
         assertThat(browser.getText("#nodes")).containsPattern("east-b\\s+loss not survivable\\s+1 of 2");
     }
@@ -145,16 +150,19 @@ class ConsoleAccuracyIT {
         venue.takeovers.add(new Takeover(0, "sessions", 4, 2, ScriptedVenue.NOW_MILLIS - 19_900));
         openConsole(overview -> {});
 
-        assertThat(browser.getText("#summary")).contains("Took over the pairs of 2 partitions", "1,451 takeovers", "Before that: 1 takeover");
+        assertThat(browser.getText("#summary"))
+                .contains("Took over the pairs of 2 partitions", "1,451 takeovers", "Before that: 1 takeover");
         assertThat(browser.getText("#history")).contains("and 1,448 more");
     }
 
     @Test
     void shouldShowTheWarningsOfTheStatus() throws Exception {
-        openConsole(overview ->
-                overview.withObjectProperty("status").putArray("warnings").add("gateway-0 is draining until `beacon member undrain gateway-0`"));
+        openConsole(overview -> overview.withObjectProperty("status")
+                .putArray("warnings")
+                .add("gateway-0 is draining until `beacon member undrain gateway-0`"));
 
-        assertThat(browser.getText("#warnings")).contains("gateway-0 is draining until “beacon member undrain gateway-0”.");
+        assertThat(browser.getText("#warnings"))
+                .contains("gateway-0 is draining until “beacon member undrain gateway-0”.");
         assertThat(browser.getText("#cluster-state")).contains("1 warning");
         assertThat(browser.getText("#nodes")).containsPattern("gateways\\s+1 draining");
     }
@@ -163,18 +171,25 @@ class ConsoleAccuracyIT {
     void shouldNotAdviseToEndAnAuctionWithoutMentioningItsEndTime() throws Exception {
         openConsole(overview -> getPair(overview, 8).put("trading_status", "AUCTION"));
 
-        assertThat(browser.getText("#problems")).contains("P8-USD", "auction", "does not report whether it has an end time");
+        assertThat(browser.getText("#problems"))
+                .contains("P8-USD", "auction", "does not report whether it has an end time");
     }
 
     @Test
     void shouldAdviseToEndOnlyAnAuctionWithoutAnEndTime() throws Exception {
         openConsole(overview -> {
-            getPair(overview, 8).put("trading_status", "AUCTION").put("auction_end_epoch_nanos", (ScriptedVenue.NOW_MILLIS + 60_000) * 1_000_000);
+            getPair(overview, 8)
+                    .put("trading_status", "AUCTION")
+                    .put("auction_end_epoch_nanos", (ScriptedVenue.NOW_MILLIS + 60_000) * 1_000_000);
             getPair(overview, 9).put("trading_status", "AUCTION").put("auction_end_epoch_nanos", 0);
         });
 
         assertThat(browser.getText("#problems"))
-                .containsSubsequence("P8-USD cannot trade", "ends by itself at 2027-01-15 08:01:00 UTC", "P9-USD cannot trade", "pair resume P9-USD")
+                .containsSubsequence(
+                        "P8-USD cannot trade",
+                        "ends by itself at 2027-01-15 08:01:00 UTC",
+                        "P9-USD cannot trade",
+                        "pair resume P9-USD")
                 .containsOnlyOnce("pair resume");
     }
 
@@ -200,7 +215,8 @@ class ConsoleAccuracyIT {
                 .putArray("symbols")
                 .add("P8-USD"));
 
-        assertThat(browser.getText("#summary")).contains("could not trade for at least 60 min so far, from 07:00:00 UTC or earlier");
+        assertThat(browser.getText("#summary"))
+                .contains("could not trade for at least 60 min so far, from 07:00:00 UTC or earlier");
         assertThat(browser.getText("#history")).contains("07:00:00 or earlier", "at least 60 min");
     }
 
@@ -216,10 +232,15 @@ class ConsoleAccuracyIT {
 
     @Test
     void shouldNotShowUnknownFiguresAsZero() throws Exception {
-        openConsole(overview -> getPair(overview, 7).put("trading_status", "UNKNOWN").put("epoch", 0).put("resting_order_count", 0));
+        openConsole(overview -> getPair(overview, 7)
+                .put("trading_status", "UNKNOWN")
+                .put("epoch", 0)
+                .put("resting_order_count", 0));
 
         assertThat(browser.getText("#pairs tbody td:nth-child(4)")).as("epoch").isEqualTo("–");
-        assertThat(browser.getText("#pairs tbody td:nth-child(10)")).as("resting orders").isEqualTo("–");
+        assertThat(browser.getText("#pairs tbody td:nth-child(10)"))
+                .as("resting orders")
+                .isEqualTo("–");
     }
 
     @Test
@@ -302,11 +323,18 @@ class ConsoleAccuracyIT {
                 .put("start_observed", true)
                 .put("end_epoch_millis", 0)
                 .put("pair_count", 1)
-                .put("reason", reason).putArray("symbols").add(symbol);
+                .put("reason", reason)
+                .putArray("symbols")
+                .add(symbol);
     }
 
     private void setErrorResult(String path, int status, String message) {
-        venue.resultsByPath.put(path, new HttpResult(status, "application/json", Json.formatJson(Map.of("message", message)).getBytes(UTF_8)));
+        venue.resultsByPath.put(
+                path,
+                new HttpResult(
+                        status,
+                        "application/json",
+                        Json.formatJson(Map.of("message", message)).getBytes(UTF_8)));
     }
 
     private static ObjectNode getPair(ObjectNode overview, int pairId) {

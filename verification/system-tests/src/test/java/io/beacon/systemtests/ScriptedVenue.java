@@ -226,7 +226,8 @@ final class ScriptedVenue implements AutoCloseable {
                 -1,
                 hot ? 100 : 0,
                 hot ? new FundsRules(true, 1_000, 2_000, 0) : null,
-                false, null);
+                false,
+                null);
     }
 
     private static PartitionStatus createPartition(int partitionId, List<PairStatus> pairs) {
@@ -295,6 +296,8 @@ final class ScriptedVenue implements AutoCloseable {
                 IntStream.range(0, 600)
                         .map(second -> second < 597 ? 3500 + second * 7919 % 900 : venue ? 61_000 : 84_000)
                         .toArray(),
-                IntStream.range(0, 600).map(second -> second < 598 ? 0 : 7000).toArray(), List.of(), List.of());
+                IntStream.range(0, 600).map(second -> second < 598 ? 0 : 7000).toArray(),
+                List.of(),
+                List.of());
     }
 }

@@ -133,7 +133,8 @@ public record ClusterStatus(
 
             boolean unreconciled,
 
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long auctionEndEpochNanos) {}
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long auctionEndEpochNanos) {}
 
     public @Nullable PairStatus findPair(int pairId) {
         return pairs.stream().filter(pair -> pair.pairId() == pairId).findAny().orElse(null);

@@ -46,7 +46,12 @@ public record Overview(
      * @param reason its first few causes, in order and separated by semicolons
      */
     public record Outage(
-            long startEpochMillis, boolean startObserved, long endEpochMillis, int pairCount, List<String> symbols, String reason) {}
+            long startEpochMillis,
+            boolean startObserved,
+            long endEpochMillis,
+            int pairCount,
+            List<String> symbols,
+            String reason) {}
 
     /**
      * The takeovers of the pairs that left one partition at one time.
@@ -86,5 +91,11 @@ public record Overview(
 
     /** One value for each second of up to 10 minutes, oldest first. outages and halts are those of the pair, and empty for the venue. */
     @SuppressWarnings("ArrayRecordComponent") // Only converted to JSON.
-    public record TrafficHistory(long[] epochMillis, int[] commandsPerSecond, int[] p99Micros, int[] refusedCounts, List<Outage> outages, List<Outage> halts) {}
+    public record TrafficHistory(
+            long[] epochMillis,
+            int[] commandsPerSecond,
+            int[] p99Micros,
+            int[] refusedCounts,
+            List<Outage> outages,
+            List<Outage> halts) {}
 }

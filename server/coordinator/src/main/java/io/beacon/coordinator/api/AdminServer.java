@@ -158,8 +158,8 @@ public final class AdminServer implements AutoCloseable {
             authorized |= readAllowed && AdminRoutes.isMonitoringPath(path);
         }
         if (!authorized) {
-            return CompletableFuture.failedFuture(
-                    new AdminException(Kind.UNAUTHORIZED, "the bearer token is missing, is mistyped, or belongs to another cluster"));
+            return CompletableFuture.failedFuture(new AdminException(
+                    Kind.UNAUTHORIZED, "the bearer token is missing, is mistyped, or belongs to another cluster"));
         }
         String body = request.content().toString(UTF_8);
         return CompletableFuture.completedFuture(admin)

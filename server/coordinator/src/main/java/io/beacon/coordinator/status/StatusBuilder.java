@@ -158,7 +158,8 @@ public final class StatusBuilder {
                         .map(Member::getName)
                         .toList(),
                 context.view.getCatalog().getMembers(Role.ZOOKEEPER).stream()
-                        .collect(Collectors.toMap(Member::getName, context.view.getCatalog().zones()::getZone)),
+                        .collect(Collectors.toMap(
+                                Member::getName, context.view.getCatalog().zones()::getZone)),
                 Arrays.stream(commitStallMicros).boxed().toList());
     }
 
@@ -363,7 +364,9 @@ public final class StatusBuilder {
                 migration == null ? 0 : migration.migrationId(),
                 pair.definition.rules().funds(),
                 isUnreconciled(pair),
-                figures != null && hasTradingStatus(pair, TradingStatus.AUCTION) && figures.auctionEndNanos >= 0 ? figures.auctionEndNanos : null);
+                figures != null && hasTradingStatus(pair, TradingStatus.AUCTION) && figures.auctionEndNanos >= 0
+                        ? figures.auctionEndNanos
+                        : null);
     }
 
     private @Nullable String getUnavailableReason(PairView pair, @Nullable PairCopy owner) {

@@ -109,7 +109,8 @@ public final class TrafficLog {
 
     public TrafficHistory copyPairHistory(PairView pair) {
         String symbol = pair.definition.symbol();
-        return pair.traffic.copyHistory(incidents.outages.listPairOutages(symbol), incidents.halts.listPairOutages(symbol));
+        return pair.traffic.copyHistory(
+                incidents.outages.listPairOutages(symbol), incidents.halts.listPairOutages(symbol));
     }
 
     @Nullable

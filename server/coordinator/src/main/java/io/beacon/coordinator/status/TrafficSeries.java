@@ -110,7 +110,9 @@ public final class TrafficSeries {
                 epochMillis,
                 listIndexes().map(index -> commandsPerSecond[index]).toArray(),
                 listIndexes().map(index -> p99Micros[index]).toArray(),
-                listIndexes().map(index -> refusedCounts[index]).toArray(), outages, halts);
+                listIndexes().map(index -> refusedCounts[index]).toArray(),
+                outages,
+                halts);
     }
 
     private IntStream listIndexes() {

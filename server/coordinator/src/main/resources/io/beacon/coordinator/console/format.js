@@ -50,6 +50,7 @@ export function formatConstant(name) {
 /** Converts a node's message to a sentence: "no memory: requiredBytes=2048" becomes "No memory: required bytes 2,048." */
 export function formatSentence(message) {
   const text = message
+    .replace(/\bcause=/g, "cause: ")
     .replace(/`([^`]*)`/g, "“$1”")
     .replace(/\b(?:([a-z]+)P|p)artitionId=(\d+)/g, (match, role, partitionId) => `${role ? `${role} ` : ""}partition-${partitionId}`)
     .replace(/\b([a-z]+(?:[A-Z][a-z]*)*)=(\d+)/g, (match, name, value) =>

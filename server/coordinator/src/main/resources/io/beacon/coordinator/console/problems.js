@@ -89,7 +89,7 @@ function listLostZones({ status, zones }, stops, restrictions) {
   const criticalZones = zones.filter((zone) => !zone.down && !zone.survivable);
   const sentences = [
     status.trading && stops.length === 0 && (restrictions.length === 0 ? "Every pair can trade." : "That stops no pair."),
-    status.trading && criticalZones.length > 0 && `The cluster would not survive the loss of ${formatNames(criticalZones, "disjunction")} as well.`,
+    status.trading && criticalZones.length > 0 && `The cluster would not survive the loss of zone ${formatNames(criticalZones, "disjunction")} as well.`,
     "See the runbook “Zone loss”.",
   ];
   const subject = lostZones.length === 1 ? `Zone ${lostZones[0].name} is` : `Zones ${formatNames(lostZones)} are`;

@@ -35,6 +35,8 @@ class HaltReasonsTest {
         }
 
         assertThat(incidents.halts.listOutages())
-                .containsExactly(new Outage(1000, false, 3000, 1, List.of("A"), HALT), new Outage(3000, true, 0, 1, List.of("A"), AUCTION));
+                .containsExactly(
+                        new Outage(1000, false, 3000, 1, List.of("A"), HALT),
+                        new Outage(3000, true, 0, 1, List.of("A"), AUCTION));
     }
 }
