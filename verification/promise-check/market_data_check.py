@@ -32,6 +32,7 @@ class StreamBook:
         self.acknowledged_session_ids: set[int] = set()  # Those whose chain is not empty.
         self.cancelled_order_ids = set()  # Those whose CANCELLED is pending.
         self.deadlines, self.status, self.rules_version = Deadlines(), OPEN, 1
+        self.has_funds_check = False
 
     def change_level(self, level, quantity):
         self.levels[level] += quantity
@@ -63,6 +64,11 @@ class StreamBook:
             self.status = outcome.side
             for account_id in self.account_orders if self.status == DELISTED else ():
                 self.cancel_orders(account_id)
+        elif kind == (p.CONTROL, p.FUNDS_RULES):
+            if outcome.side == 1 and not outcome.reason and not self.has_funds_check:
+                self.has_funds_check = True
+                for account_id in self.account_orders:
+                    self.cancel_orders(account_id)
         elif kind == (p.CONTROL, p.SESSION_TIMEOUT):
             self.deadlines.shift_deadlines(outcome.quantity if self.rules_version >= 5 else 0)
             self.expire_deadlines(outcome.price)

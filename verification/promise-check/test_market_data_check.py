@@ -82,6 +82,20 @@ class MarketDataCheckTest(HistoryTestCase):
         book.apply_outcome(ack._replace(outcome_type=p.CANCELLED, order_id=1))
         self.assertEqual(book.levels[p.BUY, 9], 0)
 
+    def test_only_enabling_the_funds_check_empties_the_book(self):
+        book = StreamBook()
+        ack = p.Outcome(outcome_type=p.ACCEPTED, entry_type=p.NEW_ORDER, side=p.BUY, price=9, placement=1, remaining_quantity=1)
+        rules = p.Outcome(outcome_type=p.CONTROL, entry_type=p.FUNDS_RULES)
+        for order_id in (1, 2):
+            book.apply_outcome(ack._replace(order_id=order_id, account_id=order_id))
+        book.apply_outcome(rules)
+        self.assertEqual(book.levels[p.BUY, 9], 2)
+        book.apply_outcome(rules._replace(side=1))
+        self.assertEqual(book.levels[p.BUY, 9], 0)
+        book.apply_outcome(ack._replace(order_id=3, account_id=1))
+        book.apply_outcome(rules._replace(side=1))
+        self.assertEqual(book.levels[p.BUY, 9], 1)
+
     def test_no_subscription(self):
         self.messages = []
         self.assert_violation("empty_recording")
