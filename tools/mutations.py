@@ -104,4 +104,31 @@ MUTATIONS = [
         "follower.requestTakeover(observedEpoch, disconnectedMillis);",
         "if (follower.getReplica() == null) { follower.requestTakeover(observedEpoch, disconnectedMillis); }",
     ),
+    # The reference matcher agrees with each of the following, because they change only the entries.
+    Mutation(
+        "timestamps-stop-in-journal-stall",
+        "partition/Sequencer",
+        "copyEntries(buffer, offset, entryCount, timestampNanos);",
+        "copyEntries(buffer, offset, entryCount, timestampNanos - getCommitStallNanos());",
+    ),
+    Mutation(
+        "clock-step-moves-deadlines",
+        "partition/Sequencer",
+        "enqueueTimeout(timestampNanos, stepNanos);",
+        "enqueueTimeout(timestampNanos, 0);",
+    ),
+    Mutation(
+        "new-owner-trusts-wall-clock",
+        "partition/EntryClock",
+        "wallClockAhead ? minOffsetNanos : Math.max(minOffsetNanos, wallOffsetNanos)",
+        "wallOffsetNanos",
+    ),
+    Mutation("attempt-renews-grace-period", "gateway/SessionPairs", "relatedId = accepted ? 0 : 1;", "relatedId = 0;"),
+    Mutation("resume-keeps-deadline", "gateway/SessionPairs", "price = accepted ? 1 : 0;", "price = 0;"),
+    Mutation(
+        "grace-period-shortened",
+        "gateway/SessionPairs",
+        "cancelGraceMillis = millis;",
+        "cancelGraceMillis = millis * 9 / 10;",
+    ),
 ]

@@ -4,6 +4,7 @@ import argparse
 import gc
 import json
 import multiprocessing
+from collections import defaultdict
 from pathlib import Path
 
 import timing
@@ -11,6 +12,7 @@ from binary_check import BinarySessionCheck
 from disabled_accounts import check_disabled_account
 from disconnect_check import check_cancel_on_disconnect
 from drop_copy_check import DropCopyCheck
+from elapsed_time_check import check_elapsed_times
 from findings import Findings
 from fix_check import FixSessionCheck
 from market_data_check import MarketDataCheck
@@ -40,7 +42,7 @@ def check_pair(pair, market_data_path, end_time):
 
 def check_sessions(directory, manifest, streams, findings):
     """Returns the timing figures."""
-    stalls, latencies, cancellation_seconds = [], [], 0
+    stalls, latencies, cancellation_seconds, ack_times = [], [], 0, defaultdict(list)
     for session in manifest.sessions:
         check = SESSION_CHECK_CLASSES[session.protocol](session, manifest, streams, findings)
         check.check_records(read_records(directory / f"{session.name}.rec"))
@@ -50,6 +52,9 @@ def check_sessions(directory, manifest, streams, findings):
         check_disabled_account(session, streams, findings)
         stalls += [(*stall, session.name) for stall in check.stalls]
         latencies += check.latencies
+        for pair_id, ack_time in check.ack_times:
+            ack_times[pair_id].append(ack_time)
+    check_elapsed_times(manifest.sessions, ack_times, streams, findings)
     return dict(stalls=timing.merge_stalls(stalls), max_cancellation_seconds=cancellation_seconds,
                 cutover_latency=timing.summarize_cutover_latency(latencies, streams.handoffs))
 

@@ -19,6 +19,8 @@ MAX_READ_PAUSE_SECONDS = 4
 MEAN_COMMANDS_PER_LADDER = 2500
 MEAN_COMMANDS_PER_VISIT = 500
 MAX_LADDER_UNRESOLVED_COUNT = 200
+# With `frequent_deadlines`, for sessions with a grace period. A short connection often ends before its login is accepted.
+MEAN_GRACE_CONNECTION_SECONDS, SHORT_CONNECTION_FRACTION, MAX_SHORT_CONNECTION_SECONDS = 2, 0.5, 0.3
 REPLAY_FRACTION, MAX_REPLAY_SECONDS = 0.2, 30
 # The share of mass cancels and complete lists that are for all pairs, on the protocols that have such requests.
 # It is lower on a large venue, so that one such request stands for at most MAX_MEAN_PAIR_COUNT commands on average.
@@ -28,7 +30,7 @@ ALL_PAIRS_FRACTION, MAX_MEAN_PAIR_COUNT = 0.3, 20
 # `pairs` are those of `all_pairs` that the client trades or follows.
 Environment = namedtuple("Environment", "addresses tls_context pairs all_pairs random load_end end")
 # `max_absence_seconds` applies to sessions without cancel-on-disconnect.
-TraderOptions = namedtuple("TraderOptions", "commands_per_second max_flood_count max_absence_seconds")
+TraderOptions = namedtuple("TraderOptions", "commands_per_second max_flood_count max_absence_seconds frequent_deadlines")
 
 
 class Client:
@@ -96,7 +98,7 @@ class Trader(Client):
         super().__init__(environment)
         self.grace_millis = grace_millis
         self.api_key, self.cancel_on_disconnect, self.options = api_key, cancel_on_disconnect, options
-        self.workload = Workload(list(self.pairs), self.random)
+        self.workload = Workload(list(self.pairs), self.random, options.frequent_deadlines)
         self.pairs = {pair.pair_id: pair for pair in environment.all_pairs}
         self.unresolved = {}  # Key: Unix send time, in submission order.
         # Shared with the recorder's process: the send time of the last command that was resolved without a backlog.
@@ -179,8 +181,17 @@ class Trader(Client):
         for _ in range(self.random.randrange(MAX_CLOSE_BURST_COUNT) if self.next_send_time else 0):
             self.send_command()
 
+    def draw_connection_seconds(self) -> float:
+        if not (self.grace_millis and self.options.frequent_deadlines):
+            return super().draw_connection_seconds()
+        if self.random.random() < SHORT_CONNECTION_FRACTION:
+            return MAX_SHORT_CONNECTION_SECONDS * self.random.random() ** 4
+        return self.random.expovariate(1 / MEAN_GRACE_CONNECTION_SECONDS)
+
     def draw_absence_seconds(self):
         """A resume cancels the orders too, so only an absence shows that the end of the login does."""
         was_trading, self.next_send_time = self.next_send_time, None
         max_seconds = MAX_ABSENCE_SECONDS if self.cancel_on_disconnect else self.options.max_absence_seconds
+        if self.grace_millis and self.options.frequent_deadlines:
+            max_seconds = 1.5 * self.grace_millis / 1e3
         return self.random.uniform(0, max_seconds) if was_trading else 0

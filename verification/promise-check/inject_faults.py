@@ -23,9 +23,11 @@ from zone_network import ZONE_COUNT, cut_zone, get_member_zone
 HOT_PAIR_ID = 1
 ACTIONS = dict(mixed=("kill", "pause", "pause", "wipe"), migration=("kill", "pause", "pause", "pause"),
                overload=("kill", "restrict", "restrict", "restrict", "restrict"), retention=("wipe",),
-               uncross=("kill", "pause", "pause"),
+               uncross=("kill", "pause", "pause"), deadlines=("kill", "pause", "pause", "brief_pause", "brief_pause"),
                zones=("kill", "pause", "power_loss", "wipe", "restrict", "cut", "cut_inbound", "cut_outbound", "flap", "cut_and_restart"))
 FLAP_COUNT = 6
+# A pause of this length causes no takeover.
+BRIEF_PAUSE_SECONDS = 0.2
 AUCTION_PAIR_IDS = (3, 4)
 MAX_UNCROSS_FAULT_DELAY_SECONDS = 0.1
 UNCROSS_MIGRATION_SECONDS = 0.5
@@ -125,6 +127,9 @@ class FaultInjector:
             return partition_selections
         if self.arguments.profile == "overload":
             return [self.select_hot_owner] * 4 + [lambda: self.select_role("gateway"), lambda: self.select_role("journal", 2)]
+        if self.arguments.profile == "deadlines":
+            return [self.select_hot_owner, lambda: self.select_role("journal", 2)] * 3 + [
+                lambda: self.select_migration_parties("target"), lambda: self.select_hot_owner() + self.select_role("gateway")]
         if self.arguments.profile == "retention":
             return [lambda: self.list_members("feed"), lambda: self.select_role("gateway") + self.list_members("feed"),
                     lambda: self.select_role("feed") + self.select_hot_owner()]
@@ -166,6 +171,10 @@ class FaultInjector:
         print(f"{time.time():.1f} {action} {' '.join(members)} for {seconds:.1f} s", flush=True)
         if action == "pause":
             self.pause_members(members, seconds)
+        elif action == "brief_pause":
+            for _ in range(round(seconds / BRIEF_PAUSE_SECONDS / 2)):
+                self.pause_members(members, BRIEF_PAUSE_SECONDS)
+                time.sleep(BRIEF_PAUSE_SECONDS)
         elif action == "restrict":
             for _ in range(round(seconds / RESTRICTED_STOP_SECONDS)):
                 self.pause_members(members, RESTRICTED_STOP_SECONDS)

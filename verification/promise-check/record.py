@@ -60,6 +60,8 @@ def parse_arguments():
                         help="about every 30 s, a session sends up to this many commands and stops reading")
     parser.add_argument("--max-absence-seconds", type=float, default=0,
                         help="how long a session without cancel-on-disconnect may stay disconnected")
+    parser.add_argument("--frequent-deadlines", action="store_true",
+                        help="more sessions have a grace period, reconnect often and abandon logins, and timeouts are frequent")
     parser.add_argument("--duration-seconds", type=float, default=30)
     parser.add_argument("--stop-file", type=Path, help="the load ends early once this file exists")
     parser.add_argument("--until-complete", "--until-idle", action="store_true",
@@ -95,7 +97,7 @@ class Recorder:
         round_index, protocol_index = divmod(index, len(self.arguments.protocols))
         protocol, (session_id, account_id) = self.arguments.protocols[protocol_index], map(int, api_key.split(".")[1:3])
         session = SessionDescription(f"{protocol}-{index}", protocol, session_id, account_id, round_index % 3 == 1)
-        if round_index % 6 == 2:
+        if round_index % 6 == 2 or self.arguments.frequent_deadlines and round_index % 3:
             session = session._replace(cancel_on_disconnect=True, grace_millis=GRACE_MILLIS)
         pairs = sorted({self.pairs[0], self.traded_pairs[index % len(self.traded_pairs)]})
         environment = self.create_environment(self.arguments.gateways, pairs, self.traders_end)

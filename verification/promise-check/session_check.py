@@ -4,6 +4,7 @@ from collections import deque, namedtuple
 
 import protocol as p
 from disabled_accounts import may_be_disabled
+from elapsed_time_check import AckTime
 from recording import CLOSED, RECEIVED, RETURNED, SENT
 from replay_check import ReplayCheck
 from revocation import MAX_NORMAL_LAG_SECONDS, Revocation
@@ -36,6 +37,7 @@ class SessionCheck:
         self.absences = []  # The Unix times of the end of each login, and of the next attempt.
         # The index of the login that last sent a command, by its key, and that placed an order, by (pairId, orderId).
         self.command_login_indexes, self.order_login_indexes = {}, {}
+        self.first_send_times, self.ack_times = {}, []  # By the command's key, and as (pairId, AckTime).
 
     def report_violation(self, kind, detail):
         self.findings.report_violation(kind, f"{self.session.name} time={self.current_time:.3f} {detail}")
@@ -109,9 +111,12 @@ class SessionCheck:
     def submit_command(self, key, pair_id):
         self.unresolved.append(Submission(key, pair_id, self.current_time))
         self.command_login_indexes[key] = len(self.login_end_times)
+        self.first_send_times.setdefault(key, self.current_time)
         self.count_event("commands")
 
     def add_ack(self, key, pair_id, ack):
+        if key in self.first_send_times:
+            self.ack_times.append((pair_id, AckTime(ack.sequence, self.first_send_times[key], self.current_time)))
         if (ack.outcome_type, ack.entry_type) == (p.ACCEPTED, p.NEW_ORDER) and key in self.command_login_indexes:
             self.order_login_indexes[pair_id, ack.order_id] = self.command_login_indexes[key]
 

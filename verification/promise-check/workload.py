@@ -14,12 +14,14 @@ VISIT_COMMAND_COUNTS = range(1, 5)
 # A few orders have distant prices and large quantities, so that takers reach the limit of a price band of 100 ticks.
 OUTLIER_FRACTION, OUTLIER_PRICE_OFFSETS, MAX_OUTLIER_QUANTITY = 0.02, range(-400, 401), 1_000_000
 CANCEL_TIMEOUTS_MILLIS = (0, 1, 50, 300, 1000, 3000, 8000)
+# With `frequent_deadlines`, this share of the commands are additional timeouts.
+FREQUENT_TIMEOUT_FRACTION, FREQUENT_TIMEOUTS_MILLIS = 0.02, range(20, 1500)
 KnownOrder = namedtuple("KnownOrder", "client_order_id side order_type")
 
 
 class Workload:
-    def __init__(self, pair_ids, random):
-        self.pair_ids, self.random = pair_ids, random
+    def __init__(self, pair_ids, random, frequent_deadlines):
+        self.pair_ids, self.random, self.frequent_deadlines = pair_ids, random, frequent_deadlines
         self.known_orders = defaultdict(lambda: deque([KnownOrder(1, p.BUY, p.GOOD_TILL_CANCELLED)], maxlen=200))
         self.visited_pair_ids = deque()  # The pair of each next command, before the session returns to `pair_ids`.
         self.ladder_pair_id = self.ladder_command_count = 0  # The count is that of the remaining commands.
@@ -65,7 +67,9 @@ class Workload:
         kind = draw.random()
         known_orders = self.known_orders[pair_id]
         target = known_orders[-min(len(known_orders), 1 + int(draw.expovariate(0.1)))]
-        if kind < 0.6:
+        if self.frequent_deadlines and not needs_new_ids and draw.random() < FREQUENT_TIMEOUT_FRACTION:
+            command = p.CANCEL_ALL_AFTER, dict(quantity=draw.choice(FREQUENT_TIMEOUTS_MILLIS))
+        elif kind < 0.6:
             is_duplicate = not needs_new_ids and draw.random() < 0.02
             order = KnownOrder(target.client_order_id if is_duplicate else self.draw_id(), draw.choice((p.BUY, p.SELL)),
                                draw.choices(range(1, 6), (70, 8, 6, 13, 3))[0])

@@ -9,7 +9,6 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.simulatedruntime.SimulatedNetwork;
 import io.beacon.simulatedruntime.SimulatedProcess;
-import io.beacon.simulatedruntime.SimulatedWorld;
 import io.beacon.simulation.RandomScenario.Action;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,7 +20,7 @@ import java.util.stream.Collectors;
 /** The kinds of fault that a {@link RandomScenario} draws from. */
 final class RandomFaults {
     private final SimulatedCluster cluster;
-    private final SimulatedWorld world;
+    private final EntryTimes entryTimes;
     private final SimulatedNetwork network;
     private final Workload workload;
     private final FaultInjector injector;
@@ -35,8 +34,8 @@ final class RandomFaults {
         this.targets = targets;
         catalogChanges = simulation.catalogChanges;
         cluster = simulation.cluster;
-        world = simulation.world;
-        network = world.getNetwork();
+        entryTimes = simulation.entryTimes;
+        network = simulation.world.getNetwork();
         workload = simulation.workload;
         injector = simulation.injector;
         choices = simulation.choices;
@@ -182,7 +181,7 @@ final class RandomFaults {
 
     private void stepClock() {
         long skewNanos = choices.drawNanos(MILLISECOND, 3600 * SECOND) * choices.pickInt(-1, 1);
-        world.getHost(choices.pickElement(cluster.catalog.members()).host()).setClockSkewNanos(skewNanos);
+        entryTimes.stepClock(choices.pickElement(cluster.catalog.members()).host(), skewNanos);
     }
 
     /** The target replays a few hundred entries per second, which is less than the surge. */

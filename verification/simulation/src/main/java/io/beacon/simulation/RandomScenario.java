@@ -55,9 +55,9 @@ final class RandomScenario {
         if (choices.drawPercent(90)) {
             simulation.waitUntilReady();
         }
-        workload.cancelGraceMillis = 700;
+        workload.cancelGraceMillis = simulation.hasDeadlineFaults() ? DeadlineFaults.GRACE_MILLIS : 700;
         workload.commands.drawsQuoteAmounts = true;
-        workload.startTraders(choices.drawInt(2, 5), 35);
+        workload.startTraders(choices.drawInt(2, 5), simulation.hasDeadlineFaults() ? 70 : 35);
         workload.getPairIds().stream().filter(pairId -> choices.drawPercent(70)).forEach(workload::startSubscriber);
         workload.startSending(choices.pickInt(30, 100, 100, 300));
         if (simulation.hasFundsCheck()) {
@@ -88,6 +88,9 @@ final class RandomScenario {
                 choices.pickInt(30, 100, 400) * MILLISECOND,
                 () -> requestKinds.requestMigration(targets.pickPairId(), targets.pickMember(Role.PARTITION)));
         runPeriodically(300 * MILLISECOND, faultKinds::copyOldState);
+        if (simulation.hasDeadlineFaults()) {
+            runPeriodically(250 * MILLISECOND, new DeadlineFaults(simulation, targets)::startDeadline);
+        }
         world.runFor(choices.drawNanos(500 * MILLISECOND, 5 * SECOND));
 
         if (choices.drawPercent(12)) {

@@ -23,9 +23,11 @@ import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
@@ -83,6 +85,15 @@ final class SafetyMonitor implements FrameObserver {
     /** Returns the highest outcome sequence that any node has sent. */
     long getLastOutcomeSequence(int pairId) {
         return getPair(pairId).lastOutcomeSequence;
+    }
+
+    /** Returns a pair's outcomes from the first, up to one that no node has sent. */
+    List<OutcomeDecoder> listOutcomes(int pairId) {
+        return LongStream.iterate(1, sequence -> sequence + 1)
+                .mapToObj(getPair(pairId).outcomes::get)
+                .takeWhile(Objects::nonNull)
+                .map(bytes -> new OutcomeDecoder().wrap(new UnsafeBuffer(bytes), 0))
+                .toList();
     }
 
     /** Returns the highest outcome sequence that any node has sent of those that a session's client receives. */

@@ -48,6 +48,7 @@ public final class Simulation {
     final TradingRestrictions restrictions = new TradingRestrictions(this);
     final CatalogChanges catalogChanges = new CatalogChanges(this);
     final FaultInjector injector;
+    final EntryTimes entryTimes;
     final List<FundsWorkload> fundsWorkloads = new ArrayList<>();
 
     private final long seed;
@@ -84,6 +85,7 @@ public final class Simulation {
         cluster = new SimulatedCluster(world, planner.apply(choices), sessionTimeoutNanos, monitor.durability);
         workload = new Workload(cluster, choices);
         injector = new FaultInjector(cluster, choices);
+        entryTimes = new EntryTimes(cluster, monitor.durability);
         world.getNetwork().addSendObserver(monitor);
         world.getNetwork().addSendObserver(new CoverageObserver(coverage, injector));
         world.expectFailures(Simulation::isSyncFailure);
@@ -92,6 +94,11 @@ public final class Simulation {
     /** Every fourth seed has a pair with the funds check. */
     boolean hasFundsCheck() {
         return Math.floorMod(seed, 4) == 3;
+    }
+
+    /** Every fourth seed causes faults while deadlines run. */
+    boolean hasDeadlineFaults() {
+        return Math.floorMod(seed, 4) == 1;
     }
 
     /** Logs every frame when it is delivered, except heartbeats and load reports. */
@@ -113,6 +120,9 @@ public final class Simulation {
     public Result runSeed() {
         world.getNetwork()
                 .addSendObserver((sender, receiver, buffer, offset, length) -> requireNoPairFailure(buffer, offset));
+        ClientRequests requests = new ClientRequests(world);
+        world.getNetwork().addSendObserver(requests);
+        entryTimes.observeNetwork();
         Throwable violation = null;
         try {
             LOG.info("seed={}, {}", seed, cluster.plan);
@@ -121,6 +131,10 @@ public final class Simulation {
                 releases.completeUpgrade();
             }
             VerificationResult.Counts counts = verifyRecovery().counts();
+            // The matching rules of release 0.4.0 promise less.
+            if (releases == null) {
+                verifyDeadlines(requests);
+            }
             coverage.countEvents("total commands", counts.sentCommandCount());
             coverage.countEvents("total trades", counts.tradeCount());
             coverage.countEvents("total logins", counts.loginCount());
@@ -138,6 +152,13 @@ public final class Simulation {
         VerificationResult result = new RecoveryCheck(this).verifyRecovery();
         catalogChanges.verifyChanges();
         return result;
+    }
+
+    private void verifyDeadlines(ClientRequests requests) {
+        for (int pairId : workload.getPairIds()) {
+            DeadlineCheck check = new DeadlineCheck(pairId, requests, coverage);
+            entryTimes.addTimes(pairId, monitor.listOutcomes(pairId)).forEach(check::checkOutcome);
+        }
     }
 
     void waitUntilReady() {
