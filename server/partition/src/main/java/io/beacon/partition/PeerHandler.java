@@ -45,7 +45,7 @@ final class PeerHandler implements ConnectionHandler {
     private final EntryCodec entryCodec = new EntryCodec();
     private final PingEncoder ping = new PingEncoder();
     private @Nullable TargetMigration migration;
-    private int gatewayIndex;
+    private int gatewayId = Records.NO_GATEWAY_ID;
 
     PeerHandler(PartitionContext context, PairTable pairs, PageAccounting pages, RouteAnnouncer routes) {
         this.context = context;
@@ -88,7 +88,9 @@ final class PeerHandler implements ConnectionHandler {
                 }
             }
             case PingEncoder.TEMPLATE_ID -> {
-                context.recordGatewayPing(gatewayIndex);
+                if (gatewayId != Records.NO_GATEWAY_ID) {
+                    context.recordGatewayPing(GatewayIds.getMemberIndex(gatewayId));
+                }
                 context.beginMessage(ping);
                 context.sendMessage(connection);
             }
@@ -160,7 +162,7 @@ final class PeerHandler implements ConnectionHandler {
     }
 
     private void onConsumerHello(Connection connection, ConsumerHelloDecoder hello) {
-        gatewayIndex = GatewayIds.getMemberIndex(hello.gatewayId());
+        gatewayId = hello.gatewayId();
         if (hello.feedIndex() != PartitionLinks.NO_FEED_INDEX) {
             context.getFeedLimits().recordFeedMemory(hello.feedIndex(), hello.directMemoryBytes());
             pairs.scheduleOwnedPairs();

@@ -48,6 +48,20 @@ class PartialCutTest {
         }
     }
 
+    /** Only the partitions can report which of them the gateway reaches. The feeds ping them too. */
+    @Test
+    void shouldReplaceAnOwnerThatHearsOnlyFeeds() {
+        ScriptedRun run = new ScriptedRun(1);
+        LivenessCheck check = new LivenessCheck(run.simulation);
+        run.world.runFor(3 * SECOND);
+
+        check.verifyLiveness(
+                new LivenessCheck.Faults(parseSide(run, "G0"), parseSide(run, "L C1 C2 P0 P2"), parseSide(run, "G1")));
+
+        assertThat(run.simulation.monitor.getOwnerHost(ScriptedRun.PAIR_ID))
+                .isEqualTo(parseSide(run, "P1").get(0).host());
+    }
+
     /** The paused replica still accepts connections. */
     @Test
     void shouldNotCountAPausedReplicaInAPreVote() {
