@@ -4,7 +4,9 @@ import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.Side;
 import java.math.BigInteger;
 import quickfix.field.OrdStatus;
@@ -144,6 +146,9 @@ final class Order {
             observedNotional = observedNotional.add(
                     BigInteger.valueOf(outcome.price()).multiply(BigInteger.valueOf(outcome.quantity())));
             observedQuantity += outcome.quantity();
+            if (outcome.placement() == Placement.RESTING && outcome.reason() != OutcomeReason.AUCTION) {
+                price = outcome.price(); // A maker trades at its limit.
+            }
         } else {
             price = outcome.price();
             quantity = outcome.quantity();

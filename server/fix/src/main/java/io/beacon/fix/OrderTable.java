@@ -2,6 +2,9 @@ package io.beacon.fix;
 
 import static java.util.Objects.requireNonNull;
 
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Placement;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,9 +23,13 @@ final class OrderTable {
     private static final int HASH_SLOT_BYTES = 24;
     private static final int STRING_BYTES = 64;
 
+    /** A book has about one partially filled order for each price that it has recently traded at. */
+    static final int TRADING_ORDER_RESERVE_COUNT = 256;
+
     private static final int MIN_SHRINK_ENTRY_COUNT = 256;
 
     final RetiredIds retiredIds;
+    final UsedIdRanges usedIdRanges = new UsedIdRanges();
     private final int maxStoredOrderCount;
 
     private Map<Order.Key, Order> openOrders = new HashMap<>();
@@ -35,7 +42,7 @@ final class OrderTable {
 
     private long accountBytes;
 
-    /** An order of another protocol is stored only while fewer than maxStoredOrderCount orders are open. */
+    /** maxStoredOrderCount is the number of open orders from which {@link #canStoreForeignOrder} is false. */
     OrderTable(int retainedIdCount, int maxStoredOrderCount) {
         this.maxStoredOrderCount = maxStoredOrderCount;
         retiredIds = new RetiredIds(retainedIdCount, key -> openOrders.get(key));
@@ -52,8 +59,29 @@ final class OrderTable {
         return openOrders.size() + pendingCount < maxStoredOrderCount;
     }
 
+    /**
+     * Returns whether the table takes the order of another protocol that outcome reports. Only the table can supply the price and
+     * the earlier fills for a later report, so an order that is trading may exceed the limit.
+     */
+    boolean canStoreForeignOrder(OutcomeDecoder outcome) {
+        boolean placement = TradingState.isPlacement(outcome);
+        if (outcome.outcomeType() == OutcomeType.ACCEPTED && !placement) {
+            return false; // The ack of a replace may name an order of another session, which receives all of its later
+            // reports.
+        }
+        boolean trading = placement ? outcome.placement() != Placement.RESTING : outcome.filledQuantity() > 0;
+        return openOrders.size() < maxStoredOrderCount + (trading ? TRADING_ORDER_RESERVE_COUNT : 0);
+    }
+
     boolean containsId(String clOrdId) {
-        return activeIds.containsKey(clOrdId) || retiredIds.containsId(clOrdId);
+        return activeIds.containsKey(clOrdId) || retiredIds.containsId(clOrdId) || usedIdRanges.containsId(clOrdId);
+    }
+
+    /** Returns whether clOrdId was used, and the order that it names, if any, is unknown. */
+    boolean isStatusDiscarded(String clOrdId) {
+        return retiredIds.containsId(clOrdId)
+                ? retiredIds.isDetailDiscarded(clOrdId)
+                : !activeIds.containsKey(clOrdId) && usedIdRanges.containsId(clOrdId);
     }
 
     @Nullable
@@ -91,6 +119,7 @@ final class OrderTable {
                 + (long) ACTIVE_ID_BYTES * activeIds.size()
                 + (long) HASH_SLOT_BYTES * Math.max(peakEntryCount, openOrders.size() + activeIds.size())
                 + accountBytes
+                + usedIdRanges.getHeapBytes()
                 + retiredIds.getHeapBytes();
     }
 
@@ -135,6 +164,7 @@ final class OrderTable {
 
     void decodeTable(RecordType type, CheckpointOrders orders, RecordBuffer record) {
         retiredIds.clearIds(record.readByte() != 0);
+        usedIdRanges.clearRanges();
         openOrders.clear();
         accountBytes = 0;
         activeIds.clear();

@@ -3,14 +3,35 @@ package io.beacon.fix;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import java.math.BigInteger;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import quickfix.field.OrdStatus;
 
-/** Recomputes a session's orders on a pair that has lost entries, from the reported outcomes that remain in its chain. */
+/**
+ * Recomputes a session's orders on a pair that has lost entries, from the reported outcomes that remain in its chain. Those are a
+ * prefix of the chain. An outcome that does not show by itself whether it is in that prefix waits for a {@link ReportedOutcomeSearch}.
+ */
 final class PairRebuild {
+    /** A copy of an outcome, and the action that reports it. */
+    record ReplayedOutcome(OutcomeDecoder fields, Runnable reportAction) {
+        long sequence() {
+            return fields.sequence();
+        }
+
+        long timestampNanos() {
+            return fields.timestampNanos();
+        }
+    }
+
+    static final int OUTCOME_BYTES = 320;
+
+    /** With this many undecided outcomes, a search starts before the end of the rebuild. */
+    static final int BACKLOG_OUTCOME_COUNT = 256;
+
     private static final int ORDER_BYTES = 288;
 
     final int pairId;
@@ -18,13 +39,27 @@ final class PairRebuild {
     /** The open orders of other protocols for which the session has no room. It is complete after {@link #listCorrections}. */
     final UnstoredOrders unstoredOrders = new UnstoredOrders();
 
-    // Of the outcomes so far.
+    /** The outcomes that follow the applied ones. Once {@link #needsSearch} is false, they have not been reported. */
+    final Deque<ReplayedOutcome> undecidedOutcomes = new ArrayDeque<>();
+
+    /** The transaction of the session's log at which a forward search continues. */
+    long matchedTransactionSequence = 1;
+
+    // Of the applied outcomes.
     long lastSequence;
     long lastTimestampNanos;
     long lastEntrySequence;
 
     private final TradingState state;
     private final long lostCursor;
+    private final long firstUnresolvedRequestSequence;
+    private final long nextRequestSequence;
+
+    /** The outcomes up to this sequence need no report. */
+    private long reportedSequence;
+
+    /** The last outcome that a search has compared with the log. */
+    private long searchedSequence;
 
     /** The session's own open orders, and all orders that state has as open. */
     private final Map<Long, Order> ordersById = new TreeMap<>();
@@ -36,25 +71,37 @@ final class PairRebuild {
         this.state = state;
         this.pairId = pairId;
         this.lostCursor = lostCursor;
+        firstUnresolvedRequestSequence = state.getFirstUnresolvedRequestSequence();
+        nextRequestSequence = state.getNextRequestSequence();
     }
 
-    /** Returns false, with no effect, for an outcome that followed the loss and has not been reported. */
-    boolean tryApplyOutcome(OutcomeDecoder outcome) {
-        long lostTimestampNanos = state.getCursorTimestampNanos(pairId);
-        if (outcome.sequence() > lostCursor
-                || exceedsReportedFills(outcome)
-                || (lostTimestampNanos == 0
-                        ? outcome.sequence() == lostCursor
-                        : outcome.timestampNanos() > lostTimestampNanos)) {
+    /** Returns false, with no effect, for an outcome that is known to be unreported. It ends the rebuild. */
+    boolean tryAddOutcome(ReplayedOutcome replayed) {
+        OutcomeDecoder outcome = replayed.fields();
+        if (hasUnreportedOutcome() || isUnreported(outcome)) {
             return false;
         }
-        lastSequence = outcome.sequence();
-        lastTimestampNanos = outcome.timestampNanos();
-        lastEntrySequence = outcome.entrySequence();
-        if (TradingState.changesOrder(outcome)) {
-            updateOrder(outcome);
-        }
+        undecidedOutcomes.addLast(replayed);
+        // A command that has its result is never submitted again, so its ack precedes the loss.
+        boolean resolvedAck = outcome.outcomeType() == OutcomeType.ACCEPTED
+                && TradingState.changesOrder(outcome)
+                && outcome.requestSequence() < firstUnresolvedRequestSequence;
+        applyOutcomesUpTo(resolvedAck ? outcome.sequence() : reportedSequence);
         return true;
+    }
+
+    boolean needsSearch() {
+        return !undecidedOutcomes.isEmpty() && !hasUnreportedOutcome();
+    }
+
+    boolean hasBacklog() {
+        return undecidedOutcomes.size() >= BACKLOG_OUTCOME_COUNT && needsSearch();
+    }
+
+    /** Of the outcomes up to lastSearchedSequence, the log has those up to lastReportedSequence. */
+    void applySearchResult(long lastReportedSequence, long lastSearchedSequence) {
+        searchedSequence = lastSearchedSequence;
+        applyOutcomesUpTo(lastReportedSequence);
     }
 
     /** Returns the orders whose state differs from the session's. An order that the pair has lost is cancelled. */
@@ -90,7 +137,39 @@ final class PairRebuild {
     }
 
     long getHeapBytes() {
-        return (long) ORDER_BYTES * (ordersById.size() + foreignOrdersById.size());
+        return (long) ORDER_BYTES * (ordersById.size() + foreignOrdersById.size())
+                + (long) OUTCOME_BYTES * undecidedOutcomes.size();
+    }
+
+    private boolean hasUnreportedOutcome() {
+        return !undecidedOutcomes.isEmpty() && undecidedOutcomes.getFirst().sequence() <= searchedSequence;
+    }
+
+    /** Each condition holds for no outcome up to the lost cursor of the session's history. A false result proves nothing. */
+    private boolean isUnreported(OutcomeDecoder outcome) {
+        long lostTimestampNanos = state.getCursorTimestampNanos(pairId);
+        boolean ack = outcome.outcomeType() == OutcomeType.ACCEPTED || outcome.outcomeType() == OutcomeType.REJECTED;
+        return outcome.sequence() > lostCursor
+                || (ack
+                        && outcome.requestSequence() >= firstUnresolvedRequestSequence
+                        && outcome.requestSequence() < nextRequestSequence)
+                || exceedsReportedFills(outcome)
+                || (lostTimestampNanos == 0
+                        ? outcome.sequence() == lostCursor
+                        : outcome.timestampNanos() > lostTimestampNanos);
+    }
+
+    private void applyOutcomesUpTo(long sequence) {
+        reportedSequence = Math.max(reportedSequence, sequence);
+        while (!undecidedOutcomes.isEmpty() && undecidedOutcomes.getFirst().sequence() <= reportedSequence) {
+            OutcomeDecoder outcome = undecidedOutcomes.removeFirst().fields();
+            lastSequence = outcome.sequence();
+            lastTimestampNanos = outcome.timestampNanos();
+            lastEntrySequence = outcome.entrySequence();
+            if (TradingState.changesOrder(outcome)) {
+                updateOrder(outcome);
+            }
+        }
     }
 
     /** An order's filledQuantity never decreases within a history, so such an outcome is unreported whatever its timestamp. */

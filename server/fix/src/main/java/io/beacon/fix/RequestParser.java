@@ -209,7 +209,7 @@ final class RequestParser {
 
     private void parseStatusRequest(Request request, InboundMessage message) throws InvalidRequestException {
         Order order = state.orders.findById(request.clOrdId);
-        if (order == null && state.orders.retiredIds.isDetailDiscarded(request.clOrdId)) {
+        if (order == null && state.orders.isStatusDiscarded(request.clOrdId)) {
             throw new InvalidRequestException(
                     "STATUS_DISCARDED",
                     "ClOrdID (11) was used and answered; the order's status is no longer in memory");

@@ -142,6 +142,11 @@ final class SessionLog implements LogWriter.Listener {
         return getWriter().getHistoryGeneration();
     }
 
+    /** Returns the sequence of the first entry of the last checkpoint, or 1. */
+    long getCheckpointSequence() {
+        return checkpointSequence;
+    }
+
     long getCommittedSequence() {
         return getWriter().getCommittedSequence();
     }

@@ -228,7 +228,10 @@ final class StoredSession implements SessionLog.Owner {
         updateCharge();
         return cache.isAboveShare(
                 chargedBytes - chargedDiscardableBytes,
-                chargedBytes - FIXED_BYTES - state.orders.retiredIds.getHeapBytes());
+                chargedBytes
+                        - FIXED_BYTES
+                        - state.orders.retiredIds.getHeapBytes()
+                        - state.orders.usedIdRanges.getHeapBytes());
     }
 
     /** Returns whether the session's buffers must not grow. */

@@ -18,6 +18,7 @@ import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedList;
@@ -56,7 +57,6 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final ReportEncoder reports;
     private final ListResponses lists;
     private final CommandFields fields = new CommandFields();
-    private final OutcomeDecoder outcome = new OutcomeDecoder();
 
     @SuppressWarnings("JdkObsolete") // An ArrayDeque would keep the capacity of the largest burst.
     private final Deque<NumberedCommand> durableCommands = new LinkedList<>();
@@ -83,8 +83,8 @@ final class TradingSession implements FixApplication, SessionTransport {
     /** Commands of this login that the core has and has not answered. */
     private int submittedCount;
 
-    /** Rebuilds in waitingEvents. They need the details of every retired ClOrdID. */
-    private int waitingRebuildCount;
+    /** The rebuilds in waitingEvents. They need the details of every retired ClOrdID, and their undecided outcomes a search. */
+    private final Deque<PairRebuild> waitingRebuilds = new ArrayDeque<>(1);
 
     TradingSession(
             FixSession session,
@@ -101,7 +101,8 @@ final class TradingSession implements FixApplication, SessionTransport {
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
         cancelGraceMillis = LogonChecks.getCancelGraceMillis(logon);
         state = session.getTradingState();
-        cursorCheck = new CursorCheck(state, this::applyRebuild);
+        cursorCheck =
+                new CursorCheck(state, session.getLog(), session.getConnection()::recordProgress, this::applyRebuild);
         unloggedPairs = new UnloggedPairs(state);
         importedPairs = new ImportedPairs(session, node::getCatalog);
         reportIds = new ReportIds(session, pairId -> requireNonNull(core).getFirstAmbiguousSequence(pairId));
@@ -185,6 +186,7 @@ final class TradingSession implements FixApplication, SessionTransport {
             close();
             session.runUnlessClosing(this::start);
         }
+        cursorCheck.searchBacklogs();
         while (!waitingEvents.isEmpty() && canRunEvent()) {
             session.runUnlessClosing(waitingEvents.removeFirst());
         }
@@ -216,7 +218,7 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public boolean isReadingLog() {
-        return detailLoader.isReadingLog();
+        return detailLoader.isReadingLog() || cursorCheck.isReadingLog();
     }
 
     /** FIX heartbeats detect a dead client, so the core's timeouts apply neither to an idle session nor to a resume. */
@@ -235,12 +237,17 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public long getHeapBytes() {
-        return cursorCheck.getHeapBytes() + unloggedPairs.getHeapBytes();
+        long rebuildBytes = 0;
+        for (PairRebuild rebuild : waitingRebuilds) {
+            rebuildBytes += rebuild.getHeapBytes();
+        }
+        return rebuildBytes + cursorCheck.getHeapBytes() + unloggedPairs.getHeapBytes();
     }
 
     @Override
     public void close() {
         detailLoader.closeReader();
+        cursorCheck.closeReader();
         if (core != null) {
             core.close();
         }
@@ -302,8 +309,9 @@ final class TradingSession implements FixApplication, SessionTransport {
         addEvent(() -> {
             List<PairCursor> newCursors = new ArrayList<>(cursors);
             newCursors.addAll(unloggedPairs.takeChainEnds());
-            TradingState.logLogin(accepted.getNextRequestSequence(), newCursors, session.getLog());
-            state.applyLogin(accepted.getNextRequestSequence(), newCursors);
+            LoginRecord login = new LoginRecord(accepted.getNextRequestSequence(), newCursors);
+            login.encodeLogin(session.getLog().beginRecord(RecordType.CORE_LOGIN));
+            state.applyLogin(login);
             importedPairs.recordRestatement();
             maxUnresolvedCount = accepted.getMaxUnresolvedCount();
         });
@@ -312,31 +320,34 @@ final class TradingSession implements FixApplication, SessionTransport {
     @Override
     public void sendReport(int pairId, int partitionId, long epoch, DirectBuffer source, int offset) {
         replayedReportCount += resuming ? 1 : 0;
-        if (!cursorCheck.checkOutcome(pairId, outcome.wrap(source, offset))) {
-            return;
-        }
         UnsafeBuffer buffer = new UnsafeBuffer(new byte[OUTCOME_LENGTH]);
         buffer.putBytes(0, source, offset, OUTCOME_LENGTH);
-        addEvent(() -> {
-            if (unloggedPairs.skipsOutcome(pairId, outcome.wrap(buffer, 0))) {
-                return;
-            }
-            RecordBuffer record = session.getLog()
-                    .beginRecord(RecordType.OUTCOME)
-                    .writeInt(pairId)
-                    .writeBytes(buffer, 0, OUTCOME_LENGTH);
-            long historyTag = reportIds.selectOrderTag(pairId, outcome);
-            if (historyTag != 0) {
-                record.writeLong(historyTag);
-            }
-            OutcomeType type = outcome.outcomeType();
-            if (type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED) {
-                recordResult();
-            }
-            reports.setOutcome(pairId, partitionId, epoch, buffer, 0);
-            state.applyOutcome(pairId, outcome, historyTag, reports);
-            reports.clearSource();
-        });
+        OutcomeDecoder outcome = new OutcomeDecoder().wrap(buffer, 0);
+        Runnable reportAction = () -> reportOutcome(pairId, partitionId, epoch, outcome);
+        if (cursorCheck.checkOutcome(pairId, new PairRebuild.ReplayedOutcome(outcome, reportAction))) {
+            addEvent(reportAction);
+        }
+    }
+
+    private void reportOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
+        if (unloggedPairs.skipsOutcome(pairId, outcome)) {
+            return;
+        }
+        RecordBuffer record = session.getLog()
+                .beginRecord(RecordType.OUTCOME)
+                .writeInt(pairId)
+                .writeBytes(outcome.buffer(), 0, OUTCOME_LENGTH);
+        long historyTag = reportIds.selectOrderTag(pairId, outcome);
+        if (historyTag != 0) {
+            record.writeLong(historyTag);
+        }
+        OutcomeType type = outcome.outcomeType();
+        if (type == OutcomeType.ACCEPTED || type == OutcomeType.REJECTED) {
+            recordResult();
+        }
+        reports.setOutcome(pairId, partitionId, epoch, outcome.buffer(), 0);
+        state.applyOutcome(pairId, outcome, historyTag, reports);
+        reports.clearSource();
     }
 
     @Override
@@ -366,7 +377,7 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public long getQueuedBytes() {
-        return session.getQueuedBytes() + (long) EVENT_BYTES * waitingEvents.size();
+        return session.getQueuedBytes() + (long) EVENT_BYTES * waitingEvents.size() + cursorCheck.getBacklogBytes();
     }
 
     /** Returns whether the accepted login lacks an imported pair, and has answered every request. */
@@ -405,7 +416,9 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     private boolean canRunEvent() {
         return !session.isWritingCheckpoint()
-                && (waitingRebuildCount == 0 || detailLoader.tryLoadAllDetails())
+                && (waitingRebuilds.isEmpty()
+                        || (detailLoader.tryLoadAllDetails()
+                                && cursorCheck.tryDecideOutcomes(waitingRebuilds.getFirst())))
                 && hasMemoryForEvent();
     }
 
@@ -415,16 +428,16 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     private void applyRebuild(PairRebuild rebuild) {
         if (!cursorCheck.isLoginInvalid()) {
-            waitingRebuildCount++;
-            addEvent(() -> {
-                waitingRebuildCount--;
-                prependCorrections(rebuild);
-            });
+            waitingRebuilds.addLast(rebuild);
+            addEvent(() -> prependCorrections(waitingRebuilds.removeFirst()));
         }
     }
 
-    /** The cursor changes last, so the next logon repeats an interrupted correction. */
+    /** The cursor changes after the orders, so the next logon repeats an interrupted correction. The unreported outcomes follow it. */
     private void prependCorrections(PairRebuild rebuild) {
+        rebuild.undecidedOutcomes
+                .descendingIterator()
+                .forEachRemaining(unreported -> waitingEvents.addFirst(unreported.reportAction()));
         waitingEvents.addFirst(() -> {
             RecordBuffer record = session.getLog()
                     .beginRecord(RecordType.CURSOR_CORRECTION)

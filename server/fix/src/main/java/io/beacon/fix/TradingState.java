@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.beacon.gateway.LoginRequest;
 import io.beacon.gateway.PairCursor;
-import io.beacon.protocol.Cursors;
 import io.beacon.protocol.Rejections;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
@@ -110,6 +109,10 @@ final class TradingState {
         return nextRequestSequence;
     }
 
+    long getFirstUnresolvedRequestSequence() {
+        return nextRequestSequence - unresolvedCount;
+    }
+
     long getNextOrderNumber() {
         return orderCount + 1;
     }
@@ -182,17 +185,7 @@ final class TradingState {
                 applyOutcome(pairId, outcome, record.hasUnreadFields() ? record.readLong() : 0, RECOVERY_LISTENER);
             }
             case REFUSAL -> applyRefusal(record.readLong(), new Failure("", false, ""), RECOVERY_LISTENER);
-            case CORE_LOGIN -> {
-                List<PairCursor> cursors = new ArrayList<>();
-                for (int count = record.readInt(); count > 0; count--) {
-                    cursors.add(new PairCursor(record.readInt(), record.readLong(), Cursors.NO_TIMESTAMP));
-                }
-                long firstRequestSequence = record.readLong();
-                if (record.hasUnreadFields()) {
-                    cursors.replaceAll(cursor -> new PairCursor(cursor.pairId(), cursor.sequence(), record.readLong()));
-                }
-                applyLogin(firstRequestSequence, cursors);
-            }
+            case CORE_LOGIN -> applyLogin(LoginRecord.decodeLogin(record));
             default -> throw new IllegalStateException("not a trading record: type=" + type);
         }
     }
@@ -206,7 +199,7 @@ final class TradingState {
                 apiKey,
                 cancelOnDisconnect,
                 generation,
-                nextRequestSequence - unresolvedCount,
+                getFirstUnresolvedRequestSequence(),
                 unresolvedCount,
                 cursors,
                 0,
@@ -215,21 +208,13 @@ final class TradingState {
                 cancelGraceMillis);
     }
 
-    /** Writes the record of a login, before {@link #applyLogin}. */
-    static void logLogin(long firstRequestSequence, List<PairCursor> cursors, SessionLog log) {
-        RecordBuffer record = log.beginRecord(RecordType.CORE_LOGIN).writeInt(cursors.size());
-        cursors.forEach(cursor -> record.writeInt(cursor.pairId()).writeLong(cursor.sequence()));
-        record.writeLong(firstRequestSequence);
-        cursors.forEach(cursor -> record.writeLong(cursor.timestampNanos()));
-    }
-
-    void applyLogin(long firstRequestSequence, List<PairCursor> cursors) {
+    void applyLogin(LoginRecord login) {
         if (unresolvedCount > 0) {
             throw new IllegalStateException("login accepted with unresolvedCount=" + unresolvedCount);
         }
-        generation = RequestSequences.getGeneration(firstRequestSequence);
-        nextRequestSequence = firstRequestSequence;
-        for (PairCursor cursor : cursors) {
+        generation = RequestSequences.getGeneration(login.firstRequestSequence());
+        nextRequestSequence = login.firstRequestSequence();
+        for (PairCursor cursor : login.cursors()) {
             if (cursor.sequence() > cursorsByPairId.getOrDefault(cursor.pairId(), -1L)) {
                 setCursor(cursor.pairId(), cursor.sequence(), cursor.timestampNanos());
                 unstoredOrders.recordSkippedOutcomes(cursor.pairId(), cursor.sequence());
@@ -259,6 +244,7 @@ final class TradingState {
         }
         if (request.reservesClOrdId) {
             orders.activateId(request.clOrdId, request.order);
+            orders.usedIdRanges.addId(request.clOrdId);
         }
         if (request.isCommand()) {
             cursorsByPairId.putIfAbsent(request.pairId, 0L);
@@ -355,6 +341,7 @@ final class TradingState {
             orders.retiredIds.encodeStoredRanges(record);
             massCancels.encodeState(record);
             unstoredOrders.encodeState(record);
+            orders.usedIdRanges.encodeRanges(record);
         });
     }
 
@@ -390,6 +377,9 @@ final class TradingState {
             unstoredOrders.decodeState(record);
         } else { // Releases up to 0.4.0 did not record which outcomes they had skipped.
             cursorsByPairId.forEach(unstoredOrders::recordSkippedOutcomes);
+        }
+        if (type == RecordType.TRADING_CHECKPOINT && record.hasUnreadFields()) {
+            orders.usedIdRanges.decodeRanges(record);
         }
     }
 
@@ -490,11 +480,7 @@ final class TradingState {
         if (order == null && isOwnPlacement(outcome)) {
             order = recoverOrder(pairId, outcome.clientOrderId());
         }
-        // The ack of a replace may name an order of another session, which receives all of its later reports.
-        boolean stored = order != null
-                || (orders.canStoreForeignOrder(0)
-                        && (outcome.outcomeType() != OutcomeType.ACCEPTED
-                                || outcome.entryType() == EntryType.NEW_ORDER));
+        boolean stored = order != null || orders.canStoreForeignOrder(outcome);
         boolean unknown = order == null;
         if (order == null) {
             // The key placed the order through another protocol.
@@ -517,7 +503,7 @@ final class TradingState {
     }
 
     private boolean isOldestCommand(long requestSequence) {
-        return unresolvedCount > 0 && requestSequence == nextRequestSequence - unresolvedCount;
+        return unresolvedCount > 0 && requestSequence == getFirstUnresolvedRequestSequence();
     }
 
     private Request removeOldestRequest() {

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailoverTest extends VenueTest {
     private static final String ORDER = "11=3f2b8c1e-9d4a-4e7b-a6c5-0b1d2e3f4a5b|40=2|44=100|38=1|" + BUY;
@@ -177,20 +175,6 @@ class FailoverTest extends VenueTest {
         venue.runForMillis(11_000);
         placeOrder(staying, "hit", SELL + "|44=99|38=1");
         returned.expectMessage("11=bid|150=F");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a session remembers only retainedIdCount ClOrdIDs",
-            withExceptions = BrokenPromiseException.class)
-    void shouldNotExecuteARepeatedOrderWhoseClOrdIdIsForgotten() {
-        RawClient client = logOn(1);
-        sendClosedOrders(client, 0, 5 * SETTINGS.retainedIdCount());
-
-        client.sendMessage("D", "11=" + formatUuid(0) + "|40=2|59=3|44=1|38=1|" + BUY);
-
-        String answer = client.expectMessage("11=" + formatUuid(0));
-        BrokenPromiseException.checkPromise(!answer.contains("|150=0|"), "the order was executed again: " + answer);
     }
 
     @Test

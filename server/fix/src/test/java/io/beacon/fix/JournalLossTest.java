@@ -6,13 +6,14 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pairs' journal group is restored from an old copy, while the session's log on group 0 is current. */
 class JournalLossTest extends VenueTest {
@@ -20,7 +21,8 @@ class JournalLossTest extends VenueTest {
     private final List<Member> restoredMembers = venue.catalog.members().stream()
             .filter(member -> member.role() != Role.JOURNAL || member.index() >= 3)
             .toList();
-    private final List<SimulatedDisk.Image> images;
+    private List<SimulatedDisk.Image> images;
+    private long clockSkewNanos;
 
     JournalLossTest() {
         super(SETTINGS, 2);
@@ -28,10 +30,7 @@ class JournalLossTest extends VenueTest {
         placeOrder(first, "cancelled", BUY + "|44=2|38=1");
         placeOrder(first, "unchanged", BUY + "|44=1|38=1");
         placeOrder(first, "other-pair", "55=ETH-USD|54=1|60=<TIME>|44=3|38=20");
-        venue.runForMillis(1000);
-        images = restoredMembers.stream()
-                .map(member -> getDisk(member).copyImage())
-                .toList();
+        images = copyImages();
     }
 
     @ParameterizedTest
@@ -116,23 +115,89 @@ class JournalLossTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a rebuild tells a new fill that does not exceed the lost ones from an old fill by its timestamp",
-            withExceptions = BrokenPromiseException.class)
     void shouldReportAFillThatReplacesALostFillWithASlowerClock() {
         placeOrder(logOn(2), "ask", SELL + "|44=3|38=5");
         first.expectMessage("150=F");
         checkFillAfterLossWithSlowerClock();
     }
 
+    /** Each count is below, at or above the number of outcomes at which a rebuild searches the log before its end. */
+    @ParameterizedTest
+    @CsvSource({"0, 3", "3, 0", "3, 3", "256, 1", "255, 2", "600, 3", "3, 600", "600, 600"})
+    void shouldReportExactlyTheFillsOfTheNewHistoryWithASlowerClock(int keptFillCount, int newFillCount) {
+        RawClient seller = logOn(2);
+        sellLots(seller, "kept", keptFillCount);
+        expectFills(first, 0, keptFillCount);
+        images = copyImages();
+        sellLots(seller, "lost", newFillCount + 20);
+        expectFills(first, keptFillCount, newFillCount + 20);
+        first.sendMessage("F", "11=cancel|41=filled|" + BUY);
+        first.expectMessage("150=4");
+        restoreMembersWithSlowerClocks();
+        sellLots(logOn(3), "new", newFillCount);
+
+        RawClient client = logOnAgain(0, first);
+
+        client.expectMessage("11=cancel|150=D|58=JOURNAL_LOSS|14=" + formatLots(keptFillCount));
+        expectFills(client, keptFillCount, newFillCount);
+        client.expectNoMessage();
+    }
+
+    @Test
+    void shouldNotTakeAFillOfAnEarlierLostHistoryForAReportedOne() {
+        RawClient client = first;
+        for (int lossIndex = 0; lossIndex < 3; lossIndex++) {
+            sellLots(logOn(2 + 2 * lossIndex), "lost", 30);
+            expectFills(client, 2 * lossIndex, 30);
+            restoreMembersWithSlowerClocks();
+            sellLots(logOn(3 + 2 * lossIndex), "new", 2);
+
+            client = logOnAgain(lossIndex % 2, client);
+
+            client.expectMessage("150=D|58=JOURNAL_LOSS|14=" + formatLots(2 * lossIndex));
+            expectFills(client, 2 * lossIndex, 2);
+            client.expectNoMessage();
+            images = copyImages();
+        }
+    }
+
+    private static void sellLots(RawClient seller, String clOrdIdPrefix, int orderCount) {
+        for (int index = 0; index < orderCount; index++) {
+            placeOrder(seller, clOrdIdPrefix + index, SELL + "|44=3|38=0.00000001");
+            seller.expectMessage("150=F");
+        }
+    }
+
+    private static void expectFills(RawClient client, int previousFillCount, int fillCount) {
+        for (int count = 1; count <= fillCount; count++) {
+            client.expectMessage("150=F|6=3|14=" + formatLots(previousFillCount + count));
+        }
+    }
+
+    private static String formatLots(int lotCount) {
+        return lotCount == 0 ? "0" : BigDecimal.valueOf(lotCount, 8).toPlainString();
+    }
+
+    private List<SimulatedDisk.Image> copyImages() {
+        venue.runForMillis(1000);
+        return restoredMembers.stream()
+                .map(member -> getDisk(member).copyImage())
+                .toList();
+    }
+
+    private void restoreMembersWithSlowerClocks() {
+        clockSkewNanos -= TimeUnit.SECONDS.toNanos(300);
+        venue.catalog
+                .getMembers(Role.PARTITION)
+                .forEach(member -> venue.world.getHost(member.host()).setClockSkewNanos(clockSkewNanos));
+        restoreMembers();
+    }
+
     private void checkFillAfterLossWithSlowerClock() {
         for (int index = 0; index < 40; index++) {
             placeOrder(first, "lost-" + index, BUY + "|44=1|38=1");
         }
-        venue.catalog.getMembers(Role.PARTITION).forEach(member -> venue.world
-                .getHost(member.host())
-                .setClockSkewNanos(-TimeUnit.SECONDS.toNanos(300)));
-        restoreMembers();
+        restoreMembersWithSlowerClocks();
         RawClient seller = logOn(3);
         placeOrder(seller, "ask", SELL + "|44=3|38=1");
         seller.expectMessage("150=F");

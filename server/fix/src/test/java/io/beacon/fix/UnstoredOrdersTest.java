@@ -1,5 +1,7 @@
 package io.beacon.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,28 +50,46 @@ class UnstoredOrdersTest extends VenueTest {
     }
 
     @Test
-    void shouldNotReportTheAverageOfOnlySomeFills() {
+    void shouldReportThePricesOfAnUnstoredOrder() {
         RawClient seller = logOn(3);
-        seller.sendMessage("D", "11=a|40=2|44=0.01|38=0.00000001|" + SELL);
-        seller.sendMessage("D", "11=b|40=2|44=0.01|38=0.00000001|" + SELL);
-        client.expectMessage("150=F|11=3|14=0.00000001|6=0.03");
-        client.expectMessage("150=F|11=3|14=0.00000002|6=0");
+        sellLot(seller, "a");
+        client.expectMessage("150=F|11=3|14=0.00000001|44=0.03|6=0.03");
+        restartGateways();
+        logOnAgain();
+        sellLot(logOn(4), "b");
+        client.expectMessage("150=F|11=3|14=0.00000002|44=0.03|6=0.03");
+    }
+
+    @Test
+    void shouldReportThePricesOfATakerBeyondTheLimit() {
+        RawClient seller = logOn(3);
+        placeOrder(seller, "a", "44=0.10|38=0.00000001|" + SELL);
+        placeOrder(seller, "b", "44=0.20|38=0.00000001|" + SELL);
+        client.disconnect();
+        CoreClient other = new CoreClient(venue, apiKey, 2);
+        other.placeBid(4, 30, 2);
+        other.closeSession();
+
+        logOnAgain();
+
+        client.expectMessage("150=0|11=4");
+        client.expectMessage("150=F|11=4|44=0.30|6=0.1");
+        client.expectMessage("150=F|11=4|44=0.30|6=0.15");
+    }
+
+    @Test
+    void shouldNotReportTheAverageOfOnlySomeFills() {
+        assertThat(fillOrderTwiceBeyondTheReserve()).contains("|14=0.00000002|", "|6=0|", "|44=9.00|");
     }
 
     @Test
     @ExpectedToFail(
-            value = "a fill has neither the limit price nor the earlier fills",
+            value = "a fill does not have the order's earlier fills",
             withExceptions = BrokenPromiseException.class)
-    void shouldReportThePricesOfAnUnstoredOrder() {
-        RawClient seller = logOn(3);
-        seller.sendMessage("D", "11=a|40=2|44=0.01|38=0.00000001|" + SELL);
-        seller.sendMessage("D", "11=b|40=2|44=0.01|38=0.00000001|" + SELL);
-        client.expectMessage("150=F|11=3");
-        String report = client.expectMessage("150=F|11=3");
+    void shouldReportTheAveragePriceBeyondTheReserve() {
+        String report = fillOrderTwiceBeyondTheReserve();
 
-        BrokenPromiseException.checkPromise(
-                report.contains("|44=0.03|") && report.contains("|6=0.03|"),
-                "the fill lacks Price or AvgPx: " + report);
+        BrokenPromiseException.checkPromise(report.contains("|6=9|"), "the fill lacks AvgPx: " + report);
     }
 
     @Test
@@ -80,6 +100,31 @@ class UnstoredOrdersTest extends VenueTest {
         client.expectMessage("150=F|11=3");
         client.sendMessage("AF", "584=all|585=7");
         client.expectMessage("35=8|911=2");
+    }
+
+    /** Returns the report of the second fill of an order that follows TRADING_ORDER_RESERVE_COUNT partially filled ones. */
+    private String fillOrderTwiceBeyondTheReserve() {
+        RawClient seller = logOn(3);
+        client.disconnect();
+        CoreClient other = new CoreClient(venue, apiKey, 2);
+        for (int index = 0; index <= OrderTable.TRADING_ORDER_RESERVE_COUNT; index++) {
+            other.placeBid(10 + index, 900 - OrderTable.TRADING_ORDER_RESERVE_COUNT + index, 2);
+            venue.runForMillis(50);
+            sellLot(seller, "first-" + index);
+        }
+        sellLot(seller, "second");
+        other.closeSession();
+        logOnAgain();
+        for (int index = 0; index <= OrderTable.TRADING_ORDER_RESERVE_COUNT; index++) {
+            client.expectMessage("150=0");
+            client.expectMessage("150=F|14=0.00000001");
+        }
+        return client.expectMessage("150=F");
+    }
+
+    private static void sellLot(RawClient seller, String clOrdId) {
+        placeOrder(seller, clOrdId, "44=0.01|38=0.00000001|" + SELL);
+        seller.expectMessage("150=F");
     }
 
     private void logOnAgain() {

@@ -1,0 +1,58 @@
+package io.beacon.fix;
+
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A client repeats a ClOrdID after more than retainedIdCount others, without PossResend. */
+class ForgottenIdTest extends VenueTest {
+    private static final String FIELDS = "59=3|44=1|38=1|" + BUY;
+    private static final int ORDER_COUNT = 6 * SETTINGS.retainedIdCount();
+
+    private RawClient client = logOn(1);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%d", "20270110-%06d"})
+    void shouldRejectARepeatedClOrdIdOfACounterAtAnyAge(String format) {
+        IntFunction<String> idSource = index -> String.format(Locale.ROOT, format, index);
+        placeClosedOrders(idSource);
+        restartGateways();
+        client = sendLogon(1, venue.createKey(1, 1), client.nextNumber, "");
+        client.expectMessage("35=A");
+
+        for (int index = 0; index < ORDER_COUNT; index++) {
+            client.sendMessage("D", "11=" + idSource.apply(index) + "|40=2|" + FIELDS);
+            client.expectMessage("150=8|58=DUPLICATE_CL_ORD_ID retryable=false...");
+        }
+        client.sendMessage("H", "11=" + idSource.apply(0) + "|55=BTC-USD|54=1");
+        client.expectMessage("150=I|58=STATUS_DISCARDED...");
+        placeOrder(client, idSource.apply(ORDER_COUNT), FIELDS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a session remembers only retainedIdCount ClOrdIDs that are not consecutive",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotExecuteARepeatedOrderWhoseClOrdIdIsForgotten() {
+        IntFunction<String> idSource =
+                index -> UUID.nameUUIDFromBytes(new byte[] {(byte) index}).toString();
+        placeClosedOrders(idSource);
+
+        client.sendMessage("D", "11=" + idSource.apply(0) + "|40=2|" + FIELDS);
+
+        String answer = client.expectMessage("11=" + idSource.apply(0));
+        BrokenPromiseException.checkPromise(!answer.contains("|150=0|"), "the order was executed again: " + answer);
+    }
+
+    private void placeClosedOrders(IntFunction<String> idSource) {
+        for (int index = 0; index < ORDER_COUNT; index++) {
+            placeOrder(client, idSource.apply(index), FIELDS);
+            client.expectMessage("150=4");
+        }
+    }
+}
