@@ -9,6 +9,8 @@
 - **Fix:** An outcome counts as reported only on positive evidence. The ack of a command that the session has resolved is such evidence, for itself and all earlier outcomes. The outcomes after the last
   such ack wait until `ReportedOutcomeSearch` has looked for their sequences and timestamps in the session's log, which has every reported outcome. Those that it lacks are reported. No format changes, so the fix
   applies to the logs of every release, and before `upgrade finalize`.
+- **A second symptom:** The first version kept "a timestamp above the lost cursor's is new" as a shortcut. Timestamps can decrease within a history, though. After a second loss it therefore took an order's ack for a new
+  outcome, and reported the resting order as cancelled. The earlier code had the same rule.
 - **Tests:** `JournalLossTest.shouldReportAFillThatReplacesALostFillWithASlowerClock`, `shouldReportExactlyTheFillsOfTheNewHistoryWithASlowerClock` and `shouldNotTakeAFillOfAnEarlierLostHistoryForAReportedOne`.
 - **Cost:** The first logon after a loss reads the session's log backward to the last common outcome, once for each pair whose chain does not end with an ack there. A pair with 256 reports in a row without an ack also
   reads the log forward from its start, which bounds the memory.

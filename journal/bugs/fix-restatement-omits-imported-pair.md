@@ -8,5 +8,9 @@
   A connected session accepts no further request, waits for its outstanding answers, and repeats its login on the same connection. No reset is needed.
 - **Test:** `ImportedPairTest`.
 - **Cost:** The end of a login triggers cancel-on-disconnect, so such a session gets a retryable `Logout`. The count uses 14 spare bits of each transaction's flags.
-- **Limits:** Until the pair returns, the first list still ends with "no other order of this session is open", because a gateway does not know which groups have not reported.
+- **Second fix:** Until the pair returned, the first list still ended with "no other order of this session is open". The leader already knew which groups had not reported since the restore. The catalog now has that as
+  `groups_unreported`, and the gateway refuses the reset of a rolled-back session while it is set. It needs feature level 3, because a leader of 0.4.0 would never clear it.
+  The test is `ImportedPairTest.shouldNotEndARestatementBeforeEveryKnownGroupHasReported`. Refusing `access confirm` instead would have kept every other protocol closed too.
+- **Its cost:** After a restore, those FIX sessions cannot trade until every journal group has run, also one without a pair. A group with a known pair already had that effect.
+- **Limits:** If the group itself is newer than the backup and the cluster file, no running member knows of it, and the first list is still incomplete. `shouldNotEndARestatementBeforeAnAddedGroupHasReported` is expected to fail.
   If a gateway of 0.4.0 wrote the log last, the count is unknown, and the next logon assumes that the catalog's pairs were covered.

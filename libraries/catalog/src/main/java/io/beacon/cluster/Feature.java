@@ -38,6 +38,9 @@ public enum Feature {
     /** The position of a FIX Logon in SESSION_LOGIN, which release 0.4.0 would also compare with the previous Logon. */
     FIX_LOGIN_POSITIONS(3),
 
+    /** {@link KeyState#groupsUnreported}, which a leader of release 0.4.0 would never clear. */
+    UNREPORTED_GROUPS(3),
+
     /** The keys of commands that name their cluster, which a gateway or feed of release 0.4.0 would refuse. */
     NAMED_TOOL_KEYS(3),
 

@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  * @param legacyKeysListed whether earlierSecretDigests has every registered key of release 0.2.0
  * @param duplicateRanges were issued by two restores of one backup
  * @param loginsSuspended is true from a restore, which may have lost revocations, until {@code beacon access confirm}
+ * @param groupsUnreported is true from a restore until each journal group has reported its copy of the catalog, which may have
+ *     further pairs. It requires {@link Feature#UNREPORTED_GROUPS}.
  */
 public record KeyState(
         int sessionIdLimit,
@@ -34,11 +36,12 @@ public record KeyState(
         List<LostRange> lostRanges,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean legacyKeysListed,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DuplicateRange> duplicateRanges,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean loginsSuspended) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean loginsSuspended,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean groupsUnreported) {
     public static final KeyState EMPTY = new KeyState(
-            0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of(), 0, List.of(), false, List.of(), false);
+            0, List.of(), List.of(), "", KeyDigests.EMPTY, Map.of(), 0, List.of(), false, List.of(), false, false);
 
-    /** A stored document may lack the last six components. */
+    /** A stored document may lack the last seven components. */
     public KeyState {
         wrappedSecrets = Objects.requireNonNullElse(wrappedSecrets, Map.of());
         lostRanges = Objects.requireNonNullElse(lostRanges, List.of());
@@ -100,6 +103,10 @@ public record KeyState(
 
     public KeyState withLoginsSuspended(boolean suspended) {
         return copyWith(draft -> draft.loginsSuspended = suspended);
+    }
+
+    public KeyState withGroupsUnreported(boolean unreported) {
+        return copyWith(draft -> draft.groupsUnreported = unreported);
     }
 
     KeyState withSecrets(String fingerprint, Map<String, String> newWrappedSecrets) {
@@ -184,7 +191,8 @@ public record KeyState(
                 draft.lostRanges,
                 draft.legacyKeysListed,
                 draft.duplicateRanges,
-                draft.loginsSuspended);
+                draft.loginsSuspended,
+                draft.groupsUnreported);
     }
 
     /** A mutable copy of the components, so that a method names only those that it changes. */
@@ -200,5 +208,6 @@ public record KeyState(
         boolean legacyKeysListed = KeyState.this.legacyKeysListed;
         List<DuplicateRange> duplicateRanges = KeyState.this.duplicateRanges;
         boolean loginsSuspended = KeyState.this.loginsSuspended;
+        boolean groupsUnreported = KeyState.this.groupsUnreported;
     }
 }

@@ -223,6 +223,15 @@ public final class FixGateway {
         }
 
         @Override
+        public void requireReportedGroups() throws LogonException {
+            if (getOrStartBackend().node().getCatalog().keys().groupsUnreported()) {
+                throw new LogonException(
+                        "UNAVAILABLE retryable=true: after a restore, the list of open orders needs two running replicas of every journal group",
+                        false);
+            }
+        }
+
+        @Override
         public JournalClient getJournal() {
             return journal;
         }

@@ -73,6 +73,7 @@ final class HistoryCheck {
         // A client's first message also starts a new numbering if the log has no earlier one.
         if (logon.getValue(ResetSeqNumFlag.FIELD).equals("Y")
                 || (!checked.isComplete() && logon.getSequenceNumber() == 1)) {
+            logonHandler.requireReportedGroups();
             return current.withRollback();
         }
         throw new LogonException(REFUSAL_TEXT, true);

@@ -53,6 +53,9 @@ interface LogonHandler {
     /** Throws LogonException if {@link #countRestores} may miss a restore. Requires a key that is confirmed for logonNanos. */
     default void requireCurrentRestores(long logonNanos) throws LogonException {}
 
+    /** Throws LogonException while a journal group may hold a pair that the catalog has lost in a restore. */
+    default void requireReportedGroups() throws LogonException {}
+
     JournalClient getJournal();
 
     FixApplication createApplication(FixSession session, InboundMessage logon);

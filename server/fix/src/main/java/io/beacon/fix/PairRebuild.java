@@ -147,16 +147,12 @@ final class PairRebuild {
 
     /** Each condition holds for no outcome up to the lost cursor of the session's history. A false result proves nothing. */
     private boolean isUnreported(OutcomeDecoder outcome) {
-        long lostTimestampNanos = state.getCursorTimestampNanos(pairId);
         boolean ack = outcome.outcomeType() == OutcomeType.ACCEPTED || outcome.outcomeType() == OutcomeType.REJECTED;
         return outcome.sequence() > lostCursor
                 || (ack
                         && outcome.requestSequence() >= firstUnresolvedRequestSequence
                         && outcome.requestSequence() < nextRequestSequence)
-                || exceedsReportedFills(outcome)
-                || (lostTimestampNanos == 0
-                        ? outcome.sequence() == lostCursor
-                        : outcome.timestampNanos() > lostTimestampNanos);
+                || exceedsReportedFills(outcome);
     }
 
     private void applyOutcomesUpTo(long sequence) {
@@ -172,7 +168,7 @@ final class PairRebuild {
         }
     }
 
-    /** An order's filledQuantity never decreases within a history, so such an outcome is unreported whatever its timestamp. */
+    /** An order's filledQuantity never decreases within a history, so such an outcome is unreported. */
     private boolean exceedsReportedFills(OutcomeDecoder outcome) {
         Order known = outcome.outcomeType() == OutcomeType.FILL
                 ? state.orders.findOpenOrder(pairId, outcome.orderId())

@@ -1,5 +1,6 @@
 package io.beacon.fix;
 
+import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.replay.LogReader;
 import org.agrona.collections.Long2LongHashMap;
@@ -28,6 +29,8 @@ final class ReportedOutcomeSearch {
 
     /** The cursor of a login in the current interval, up to which the pair's outcomes need no report. */
     private long skippedSequence;
+
+    private long skippedTimestampNanos;
 
     /** The lowest corrected cursor so far, and in the intervals that follow the current one. */
     private long minCorrectedSequence = Long.MAX_VALUE;
@@ -109,7 +112,18 @@ final class ReportedOutcomeSearch {
 
     private void finishSearch() {
         closeReader();
-        rebuild.applySearchResult(Math.max(matchedSequence, skippedSequence), lastSequence);
+        rebuild.applySearchResult(
+                Math.max(matchedSequence, backward ? findLastSkippedSequence() : skippedSequence), lastSequence);
+    }
+
+    /** The log has none of the outcomes that a login has skipped. If its cursor is lost too, only their timestamps remain. */
+    private long findLastSkippedSequence() {
+        return rebuild.undecidedOutcomes.stream()
+                .filter(undecided -> undecided.sequence() > matchedSequence
+                        && skippedTimestampNanos != Cursors.NO_TIMESTAMP
+                        && undecided.timestampNanos() > skippedTimestampNanos)
+                .mapToLong(undecided -> undecided.sequence() - 1)
+                .reduce(skippedSequence, Math::min);
     }
 
     private void checkRecord(RecordType type, RecordBuffer record, long transactionSequence) {
@@ -126,6 +140,8 @@ final class ReportedOutcomeSearch {
                     .filter(cursor -> cursor.pairId() == rebuild.pairId && cursor.sequence() > 0)
                     .forEach(cursor -> {
                         skippedSequence = Math.min(cursor.sequence(), laterCorrectedSequence);
+                        skippedTimestampNanos = cursor.timestampNanos();
+                        checkCursor(cursor.sequence(), cursor.timestampNanos(), transactionSequence);
                         lowerBoundFound = true;
                     });
         }

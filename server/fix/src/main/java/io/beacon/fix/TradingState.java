@@ -81,7 +81,7 @@ final class TradingState {
     }
 
     /** Returns 0 if it is unknown. */
-    long getCursorTimestampNanos(int pairId) {
+    private long getCursorTimestampNanos(int pairId) {
         return timestampsByPairId.get(pairId);
     }
 

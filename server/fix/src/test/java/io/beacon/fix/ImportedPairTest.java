@@ -3,42 +3,62 @@ package io.beacon.fix;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 
 import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.fixprotocol.CustomTags;
+import io.beacon.runtime.Address;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * A session has a bid on a pair that was added to journal group 1 after the backup of group 0. Only that group's replicas keep the pair
- * in their catalog, and they return after the session's reset.
+ * A session has a bid on a pair that was added after the backup of group 0. Only the replicas of the pair's group keep it
+ * in their catalog, and they return after the session's reset. In most tests that group is newer than the backup too.
  */
 class ImportedPairTest extends VenueTest {
+    private static final int ADDED_GROUP = 3;
     private static final String SOL_BUY = "55=SOL-USD|54=1|60=<TIME>";
     private static final String RESTATEMENT_END = "150=I|37=NONE|58=JOURNAL_LOSS...|911=";
 
     private final String apiKey = venue.createKey(1, 1);
-    private final List<Member> lateReplicas = venue.catalog.getJournalGroup(1);
+    private List<Member> lateReplicas = venue.catalog.getJournalGroup(1);
 
     ImportedPairTest() {
         super(SETTINGS, 3);
         venue.keyStateCurrent = true;
     }
 
-    @BeforeEach
-    void restoreWithoutGroup1() {
-        RawClient client = logOn(1);
-        SimulatedBackup backup = new SimulatedBackup(venue, 1);
-        venue.waitUntil(
-                venue.callAdmin(admin -> admin.addPair(new AddPairRequest("SOL-USD", 1, null, null, null)))::isDone);
-        venue.runForMillis(2000);
-        placeOrder(client, "bid", SOL_BUY + "|44=3|38=5");
-        lateReplicas.forEach(member -> venue.getProcess(member).pause());
-        backup.restoreGroupsWithout(lateReplicas);
+    @Test
+    void shouldNotEndARestatementBeforeEveryKnownGroupHasReported() {
+        restoreWithoutGroup(1);
+        sendLogon(0, apiKey, 1, "|141=Y").expectClose("two running replicas of every journal group");
+
+        resumeLateReplicas();
+
+        RawClient client = sendLogon(0, apiKey, 1, "|141=Y");
+        client.expectMessage("35=A|34=1|141=Y");
+        expectRecoveredOrder(client);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no running member knows of a group that is newer than the backup",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotEndARestatementBeforeAnAddedGroupHasReported() {
+        restoreWithoutGroup(ADDED_GROUP);
+        RawClient client = sendLogon(0, apiKey, 1, "|141=Y");
+        client.expectMessage("35=A|34=1|141=Y");
+        venue.runForMillis(5000);
+
+        checkPromise(!client.hasMessage("911=0"), "the restatement omits the open order on SOL-USD");
     }
 
     @Test
     void shouldRestateTheOrderToAConnectedSession() {
+        restoreWithoutGroup(ADDED_GROUP);
         RawClient client = resetSession("");
 
         resumeLateReplicas();
@@ -48,6 +68,7 @@ class ImportedPairTest extends VenueTest {
 
     @Test
     void shouldRestateTheOrderAtTheNextLogon() {
+        restoreWithoutGroup(ADDED_GROUP);
         RawClient client = resetSession("");
         client.disconnect();
 
@@ -58,6 +79,7 @@ class ImportedPairTest extends VenueTest {
 
     @Test
     void shouldLogOutASessionWithCancelOnDisconnectAndThenRestateTheOrder() {
+        restoreWithoutGroup(ADDED_GROUP);
         RawClient client = resetSession("|" + CustomTags.CANCEL_ON_DISCONNECT + "=Y");
 
         resumeLateReplicas();
@@ -69,6 +91,7 @@ class ImportedPairTest extends VenueTest {
 
     @Test
     void shouldNotRepeatTheRestatementForANewPair() {
+        restoreWithoutGroup(ADDED_GROUP);
         RawClient client = resetSession("");
         resumeLateReplicas();
         client.expectMessage("150=0");
@@ -80,6 +103,30 @@ class ImportedPairTest extends VenueTest {
 
         venue.runForMillis(2000);
         client.expectNoMessage();
+    }
+
+    private void restoreWithoutGroup(int group) {
+        RawClient client = logOn(1);
+        SimulatedBackup backup = new SimulatedBackup(venue, 1);
+        if (group == ADDED_GROUP) {
+            List<Address> addresses = Stream.of("a", "b", "c")
+                    .map(host -> new Address(host, 1000))
+                    .toList();
+            var added =
+                    venue.callAdmin(admin -> admin.addMembers(new AddMembersRequest(Role.JOURNAL, addresses, false)));
+            venue.waitUntil(added::isDone);
+            venue.runForMillis(1000);
+            lateReplicas = added.join().members();
+            lateReplicas.forEach(venue::startMember);
+            venue.runForMillis(2000);
+        }
+        venue.waitUntil(
+                venue.callAdmin(admin -> admin.addPair(new AddPairRequest("SOL-USD", group, null, null, null)))
+                        ::isDone);
+        venue.runForMillis(2000);
+        placeOrder(client, "bid", SOL_BUY + "|44=3|38=5");
+        lateReplicas.forEach(member -> venue.getProcess(member).pause());
+        backup.restoreGroupsWithout(lateReplicas);
     }
 
     private RawClient logOnAgain(RawClient previous) {

@@ -161,6 +161,30 @@ class JournalLossTest extends VenueTest {
         }
     }
 
+    /** The first logon skips the placement, so that the log has only a cursor, which the pair then loses. */
+    @Test
+    void shouldReportOnlyTheNewFillIfALossPrecedesTheFirstLogon() {
+        String apiKey = venue.createKey(7, 7);
+        CoreClient other = new CoreClient(venue, apiKey);
+        other.placeBid(1, 400, 10);
+        RawClient seller = logOn(2);
+        sellLots(seller, "kept", 2);
+        images = copyImages();
+        sellLots(seller, "lost", 7);
+        other.closeSession();
+        RawClient client = logOn(7);
+        client.expectNoMessage();
+        restoreMembers();
+        sellLots(logOn(3), "new", 1);
+
+        client = sendLogon(0, apiKey, client.nextNumber, "");
+
+        client.expectMessage("35=A");
+        client.expectMessage("11=1|150=D|14=" + formatLots(2));
+        client.expectMessage("11=1|150=F|14=" + formatLots(3));
+        client.expectNoMessage();
+    }
+
     private static void sellLots(RawClient seller, String clOrdIdPrefix, int orderCount) {
         for (int index = 0; index < orderCount; index++) {
             placeOrder(seller, clOrdIdPrefix + index, SELL + "|44=3|38=0.00000001");

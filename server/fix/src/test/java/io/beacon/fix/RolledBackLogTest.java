@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.journal.client.JournalClient;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Journal group 0, which has the session logs, loses entries. The pairs are on group 1. */
 class RolledBackLogTest extends VenueTest {
@@ -184,6 +186,19 @@ class RolledBackLogTest extends VenueTest {
     }
 
     @Test
+    void shouldRepeatTheIdentifiersOfAnIntactPairAfterARestore() {
+        checkRepeatedIdentifiers(true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after an accepted loss every sequence of a pair is ambiguous, also one that precedes the loss",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRepeatTheIdentifiersOfAnIntactPairAfterOldDisks() {
+        checkRepeatedIdentifiers(false);
+    }
+
+    @Test
     void shouldNotRepeatTheClientOrderIdOfARecoveredOrder() {
         RawClient client = logOn(1);
         placeOrder(client, "first", BUY + "|44=1|38=1");
@@ -297,6 +312,25 @@ class RolledBackLogTest extends VenueTest {
             client.expectNoMessage();
             client.disconnect();
             nextNumber = client.nextNumber;
+        }
+    }
+
+    private void checkRepeatedIdentifiers(boolean restoreMarked) {
+        RawClient client = logOn(1);
+        SimulatedBackup backup = new SimulatedBackup(venue, 1);
+        client.sendMessage("D", "11=bid|40=2|44=1|38=1|" + BUY);
+        String firstCopy = client.expectMessage("150=0");
+        venue.waitUntil(venue.callAdmin(admin -> admin.createKey(9, false))::isDone);
+        venue.runForMillis(5000);
+        backup.restoreGroupsWithoutGatewayRestart(restoreMarked);
+
+        client = sendLogon(1, apiKey, 1, "|141=Y");
+        client.expectMessage("35=A");
+        String secondCopy = client.expectMessage("150=0|97=Y");
+        for (int tag : List.of(37, 17)) {
+            BrokenPromiseException.checkPromise(
+                    RawClient.getField(secondCopy, tag).equals(RawClient.getField(firstCopy, tag)),
+                    "the copies differ: tag=" + tag + ", firstCopy=" + firstCopy + ", secondCopy=" + secondCopy);
         }
     }
 

@@ -196,7 +196,12 @@ final class SimulatedVenue implements AutoCloseable {
 
     private void startNode(Environment environment, Member member) {
         switch (member.role()) {
-            case JOURNAL -> new JournalNode(environment, catalog, member, JournalSettings.createDefault()).start();
+            case JOURNAL -> {
+                Catalog initialCatalog = catalog.members().contains(member)
+                        ? catalog
+                        : shards.get(getGateway(0)).getCatalog();
+                new JournalNode(environment, initialCatalog, member, JournalSettings.createDefault()).start();
+            }
             case PARTITION ->
                 new PartitionNode(environment, catalog, member, PartitionSettings.createDefault()).start();
             case FEED -> new FeedNode(environment, catalog, member, apiKeys, FeedSettings.createDefault()).start();

@@ -7,6 +7,7 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeEncoder;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Placement;
 import java.util.Base64;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,7 @@ class TradingCheckpointTest {
                 .wrap(ack, 0)
                 .outcomeType(OutcomeType.ACCEPTED)
                 .entryType(EntryType.NEW_ORDER)
+                .placement(Placement.RESTING)
                 .orderId(1)
                 .remainingQuantity(1);
         state.applyOutcome(1, new OutcomeDecoder().wrap(ack, 0), 0, new TradingState.Listener() {});

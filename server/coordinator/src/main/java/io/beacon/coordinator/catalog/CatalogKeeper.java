@@ -146,9 +146,8 @@ public final class CatalogKeeper {
         Catalog stored = firstCatalog == null ? importCopies(copies, runStart) : firstCatalog.pollCatalog();
         if (stored != null) {
             firstCatalog = null;
-            storeSynchronized(
-                    applyClusterFile(restored && stored.isCommitted() ? restores.applyRestore(stored) : stored),
-                    restored);
+            Catalog next = applyClusterFile(restored && stored.isCommitted() ? restores.applyRestore(stored) : stored);
+            storeSynchronized(restores.markUnreportedGroups(next, restored), restored);
         } else if (firstCatalog != null) {
             problems = firstCatalog.getProblems();
         }

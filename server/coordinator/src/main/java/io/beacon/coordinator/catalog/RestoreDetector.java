@@ -2,6 +2,7 @@ package io.beacon.coordinator.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.KeyState.LostRange;
 import io.beacon.cluster.KeyState.SessionIdRange;
@@ -104,6 +105,15 @@ final class RestoreDetector {
     /** Returns the groups that may hold the logs or orders of identifiers that the catalog's log would assign next. */
     List<Integer> getUnreportedGroups() {
         return document.unreportedGroups();
+    }
+
+    /** Returns catalog with the current {@link KeyState#groupsUnreported}. restored is whether {@link #recordRestore} follows. */
+    Catalog markUnreportedGroups(Catalog catalog, boolean restored) {
+        boolean unreported = restored
+                ? catalog.getJournalGroupCount() > 1
+                : !getUnreportedGroups().isEmpty();
+        return catalog.withKeys(
+                catalog.keys().withGroupsUnreported(unreported && catalog.isEnabled(Feature.UNREPORTED_GROUPS)));
     }
 
     /** Call it in each round. Returns true once, when the last group has reported. */

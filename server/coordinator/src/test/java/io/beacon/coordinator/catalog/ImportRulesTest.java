@@ -56,6 +56,7 @@ class ImportRulesTest {
                     List.of(new LostRange(new SessionIdRange(FIRST_ID, FIRST_ID + 10), 3)),
                     true,
                     List.of(new DuplicateRange(new SessionIdRange(FIRST_ID + 10, FIRST_ID + 12), 2)),
+                    true,
                     true),
             new MemberChanges(List.of(ADDED_GATEWAY), List.of(REMOVED_GATEWAY), List.of(0)),
             Map.of(1, TradingStatus.HALTED),
@@ -97,6 +98,7 @@ class ImportRulesTest {
             entry("keys.legacyKeysListed", Rule.KEEP), // It describes the log's registry.
             entry("keys.duplicateRanges", Rule.IMPORT),
             entry("keys.loginsSuspended", Rule.KEEP), // It belongs to the review of the log's own restore.
+            entry("keys.groupsUnreported", Rule.KEEP),
             entry("memberChanges.added", Rule.IMPORT),
             entry("memberChanges.removed", Rule.KEEP), // An operator repeats removals and drains.
             entry("memberChanges.drainingGatewayIndexes", Rule.KEEP),

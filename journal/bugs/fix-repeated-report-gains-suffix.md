@@ -1,0 +1,16 @@
+# A repeated FIX report has other identifiers than its first copy
+
+- **Status:** Open.
+- **Found by:** reading the code; reproduced in the simulator.
+- **How it showed:** Group 0 came back on old disks, and the pair's own group was intact. The order that had been accepted with `OrderID` and `ExecID` `1-3` was reported again with `PossResend=Y` as `1-3-dfct6xgwuhfq`.
+  Its `ClOrdID` was lost with the session's log, so neither field identified it. A loss that is accepted for both groups has the same effect. `journal restore` of group 0 alone has not.
+- **Cause:** An identifier gets its suffix from the pair's first ambiguous sequence on. An accepted loss lowers that to 1, also for the outcomes that were reported without a suffix before. Old disks of group 0 start such a history in every group.
+- **Test:** `RolledBackLogTest.shouldRepeatTheIdentifiersOfAnIntactPairAfterOldDisks` is expected to fail. `shouldRepeatTheIdentifiersOfAnIntactPairAfterARestore` is the control.
+
+None of these was built:
+
+| Option | Why not |
+|---|---|
+| No suffix on a repeated report | The same replay has the new history's outcomes, whose identifiers would equal lost ones. A client would drop a real fill. |
+| A suffix from the first `EPOCH_START` that records a loss | It is stable, but needs a second bound in the snapshot and in `OutcomeBatch`. The outcomes between an exchange of disks and its detection would then reuse lost identifiers. |
+| A suffix on every identifier | It is stable and unique, and so the only complete fix. It changes the documented form for every client, also on clusters that never lose anything. |
