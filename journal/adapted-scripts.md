@@ -30,3 +30,6 @@ Two later scripts, for an emptied replica's witness and for a rollback that a ca
 
 **A funds check that is turned on after a restore needs a reconciliation.** operator/restore_blocked_by_funds_check_in_file passes its trigger, and then requires a ready cluster, which now needs `funds reconcile`.
 A copy permits that one problem in `status`, and has the same other checks.
+
+**A FIX reset after a restore waits for every journal group.** The mode `late` of fix_partial_restore resets sessions while group 1 is stopped, and now ends with an error there.
+A copy requires that refusal, resets the sessions after the group's start, and has the same other checks.
