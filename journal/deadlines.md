@@ -38,3 +38,16 @@ Deadlines of two clocks cannot be told apart in that state, so only the earlier 
 
 A `TreeSet` took 100 bytes of uncharged heap for each deadline. A binary heap now lives in 8 spare bytes of the records, and takes no memory. Snapshots zero those bytes and the loader rebuilds them. So
 release 0.4.0 still reads and writes the same bytes, and the fix needs no finalization.
+
+## Checking the deadlines
+
+The reference matcher agrees with any log, so it cannot see a wrong timestamp, period or acceptance flag in an entry. `DeadlineCheck` and promise-check's `elapsed_time_check.py` therefore read no timestamp. They bound each entry's
+time by what the harness observed, and report only what is wrong for every time within the bounds.
+
+| Old behavior | Early `cancel_all_after` | Early grace period | Trade after `cancel_all_after` | Trade after a grace period |
+|---|---|---|---|---|
+| Release 0.4.0, one run of the profile `deadlines`: orders or fills | 35 | 44 | 30 | 1 |
+| Feature level 2, 200 simulated seeds: first violation of each | 7 | 55 | 1 | 3 |
+
+"Early" includes a late expiry that cancels an order placed after the deadline. Defects in the matcher made poor mutations, because the replay reported them first. The mutations therefore change the entries.
+The first version reported 2 of 3,000 seeds falsely: it applied a new owner's permitted error backward, to an order from before the period.

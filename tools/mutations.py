@@ -124,7 +124,13 @@ MUTATIONS = [
         "wallOffsetNanos",
     ),
     Mutation("attempt-renews-grace-period", "gateway/SessionPairs", "relatedId = accepted ? 0 : 1;", "relatedId = 0;"),
-    Mutation("resume-keeps-deadline", "gateway/SessionPairs", "price = accepted ? 1 : 0;", "price = 0;"),
+    Mutation("attempt-stops-grace-period", "gateway/SessionPairs", "price = accepted ? 1 : 0;", "price = 1;"),
+    Mutation(
+        "grace-period-lengthened",
+        "gateway/SessionPairs",
+        "cancelGraceMillis = millis;",
+        "cancelGraceMillis = millis * 12 / 10;",
+    ),
     Mutation(
         "grace-period-shortened",
         "gateway/SessionPairs",

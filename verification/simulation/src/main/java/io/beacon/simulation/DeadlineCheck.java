@@ -38,7 +38,7 @@ final class DeadlineCheck {
         boolean mayCancel(TimedOutcome order, TimedOutcome now) {
             return (stop == null ? now : stop).getMaxNanosSince(start) >= nanos
                     && (stop == null || order.isBefore(stop))
-                    && order.getMinNanosSince(start) <= nanos + MAX_LATENESS_NANOS;
+                    && (order.isBefore(start) || order.getMinNanosSince(start) <= nanos + MAX_LATENESS_NANOS);
         }
 
         boolean mustCancel(TimedOutcome order, TimedOutcome now) {

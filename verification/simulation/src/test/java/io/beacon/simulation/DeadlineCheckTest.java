@@ -87,6 +87,13 @@ class DeadlineCheckTest implements DeadlineCheck.Requests {
         assertThatThrownBy(() -> fillOrder(1126)).isInstanceOf(Violation.class);
     }
 
+    @Test
+    void shouldIgnoreTheErrorOfAnOwnerBeforeThePeriod() {
+        maxErrorNanos = 5000 * MILLISECOND;
+        setTimeout(0);
+        assertDeadline(1000, OutcomeReason.CANCEL_ALL_AFTER, "cancel_all_after");
+    }
+
     /** Feature level 2 has matching rules 4, in which a clock step or an abandoned login moves a deadline. */
     @Test
     void shouldFindAViolationInTheRandomSeedsOfFeatureLevel2() {
