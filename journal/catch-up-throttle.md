@@ -52,8 +52,8 @@ those sessions' other pairs, and were released all at once by the cutover.
 
 The source now measures its intake every 25 ms and tells the gateways which share of new orders to refuse on arrival.
 Nothing waits. In a run at 0.4 scale on a loaded machine, `colocated` and `other` had the same latency in every second.
-`journal/measurements.md` has the full-scale runs. If cancels alone exceed the target's replay rate, the migration
-makes no progress and is aborted.
+`journal/measurements.md` has the full-scale runs. If cancels alone exceeded the target's replay rate, the migration
+made no progress and was aborted. They are now [limited as a last resort](bugs/catch-up-under-cancels.md).
 
 ## Slow networks
 

@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -12,10 +11,8 @@ import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The target replays far less than the fill-or-kill orders that keep arriving. */
 class SlowTargetAbortTest {
@@ -25,11 +22,8 @@ class SlowTargetAbortTest {
             """));
 
     @Test
-    @ExpectedToFail(
-            value = "each entry that takes the target over 200 ms renews the progress timeout",
-            withExceptions = BrokenPromiseException.class)
     void shouldAbortIfSingleCommandsAreLarge() {
-        checkPromise(endsMigration(3_000, 100), "the migration is still in its catch-up after 30 s");
+        assertThat(endsMigration(3_000, 100)).isTrue();
     }
 
     @Test
@@ -37,8 +31,29 @@ class SlowTargetAbortTest {
         assertThat(endsMigration(150, 5)).isTrue();
     }
 
-    /** Each order visits ownOrderCount orders of its own account, and trades with none. */
-    private boolean endsMigration(int ownOrderCount, int intervalMillis) {
+    /** The lag shrinks by one entry within each progress timeout, but would need minutes to close. */
+    @Test
+    void shouldAbortAtTheTotalTimeoutDespiteProgress() {
+        placeOwnOrders(3_000);
+        run.runAtPhase(MigrationPhase.SNAPSHOT, () -> {
+            run.cluster.getProcess(run.target).setRoundDelayNanos(20 * MILLISECOND);
+            run.world.schedule(20 * MILLISECOND, () -> {
+                for (int count = 0; count < 200; count++) {
+                    run.world.schedule(2 * MILLISECOND * count, () -> sendLargeOrder(3_000));
+                }
+            });
+        });
+        long migrationId = run.startMigration();
+
+        run.world.runFor(63 * SECOND);
+
+        MigrationRecord migration = run.cluster.callAdmin(admin -> admin.getMigration(migrationId));
+        assertThat(migration.progress().abortReason()).isEqualTo("NO_PROGRESS");
+        assertThat(migration.getDurationNanos()).isBetween(60 * SECOND, 63 * SECOND);
+        assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.source);
+    }
+
+    private void placeOwnOrders(int ownOrderCount) {
         run.simulation
                 .workload
                 .getLiveTraders()
@@ -49,6 +64,11 @@ class SlowTargetAbortTest {
             run.sendOrders(50);
             run.world.runFor(10 * MILLISECOND);
         }
+    }
+
+    /** Each order visits ownOrderCount orders of its own account, and trades with none. */
+    private boolean endsMigration(int ownOrderCount, int intervalMillis) {
+        placeOwnOrders(ownOrderCount);
         BooleanSupplier targetSlowed = run.runAtPhase(
                 MigrationPhase.SNAPSHOT,
                 () -> run.cluster.getProcess(run.target).setRoundDelayNanos(20 * MILLISECOND));
@@ -64,6 +84,11 @@ class SlowTargetAbortTest {
     }
 
     private void sendLargeOrders(int quantity, int intervalMillis) {
+        sendLargeOrder(quantity);
+        run.world.schedule(intervalMillis * MILLISECOND, () -> sendLargeOrders(quantity, intervalMillis));
+    }
+
+    private void sendLargeOrder(int quantity) {
         run.trader.sendCommand(new Trader.Command(
                 PAIR_ID,
                 EntryType.NEW_ORDER,
@@ -74,6 +99,5 @@ class SlowTargetAbortTest {
                 1,
                 quantity,
                 0));
-        run.world.schedule(intervalMillis * MILLISECOND, () -> sendLargeOrders(quantity, intervalMillis));
     }
 }

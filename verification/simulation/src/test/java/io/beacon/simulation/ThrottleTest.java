@@ -1,16 +1,13 @@
 package io.beacon.simulation;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.protocol.codec.MigrationPhase;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Migrations of a pair at 4,000 orders/s to a target that starts 1.5 s behind and replays slowly. The figures of
@@ -69,14 +66,29 @@ class ThrottleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the throttle never refuses cancels", withExceptions = BrokenPromiseException.class)
     void shouldConvergeWhileCancelsExceedTheReplayRate() {
         command = CommandFlow.UNKNOWN_ORDER_CANCEL;
         // A cancel costs at least half the work of an order, so the target replays at most 75% of the demand.
         MigrationRecord migration = migratePair(() -> limitReplay(0.375)).migration();
-        assertThat(migration.progress().abortReason()).isIn("NONE", "NO_PROGRESS");
-        checkPromise(
-                migration.isCompleted(), "abortReason=" + migration.progress().abortReason());
+
+        assertThat(migration.progress().abortReason()).isEqualTo("NONE");
+        assertThat(migration.isCompleted()).isTrue();
+    }
+
+    @Test
+    void shouldNotDelayAnotherSessionsCancelsWhileLimitingAFlood() {
+        command = CommandFlow.UNKNOWN_ORDER_CANCEL;
+        CommandFlow flow = new CommandFlow(run, 0);
+        flow.sendPeriodically(command, 1, 20 * MILLISECOND);
+        long startNanos = run.world.getMonotonicNanos();
+        run.runAtPhase(MigrationPhase.CUTOVER, flow::stopSending);
+
+        Result result = migratePair(() -> limitReplay(0.375));
+
+        assertThat(result.migration().isCompleted()).isTrue();
+        assertThat(result.refusalCount()).isZero();
+        assertThat(flow.computePercentileMillis(99, startNanos, run.world.getMonotonicNanos()))
+                .isLessThan(50);
     }
 
     @Test

@@ -52,6 +52,10 @@ final class PairHistory {
     }
 
     void recordAbort(MigrationRecord migration, long nowNanos) {
+        // Otherwise two slow targets would alternate: each exclusion would expire during the migration to the other.
+        long durationNanos = Math.max(0, migration.getDurationNanos());
+        exclusionEndNanos.replaceAll(
+                (partitionId, endNanos) -> endNanos > nowNanos - durationNanos ? endNanos + durationNanos : endNanos);
         recordAttempt(nowNanos);
         exclusionEndNanos.put(
                 migration.targetPartitionId(),

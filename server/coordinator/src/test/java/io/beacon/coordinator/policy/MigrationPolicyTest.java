@@ -367,6 +367,26 @@ class MigrationPolicyTest {
     }
 
     @Test
+    void shouldTryAThirdTargetAfterTwoMigrationsThatOutlastedTheExclusion() {
+        partitionCount = 4;
+        spareIds = Set.of(1, 2, 3);
+        addPair(1, 0, State.SURGING, 0.4);
+        addPair(2, 0, State.COOL, 0.01);
+        long durationNanos = SECONDS.toNanos(60);
+        Progress progress = new Progress(
+                MigrationPhase.ABORTED, "NO_PROGRESS", 1, 0, 0, 0, 1 + durationNanos, 0, 0, 0, 0, 0, 0, 0, false);
+
+        for (int targetId = 1; targetId <= 3; targetId++) {
+            assertThat(decideMigrations()).containsExactly("SURGE 1 to " + targetId);
+            nowNanos += durationNanos;
+            policy.recordResult(
+                    new MigrationRecord(1, 1, "A", 0, targetId, epoch, true, Trigger.SURGE, "", 0, 0, progress),
+                    nowNanos);
+            nowNanos += SECONDS.toNanos(1);
+        }
+    }
+
+    @Test
     void shouldMoveACoolPairOnlyOnceTheOverloadHasRepaidItsMove() {
         addPair(1, 0, State.SURGING, 0.9).pinned = true;
         addPair(2, 0, State.COOL, 0.1);

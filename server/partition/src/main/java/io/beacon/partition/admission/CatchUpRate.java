@@ -27,21 +27,31 @@ public final class CatchUpRate {
     /** With less backlog the target waits for entries, so its rate is not its capacity. */
     private static final double MIN_BACKLOG_SECONDS = 0.05;
 
-    private record Sample(long nanos, long sourceSequence, long targetSequence) {}
+    /** A source that sequences more than this multiple of its limit does so because of cancels. */
+    private static final double LIMIT_TOLERANCE_FACTOR = 1.1;
+
+    /** Cancels are delayed only if the lag then closes in this share of maxDurationNanos. The rest is for the final, higher limit. */
+    private static final double CANCEL_DURATION_SHARE = 0.75;
+
+    /** limitPerSecond is the limit of the interval that ends with the sample. */
+    private record Sample(long nanos, long sourceSequence, long targetSequence, long limitPerSecond) {}
 
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private final long startNanos;
-    private final long deadlineNanos;
+    private final long maxDurationNanos;
     private boolean everLimited;
+    private boolean everLimitedCancels;
+    private boolean limitingCancels;
+    private long cancelLimitStartNanos;
     private double demandPerSecond;
     private long latestReplayPerSecond;
     private long limitPerSecond;
 
-    /** A target that will catch up within maxDurationNanos needs no limit. */
+    /** A target that will catch up within maxDurationNanos needs no limit. The limit includes cancels for at most as long. */
     public CatchUpRate(long nowNanos, long maxDurationNanos, long sourceSequence, long targetSequence) {
         startNanos = nowNanos;
-        deadlineNanos = nowNanos + maxDurationNanos;
-        samples.add(new Sample(nowNanos, sourceSequence, targetSequence));
+        this.maxDurationNanos = maxDurationNanos;
+        samples.add(new Sample(nowNanos, sourceSequence, targetSequence, 0));
     }
 
     /**
@@ -54,7 +64,7 @@ public final class CatchUpRate {
         if (nowNanos - previous.nanos() < SAMPLE_INTERVAL_NANOS) {
             return limitPerSecond;
         }
-        samples.addLast(new Sample(nowNanos, sourceSequence, targetSequence));
+        samples.addLast(new Sample(nowNanos, sourceSequence, targetSequence, limitPerSecond));
         latestReplayPerSecond =
                 (long) ((targetSequence - previous.targetSequence()) * 1e9 / (nowNanos - previous.nanos()));
         if (samples.size() <= RATE_INTERVAL_COUNT) {
@@ -63,8 +73,9 @@ public final class CatchUpRate {
         Sample oldest = samples.removeFirst();
         double seconds = (nowNanos - oldest.nanos()) / 1e9;
         double replayPerSecond = (targetSequence - oldest.targetSequence()) / seconds;
+        double sourcePerSecond = (sourceSequence - oldest.sourceSequence()) / seconds;
         if (!everLimited) { // Afterwards, retries inflate the demand.
-            demandPerSecond = (sourceSequence - oldest.sourceSequence()) / seconds;
+            demandPerSecond = sourcePerSecond;
         }
         double lagCount = (double) (sourceSequence - targetSequence - transitCount);
         if (replayPerSecond < demandPerSecond * MIN_DEMAND_SHARE) {
@@ -75,7 +86,18 @@ public final class CatchUpRate {
             limitPerSecond = (long) Math.ceil(replayPerSecond * share);
             everLimited = true;
         }
+        if (!everLimitedCancels && needsCancelLimit(lagCount, replayPerSecond, sourcePerSecond)) {
+            everLimitedCancels = true;
+            cancelLimitStartNanos = nowNanos;
+        }
+        limitingCancels =
+                everLimitedCancels && limitPerSecond > 0 && nowNanos - cancelLimitStartNanos < maxDurationNanos;
         return limitPerSecond;
+    }
+
+    /** Returns whether the result of the last {@link #updateLimit} applies to cancels too. */
+    public boolean isLimitingCancels() {
+        return limitingCancels;
     }
 
     /** Returns the target's rate in the last interval. */
@@ -90,6 +112,21 @@ public final class CatchUpRate {
     private boolean isTooSlow(long nowNanos, double lagCount, double replayPerSecond) {
         return demandPerSecond > replayPerSecond * REPLAY_SHARE
                 && (nowNanos - startNanos) / 1e9 + lagCount / demandPerSecond >= MIN_EVIDENCE_SECONDS
-                && lagCount > (replayPerSecond - demandPerSecond) * Math.max(0, deadlineNanos - nowNanos) / 1e9;
+                && lagCount
+                        > (replayPerSecond - demandPerSecond)
+                                * Math.max(0, startNanos + maxDurationNanos - nowNanos)
+                                / 1e9;
+    }
+
+    /** A cancel cannot be refused, so limiting it delays it. That is the last resort, and only if the catch-up then completes. */
+    private boolean needsCancelLimit(double lagCount, double replayPerSecond, double sourcePerSecond) {
+        for (Sample sample : samples) {
+            if (sample.limitPerSecond() == 0 || sourcePerSecond <= sample.limitPerSecond() * LIMIT_TOLERANCE_FACTOR) {
+                return false;
+            }
+        }
+        double maxSeconds = maxDurationNanos / 1e9;
+        return lagCount > Math.max(0, replayPerSecond - sourcePerSecond) * maxSeconds
+                && lagCount <= replayPerSecond * (1 - REPLAY_SHARE) * maxSeconds * CANCEL_DURATION_SHARE;
     }
 }

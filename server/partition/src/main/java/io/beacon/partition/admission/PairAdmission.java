@@ -32,6 +32,7 @@ public final class PairAdmission {
     private long commitLatencyNanos;
     private long offeredCommandCount;
     private long limitPerSecond;
+    private boolean limitingCancels;
 
     /** The sequence up to which {@link #limitPerSecond} allowed sequencing at {@link #pacedNanos}. */
     private double pacedSequence;
@@ -63,7 +64,7 @@ public final class PairAdmission {
         commitLatencyNanos = 0;
         refusingOrders = false;
         workMeter.setUnpublishedOutcomeCount(0);
-        setLimitPerSecond(0);
+        setLimitPerSecond(0, false);
     }
 
     /** offeredCount is the number of commands that reached the shard since its last report. */
@@ -83,9 +84,13 @@ public final class PairAdmission {
         commitLatencyNanos = latencyNanos;
     }
 
-    /** Drains the pair no faster than this, so that a migration's target catches up. 0 removes the limit. */
-    public void setLimitPerSecond(long entriesPerSecond) {
+    /**
+     * Drains the pair no faster than entriesPerSecond, so that a migration's target catches up. 0 removes the limit. If
+     * includesCancels is true, the excess cancels wait in their gateways; otherwise they may exceed the limit.
+     */
+    public void setLimitPerSecond(long entriesPerSecond, boolean includesCancels) {
         limitPerSecond = entriesPerSecond;
+        limitingCancels = includesCancels;
         updateCredits();
     }
 
@@ -115,7 +120,7 @@ public final class PairAdmission {
 
     /**
      * Returns the last of the entries in (lastSequence, receivedSequence] that the rate limit lets the owner sequence now.
-     * Entries beyond the credits are cancels that alone exceed the limit; they are not held back.
+     * Entries beyond the credits are cancels that alone exceed the limit; they are held back only if it includes cancels.
      */
     public long paceSequence(long nowNanos, long lastSequence, long receivedSequence) {
         if (limitPerSecond == 0) {
@@ -125,7 +130,9 @@ public final class PairAdmission {
         pacedSequence += limitPerSecond * ((nowNanos - pacedNanos) / 1e9);
         pacedSequence = Math.max((double) lastSequence, Math.min(pacedSequence, lastSequence + 1 + creditCount));
         pacedNanos = nowNanos;
-        return Math.min(receivedSequence, (long) Math.max(pacedSequence, receivedSequence - creditCount));
+        double allowedSequence =
+                limitingCancels ? pacedSequence : Math.max(pacedSequence, receivedSequence - creditCount);
+        return Math.min(receivedSequence, (long) allowedSequence);
     }
 
     /** Returns how many orders each shard may have forwarded without a result, or 0 if it must refuse all. */
@@ -199,11 +206,9 @@ public final class PairAdmission {
     }
 
     private void updateCredits() {
-        double totalCount = grantedWork / workMeter.getWorkPerEntry();
-        cancelCreditLimit = computeFairLimit(totalCount, shard -> shard.cancelCount);
-        if (limitPerSecond > 0) {
-            totalCount = Math.min(totalCount, getPacedCreditCount());
-        }
+        double grantedCount = grantedWork / workMeter.getWorkPerEntry();
+        double totalCount = limitPerSecond > 0 ? Math.min(grantedCount, getPacedCreditCount()) : grantedCount;
+        cancelCreditLimit = computeFairLimit(limitingCancels ? totalCount : grantedCount, shard -> shard.cancelCount);
         double orderCount = totalCount;
         for (int index = 0; index < shards.size(); index++) {
             orderCount -= Math.min(shards.get(index).cancelCount, cancelCreditLimit);

@@ -125,8 +125,8 @@ public final class OutgoingMigration implements MigrationSource {
     }
 
     @Override
-    public void limitIntake(long commandsPerSecond) {
-        admission.setLimitPerSecond(commandsPerSecond);
+    public void limitIntake(long commandsPerSecond, boolean includesCancels) {
+        admission.setLimitPerSecond(commandsPerSecond, includesCancels);
     }
 
     @Override
@@ -164,7 +164,7 @@ public final class OutgoingMigration implements MigrationSource {
     public void onMigrationEnded() {
         migration = null;
         stages.writer().setFollowedClosely(false);
-        admission.setLimitPerSecond(0);
+        admission.setLimitPerSecond(0, false);
     }
 
     @Override

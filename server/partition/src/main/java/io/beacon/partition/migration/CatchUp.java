@@ -52,6 +52,7 @@ final class CatchUp {
 
     private final MigrationProbeEncoder probeEncoder = new MigrationProbeEncoder();
     private @Nullable CatchUpRate throttle;
+    private boolean limitingCancels;
     private long targetSequence;
     private long transitCount;
     private long targetStepCount;
@@ -87,11 +88,7 @@ final class CatchUp {
         progressNanos = context.getNanos();
         targetEntryStartNanos = progressNanos;
         throttle = new CatchUpRate(
-                progressNanos,
-                UNTHROTTLED_TIME_FACTOR
-                        * TimeUnit.MILLISECONDS.toNanos(context.getSettings().catchUpMillis()),
-                pair.getSequencer().getLastSequence(),
-                targetSequence);
+                progressNanos, getPlannedDurationNanos(), pair.getSequencer().getLastSequence(), targetSequence);
         if (afterSnapshot) {
             sendProbe(pair.getSequencer().getLastSequence());
         }
@@ -101,8 +98,12 @@ final class CatchUp {
         long nowNanos = context.getNanos();
         if (progress.appliedSequence() != targetSequence) {
             targetEntryStartNanos = nowNanos;
-        } else if (progress.stepCount() != targetStepCount && nowNanos - targetEntryStartNanos > LARGE_ENTRY_NANOS) {
-            smallestLag = Long.MAX_VALUE; // The lag grows during one large command; progress counts from its end.
+        } else if (progress.stepCount() != targetStepCount
+                && nowNanos - targetEntryStartNanos > LARGE_ENTRY_NANOS
+                && targetEntryStartNanos - report.getPhaseStartNanos() < getPlannedDurationNanos()) {
+            // The lag grows during one large command, so progress counts from its end. Without the last condition,
+            // a stream of such commands would renew the progress timeout while the lag grows without a bound.
+            smallestLag = Long.MAX_VALUE;
         }
         targetStepCount = progress.stepCount();
         targetSequence = progress.appliedSequence();
@@ -175,6 +176,19 @@ final class CatchUp {
         }
         long limitPerSecond = rate.updateLimit(nowNanos, sourceSequence, targetSequence, transitCount);
         report.replayPerSecond = rate.getReplayPerSecond();
+        if (rate.isLimitingCancels() != limitingCancels) {
+            limitingCancels = rate.isLimitingCancels();
+            LOG.info(
+                    "throttle {} cancels: pairId={}, migrationId={}, lagEntryCount={}",
+                    limitingCancels ? "includes" : "no longer includes",
+                    report.pairId,
+                    report.migrationId,
+                    report.lagEntryCount);
+            if (limitingCancels) {
+                smallestLag = Long.MAX_VALUE; // The cancels made the lag grow until now.
+            }
+            pair.limitIntake(limitPerSecond, limitingCancels);
+        }
         if (limitPerSecond != report.throttlePerSecond) {
             if (report.throttlePerSecond == 0 || limitPerSecond == 0) {
                 LOG.info(
@@ -192,8 +206,13 @@ final class CatchUp {
             }
             report.throttlePerSecond = limitPerSecond;
             report.throttled |= limitPerSecond > 0;
-            pair.limitIntake(limitPerSecond);
+            pair.limitIntake(limitPerSecond, limitingCancels);
         }
+    }
+
+    private long getPlannedDurationNanos() {
+        return UNTHROTTLED_TIME_FACTOR
+                * TimeUnit.MILLISECONDS.toNanos(context.getSettings().catchUpMillis());
     }
 
     private long getSourceBacklogCount() {

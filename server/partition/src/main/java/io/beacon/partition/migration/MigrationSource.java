@@ -16,8 +16,8 @@ public interface MigrationSource {
 
     long getIntakePerSecond();
 
-    /** 0 removes the limit. */
-    void limitIntake(long commandsPerSecond);
+    /** commandsPerSecond=0 removes the limit. Cancels may exceed it unless includesCancels is true. */
+    void limitIntake(long commandsPerSecond, boolean includesCancels);
 
     /** Returns the checkpoint sequence from which the target counts its interval. */
     long planFinalCheckpoint();

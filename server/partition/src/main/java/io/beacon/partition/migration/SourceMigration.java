@@ -41,6 +41,12 @@ public final class SourceMigration implements ConnectionHandler {
     /** Catch-up needs the target's journal links. After a cut, one reconnects only when its pending attempt has failed. */
     private static final long MIN_CATCH_UP_NANOS = TransportTimeouts.CONNECT_TIMEOUT_NANOS * 3 / 2;
 
+    /** See {@link #computeMaxDurationNanos}. */
+    private static final long MIN_TOTAL_TIMEOUT_MILLIS = 60_000;
+
+    private static final long CATCH_UP_TIMEOUT_FACTOR = 20;
+    private static final long MIN_SNAPSHOT_BYTES_PER_SECOND = 1_000_000;
+
     private final PartitionContext context;
     private final Worker encoder;
     private final MigrationSource pair;
@@ -56,6 +62,7 @@ public final class SourceMigration implements ConnectionHandler {
     private boolean needsSnapshot;
     private boolean freezeRequested;
     private long targetStepCount = -1;
+    private long startNanos;
     private long progressNanos;
 
     public SourceMigration(PartitionContext context, Worker encoder, MigrationSource pair, MigrationReport report) {
@@ -67,7 +74,7 @@ public final class SourceMigration implements ConnectionHandler {
 
     public void start(Address targetAddress) {
         enterPhase(MigrationPhase.PREPARE);
-
+        startNanos = context.getNanos();
         timer = context.getEnvironment().scheduleRepeating(TIMER_INTERVAL_NANOS, this::checkTimeout);
         context.getSpareConnections().connect(targetAddress, this);
     }
@@ -234,7 +241,24 @@ public final class SourceMigration implements ConnectionHandler {
         pair.redirectConsumers(report.targetPartitionId, Epochs.getNextHandoffEpoch(pair.getEpoch()));
     }
 
+    /** Returns the time from the start to the seal after which the migration is aborted, even if it still makes progress. */
+    private long computeMaxDurationNanos() {
+        long capPerSecond = context.getSettings().snapshotBytesPerSecond();
+        long bytesPerSecond = capPerSecond == 0
+                ? MIN_SNAPSHOT_BYTES_PER_SECOND
+                : Math.min(capPerSecond, MIN_SNAPSHOT_BYTES_PER_SECOND);
+        return TimeUnit.MILLISECONDS.toNanos(Math.max(
+                        MIN_TOTAL_TIMEOUT_MILLIS,
+                        CATCH_UP_TIMEOUT_FACTOR * context.getSettings().catchUpMillis())
+                + 1000 * report.snapshotBytes / bytesPerSecond);
+    }
+
     private void checkTimeout() {
+        if (report.getPhase() != MigrationPhase.CUTOVER
+                && context.getNanos() - startNanos > computeMaxDurationNanos()) {
+            fail(AbortReason.NO_PROGRESS);
+            return;
+        }
         int timeoutMillis = report.getPhase() == MigrationPhase.CUTOVER
                 ? context.getSettings().handoffTimeoutMillis()
                 : context.getSettings().progressTimeoutMillis();

@@ -58,6 +58,38 @@ class CatchUpRateTest {
         assertThat(rate.updateLimit(1200 * STEP_NANOS, 1300, 1200, 0)).isEqualTo(800);
     }
 
+    /** The target replays 100,000 entries/s, and the demand is 200,000. */
+    @ParameterizedTest
+    @CsvSource({"50000, 150000, false", "80000, 150000, false", "120000, 150000, true", "120000, 600000, false"})
+    void shouldLimitCancelsOnlyIfThatIsNecessaryAndSufficient(
+            long cancelsPerSecond, long initialLag, boolean expectedToLimit) {
+        long sourceSequence = initialLag;
+        CatchUpRate rate = new CatchUpRate(0, MAX_DURATION_NANOS, sourceSequence, 0);
+        boolean limitedCancels = false;
+
+        for (long millis = 1; millis < 12_000 && 100 * millis < sourceSequence; millis++) {
+            long limit = rate.updateLimit(millis * STEP_NANOS, sourceSequence, 100 * millis, 0);
+            limitedCancels |= rate.isLimitingCancels();
+            long minPerSecond = rate.isLimitingCancels() ? 0 : cancelsPerSecond;
+            sourceSequence += (limit == 0 ? 200_000 : Math.max(limit, minPerSecond)) / 1000;
+        }
+
+        assertThat(limitedCancels).isEqualTo(expectedToLimit);
+    }
+
+    @Test
+    void shouldStopLimitingCancelsAfterTheMaxDuration() {
+        CatchUpRate rate = new CatchUpRate(0, MAX_DURATION_NANOS, 200_000, 0);
+        long limitedMillis = 0;
+
+        for (long millis = 1; millis < 30_000; millis++) {
+            rate.updateLimit(millis * STEP_NANOS, 200_000 + 100 * millis, 100 * millis, 0);
+            limitedMillis += rate.isLimitingCancels() ? 1 : 0;
+        }
+
+        assertThat(limitedMillis).isEqualTo(MAX_DURATION_NANOS / STEP_NANOS);
+    }
+
     /** The demand is 200,000 entries/s. Asserts that the limit never decreases. */
     private static Result runCatchUp(long replayPerSecond, long initialLag) {
         long sourceSequence = initialLag;

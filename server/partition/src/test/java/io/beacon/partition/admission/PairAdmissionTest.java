@@ -76,13 +76,24 @@ class PairAdmissionTest {
     @Test
     void shouldPaceSequencingButHoldNoMoreThanCredits() {
         runRounds(10, 100, true, 0.5);
-        admission.setLimitPerSecond(10_000);
+        admission.setLimitPerSecond(10_000, false);
         long lastSequence = admission.paceSequence(nowNanos, 0, 100);
 
         assertThat(admission.paceSequence(nowNanos + MILLISECOND, lastSequence, 100))
                 .isEqualTo(lastSequence + 10);
         assertThat(admission.paceSequence(nowNanos + MILLISECOND, lastSequence, 1000))
                 .isEqualTo(950);
+    }
+
+    @Test
+    void shouldPaceEveryEntryIfTheLimitIncludesCancels() {
+        runRounds(10, 100, true, 0.5);
+        admission.setLimitPerSecond(10_000, true);
+        long lastSequence = admission.paceSequence(nowNanos, 0, 1000);
+
+        assertThat(admission.paceSequence(nowNanos + MILLISECOND, lastSequence, 1000))
+                .isEqualTo(lastSequence + 10);
+        assertThat(admission.getCancelCreditLimit()).isLessThanOrEqualTo(50);
     }
 
     @Test
