@@ -49,6 +49,9 @@
     <field name="incarnationVector" id="4" type="int64"/>
     <field name="maxDiskGeneration" id="5" type="int64"/>
     <field name="requiredLogSequence" id="6" type="int64"/>
+    <!-- As in the JournalAppend that ended at the last entry other than an EPOCH_START, or null. -->
+    <field name="minClockOffsetNanos" id="7" type="int64" sinceVersion="1"/>
+    <field name="maxClockOffsetNanos" id="8" type="int64" sinceVersion="1"/>
   </sbe:message>
 
   <!-- Writer to replica; the payload is the compact entries after previousSequence. An append without entries is a probe: a
@@ -62,6 +65,9 @@
     <field name="previousEpoch" id="6" type="int64"/>
     <field name="committedSequence" id="7" type="int64"/>
     <field name="streamId" id="8" type="int32"/>
+    <!-- The bounds of the clock of the log's timestamps, as of the append's end, less the replica's monotonic clock, or null. -->
+    <field name="minClockOffsetNanos" id="9" type="int64" sinceVersion="1"/>
+    <field name="maxClockOffsetNanos" id="10" type="int64" sinceVersion="1"/>
   </sbe:message>
 
   <!-- Replica to client, at most once per sync. The payload is JournalAck records. -->
@@ -103,7 +109,13 @@
 
   <!-- Partition to replica, which returns it once all its earlier writes are durable. A replica that would refuse an append
        ignores it. -->
-  <sbe:message name="JournalCommitProbe" id="212"/>
+  <sbe:message name="JournalCommitProbe" id="212">
+    <!-- On the partition's monotonic clock. The replica returns it unchanged. -->
+    <field name="requestNanos" id="1" type="int64" sinceVersion="1"/>
+    <!-- Only in the response, on the replica's monotonic clock. -->
+    <field name="receiptNanos" id="2" type="int64" sinceVersion="1"/>
+    <field name="replyNanos" id="3" type="int64" sinceVersion="1"/>
+  </sbe:message>
 
   <!-- Writer to replica, when no append can carry it, or from a peer that repairs a file.
        It applies only if the replica holds (sequence, epoch). -->

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.EntryType;
@@ -20,7 +21,6 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A maker has the only bid, and a timeout for it. Each case has a control without its trigger. Times are simulated. */
 class DeadlineAccuracyTest {
@@ -36,6 +35,10 @@ class DeadlineAccuracyTest {
         MIGRATION,
         MIGRATION_WITH_PAUSE,
         TAKEOVER,
+        TAKEOVER_WITHOUT_STANDBY,
+        TAKEOVER_AFTER_REPLICA_RESTARTS,
+        TAKEOVER_AFTER_STEP,
+        CLUSTER_RESTART,
         STEP,
         FINALIZATION
     }
@@ -133,9 +136,6 @@ class DeadlineAccuracyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the wall clock bounds the time since the failed owner's last entry",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotExpireEarlyAfterATakeoverByAFasterClock() {
         startMakers(Feature.NEWEST_LEVEL);
         placeBid(30_000);
@@ -156,6 +156,15 @@ class DeadlineAccuracyTest {
         "MIGRATION, 2, -60000",
         "MIGRATION_WITH_PAUSE, 3, 0",
         "TAKEOVER, 3, 0",
+        "TAKEOVER, 3, 60000",
+        "TAKEOVER, 3, 500",
+        "TAKEOVER, 3, -500",
+        "TAKEOVER_WITHOUT_STANDBY, 3, 60000",
+        "TAKEOVER_WITHOUT_STANDBY, 3, -60000",
+        "TAKEOVER_AFTER_REPLICA_RESTARTS, 3, 60000",
+        "TAKEOVER_AFTER_STEP, 3, 60000",
+        "TAKEOVER_AFTER_STEP, 3, -60000",
+        "CLUSTER_RESTART, 3, 0",
         "STEP, 3, 60000",
         "STEP, 3, -60000",
         "STEP, 2, -60000",
@@ -176,7 +185,28 @@ class DeadlineAccuracyTest {
                         () -> run.injectFault(run.target, NodeFault.PAUSE, 100 * MILLISECOND));
                 migrateToClock(0);
             }
-            case TAKEOVER -> run.injectFault(run.source, NodeFault.KILL, 10 * SECOND);
+            case TAKEOVER -> failOverToClock(skewMillis * MILLISECOND);
+            case TAKEOVER_WITHOUT_STANDBY -> {
+                listOtherPartitions().forEach(member -> run.injectFault(member, NodeFault.KILL, 500 * MILLISECOND));
+                failOverToClock(skewMillis * MILLISECOND);
+            }
+            case TAKEOVER_AFTER_REPLICA_RESTARTS -> {
+                for (Member replica : run.journals) {
+                    run.injectFault(replica, NodeFault.KILL, 50 * MILLISECOND);
+                    run.world.runFor(700 * MILLISECOND);
+                }
+                failOverToClock(skewMillis * MILLISECOND);
+            }
+            case TAKEOVER_AFTER_STEP -> {
+                run.world.getHost(run.source.host()).setClockSkewNanos(skewMillis * MILLISECOND);
+                run.world.runFor(100 * MILLISECOND);
+                failOverToClock(0);
+            }
+            case CLUSTER_RESTART -> {
+                run.journals.forEach(replica -> run.injectFault(replica, NodeFault.KILL, 500 * MILLISECOND));
+                listOtherPartitions().forEach(member -> run.injectFault(member, NodeFault.KILL, 500 * MILLISECOND));
+                failOverToClock(skewMillis * MILLISECOND);
+            }
             case STEP -> run.world.getHost(run.source.host()).setClockSkewNanos(skewMillis * MILLISECOND);
             case FINALIZATION ->
                 assertThat(run.cluster.callAdmin(AdminService::finalizeUpgrade)).isNotNull();
@@ -230,6 +260,17 @@ class DeadlineAccuracyTest {
             run.world.runFor(500 * MILLISECOND);
         }
         return cancellationCount == 1;
+    }
+
+    private void failOverToClock(long skewNanos) {
+        listOtherPartitions().forEach(member -> run.world.getHost(member.host()).setClockSkewNanos(skewNanos));
+        run.injectFault(run.source, NodeFault.KILL, 10 * SECOND);
+    }
+
+    private List<Member> listOtherPartitions() {
+        return run.cluster.catalog.getMembers(Role.PARTITION).stream()
+                .filter(member -> !member.equals(run.source))
+                .toList();
     }
 
     private void migrateToClock(long skewNanos) {

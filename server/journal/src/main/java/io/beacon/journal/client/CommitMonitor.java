@@ -3,8 +3,10 @@ package io.beacon.journal.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.journal.ClockOffset;
 import io.beacon.journal.ReplicaLinks;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.JournalCommitProbeDecoder;
 import io.beacon.protocol.codec.JournalCommitProbeEncoder;
 import io.beacon.runtime.Environment;
 import java.util.Arrays;
@@ -13,7 +15,7 @@ import java.util.Map;
 
 /**
  * Measures for how long a client has had no evidence that its journal group can commit. One probe per replica covers all idle
- * logs. A probe does not wait for the response to the previous one, so a constant network delay is no stall.
+ * logs. A probe does not wait for the response to the previous one, so a constant network delay is no stall. The probes also measure the replicas' clocks.
  */
 public final class CommitMonitor {
     private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
@@ -27,13 +29,15 @@ public final class CommitMonitor {
     private final Environment environment;
     private final ReplicaLinks links;
     private final MessageBuffer probe = new MessageBuffer();
+    private final JournalCommitProbeEncoder probeEncoder = new JournalCommitProbeEncoder();
+    private final ReplicaClock[] clocks = new ReplicaClock[Catalog.JOURNAL_GROUP_SIZE];
     private final long[] responseNanos = new long[Catalog.JOURNAL_GROUP_SIZE];
     private final Map<Integer, Long> stallStartNanosByLogId = new LinkedHashMap<>();
 
     CommitMonitor(Environment environment, ReplicaLinks links) {
         this.environment = environment;
         this.links = links;
-        probe.beginMessage(new JournalCommitProbeEncoder());
+        Arrays.setAll(clocks, index -> new ReplicaClock());
         Arrays.fill(responseNanos, environment.getMonotonicNanos());
     }
 
@@ -41,9 +45,36 @@ public final class CommitMonitor {
     public void sendProbes() {
         for (int index = 0; index < responseNanos.length; index++) {
             if (environment.getMonotonicNanos() - responseNanos[index] >= PROBE_INTERVAL_NANOS) {
-                links.sendMessage(index, probe);
+                sendProbe(index);
             }
         }
+    }
+
+    /** A replica answers the probe before any fence that is sent later. */
+    void probeUnknownClocks() {
+        for (int index = 0; index < clocks.length; index++) {
+            if (!getClockOffset(index).isKnown()) {
+                sendProbe(index);
+            }
+        }
+    }
+
+    private void sendProbe(int replicaIndex) {
+        probe.beginMessage(probeEncoder)
+                .requestNanos(environment.getMonotonicNanos())
+                .receiptNanos(0)
+                .replyNanos(0);
+        links.sendMessage(replicaIndex, probe);
+    }
+
+    /** Returns the replica's monotonic clock less the local one. */
+    ClockOffset getClockOffset(int replicaIndex) {
+        return clocks[replicaIndex].getOffset();
+    }
+
+    /** Another process, with another monotonic clock, may answer at the next connection. */
+    void onLinkChange(int replicaIndex) {
+        clocks[replicaIndex] = new ReplicaClock();
     }
 
     /** Returns the time since a quorum last responded. */
@@ -75,8 +106,15 @@ public final class CommitMonitor {
         return stallNanosByLogId;
     }
 
-    void recordResponse(int replicaIndex) {
+    void recordResponse(int replicaIndex, JournalCommitProbeDecoder response) {
         responseNanos[replicaIndex] = environment.getMonotonicNanos();
+        if (response.requestNanos() != ClockOffset.UNKNOWN_NANOS) {
+            clocks[replicaIndex].recordProbe(
+                    response.requestNanos(),
+                    response.receiptNanos(),
+                    response.replyNanos(),
+                    responseNanos[replicaIndex]);
+        }
     }
 
     void setLogStalled(int logId, boolean stalled) {

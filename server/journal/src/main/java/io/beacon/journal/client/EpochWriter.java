@@ -3,6 +3,7 @@ package io.beacon.journal.client;
 import static io.beacon.cluster.Catalog.JOURNAL_GROUP_SIZE;
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
+import io.beacon.journal.ClockOffset;
 import io.beacon.journal.LogPosition;
 import io.beacon.journal.ReplicaLinks;
 import io.beacon.journal.recovery.IncarnationVectors;
@@ -61,6 +62,10 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     /** Null until the first use, because most writers are those of FIX sessions. */
     private @Nullable EpochConfirmation confirmation;
 
+    /** The clock of the timestamps from entryClockSequence on, less the local monotonic clock. */
+    private ClockOffset entryClockOffset = ClockOffset.UNKNOWN;
+
+    private long entryClockSequence;
     private long epochStartSequence;
     private long committedSequence;
     private long committedSequenceAtTimer = -1;
@@ -196,6 +201,24 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         this.followedClosely = followedClosely;
         if (followedClosely) {
             sendCommitNotices();
+        }
+    }
+
+    @Override
+    public void setEntryClock(long firstSequence, long offsetNanos) {
+        entryClockSequence = firstSequence;
+        entryClockOffset = new ClockOffset(offsetNanos, offsetNanos);
+        for (int index = 0; index < followers.length; index++) {
+            onClockMeasured(index);
+        }
+    }
+
+    /** An idle log has no append that would carry its clock. */
+    @Override
+    public void onClockMeasured(int replicaIndex) {
+        if (followers[replicaIndex].streaming && entryClockOffset.isKnown()) {
+            followers[replicaIndex].needsProbe = true;
+            channel.queueProbe(replicaIndex, this);
         }
     }
 
@@ -499,6 +522,9 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         if (connection == null) {
             return;
         }
+        ClockOffset clockOffset = previousSequence + entryCount < entryClockSequence
+                ? ClockOffset.UNKNOWN
+                : entryClockOffset.subtractOffset(channel.getCommitMonitor().getClockOffset(replicaIndex));
         message.beginMessage(appendEncoder)
                 .pairId(pairId)
                 .partitionId(promise.partitionId())
@@ -507,7 +533,9 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
                 .previousSequence(previousSequence)
                 .previousEpoch(epochHistory.getEpoch(previousSequence))
                 .committedSequence(committedSequence)
-                .streamId(streamId);
+                .streamId(streamId)
+                .minClockOffsetNanos(clockOffset.minNanos())
+                .maxClockOffsetNanos(clockOffset.maxNanos());
         followers[replicaIndex].notifiedSequence = committedSequence;
         if (entryCount == 0) {
             connection.send(message.getBuffer(), message.getLength());

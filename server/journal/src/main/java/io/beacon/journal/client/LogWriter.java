@@ -1,5 +1,6 @@
 package io.beacon.journal.client;
 
+import io.beacon.journal.ClockOffset;
 import org.agrona.DirectBuffer;
 
 /**
@@ -41,6 +42,9 @@ public interface LogWriter {
             return false;
         }
 
+        /** A takeover has adopted a log. clockOffset is the clock of its last timestamps less the local monotonic clock. */
+        default void onLogAdopted(ClockOffset clockOffset) {}
+
         /** The best log ends before the required sequence, so more than one disk has lost data. The takeover retries. */
         default void onEntriesLost(long lastSequence) {}
     }
@@ -73,6 +77,12 @@ public interface LogWriter {
      * It appends nothing. A writer that stops drops its tasks, and the caller bounds their number. Valid after onStart.
      */
     void confirmEpoch(Runnable task);
+
+    /**
+     * Declares that the timestamps from firstSequence on are the local monotonic time plus offsetNanos. The replicas keep that in
+     * memory for the next takeover's {@link Listener#onLogAdopted}. Valid after onStart.
+     */
+    void setEntryClock(long firstSequence, long offsetNanos);
 
     /** Stops the writer. Entries that were already appended may still commit. */
     void close();

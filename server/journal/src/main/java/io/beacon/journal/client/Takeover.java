@@ -1,6 +1,7 @@
 package io.beacon.journal.client;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.journal.ClockOffset;
 import io.beacon.journal.LogPosition;
 import io.beacon.journal.recovery.IncarnationVectors;
 import io.beacon.journal.storage.Promise;
@@ -17,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * committed. Until then any setback, such as the loss of the only replica with the adopted log, starts a higher term.
  */
 public final class Takeover implements LogWriter, WriterChannel.Endpoint {
-    private record Grant(LogPosition end, long incarnationVector, long diskGeneration, long requiredLogSequence) {}
+    private record Grant(
+            LogPosition end,
+            long incarnationVector,
+            long diskGeneration,
+            long requiredLogSequence,
+            ClockOffset clockOffset) {}
 
     private static final int MIN_COMMIT_TIMEOUT_TICKS = 10;
     private static final int MAX_COMMIT_TIMEOUT_TICKS = 320;
@@ -75,6 +81,9 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     /** One promise stops the current owner, so none is requested before a quorum has responded. */
     void onPreVote() {
         fencing = true;
+        if (pairId < JournalClient.CATALOG_LOG_ID) {
+            channel.getCommitMonitor().probeUnknownClocks();
+        }
         sendFences();
         requestTimer();
     }
@@ -119,6 +128,11 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
         if (writer != null) {
             writer.setFollowedClosely(followedClosely);
         }
+    }
+
+    @Override
+    public void setEntryClock(long firstSequence, long offsetNanos) {
+        Objects.requireNonNull(writer).setEntryClock(firstSequence, offsetNanos);
     }
 
     @Override
@@ -169,12 +183,13 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
             LogPosition end,
             long incarnationVector,
             long maxDiskGeneration,
-            long requiredLogSequence) {
+            long requiredLogSequence,
+            ClockOffset clockOffset) {
         if (maxDiskGeneration < channel.minDiskGeneration || maxDiskGeneration > channel.maxDiskGeneration) {
             return;
         }
         listener.onDiskGeneration(maxDiskGeneration);
-        grants[replicaIndex] = new Grant(end, incarnationVector, maxDiskGeneration, requiredLogSequence);
+        grants[replicaIndex] = new Grant(end, incarnationVector, maxDiskGeneration, requiredLogSequence, clockOffset);
         for (int index = 0; index < grants.length; index++) {
             Grant other = grants[index];
             if (index != replicaIndex
@@ -217,6 +232,10 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
         }
         scheduleNextTerm(commitTimeoutTicks);
         commitTimeoutTicks = Math.min(2 * commitTimeoutTicks, MAX_COMMIT_TIMEOUT_TICKS);
+        listener.onLogAdopted(Arrays.stream(grants)
+                .filter(grant -> grant != null && grant.end().equals(end))
+                .map(Grant::clockOffset)
+                .reduce(ClockOffset.UNKNOWN, ClockOffset::intersectOffset));
         writer = new EpochWriter(channel, pairId, promise, end, 0, diskGeneration, new WriterListener());
         writer.startEpoch(incarnation);
     }

@@ -2,6 +2,7 @@ package io.beacon.journal.client;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.journal.ClockOffset;
 import io.beacon.journal.LogPosition;
 import io.beacon.journal.ReplicaLinks;
 import io.beacon.journal.storage.Promise;
@@ -57,7 +58,11 @@ public final class WriterChannel implements ReplicaLinks.Listener {
                 LogPosition end,
                 long incarnationVector,
                 long maxDiskGeneration,
-                long requiredLogSequence) {}
+                long requiredLogSequence,
+                ClockOffset clockOffset) {}
+
+        /** The replica's clock has been measured for the first time on its connection. */
+        default void onClockMeasured(int replicaIndex) {}
 
         default void onAck(
                 int replicaIndex, int streamId, long matchSequence, long incarnationVector, long maxDiskGeneration) {}
@@ -359,6 +364,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
 
         acceptedPairIds.get(replicaIndex).clear();
         voting[replicaIndex] = false;
+        commitMonitor.onLinkChange(replicaIndex);
         Connection connection = links.getConnection(replicaIndex);
         if (connection != null) {
             commitClock.onLinkOpened(connection);
@@ -403,7 +409,8 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         }
         completePreVote();
         switch (templateId) {
-            case JournalCommitProbeDecoder.TEMPLATE_ID -> commitMonitor.recordResponse(replicaIndex);
+            case JournalCommitProbeDecoder.TEMPLATE_ID ->
+                onCommitProbe(replicaIndex, Messages.wrapMessage(new JournalCommitProbeDecoder(), buffer, offset));
             case JournalAppendRefusedDecoder.TEMPLATE_ID -> {
                 var refusal = Messages.wrapMessage(new JournalAppendRefusedDecoder(), buffer, offset);
                 Endpoint endpoint = endpointsByOwnerId.get(refusal.ownerId());
@@ -422,7 +429,9 @@ public final class WriterChannel implements ReplicaLinks.Listener {
                             end,
                             grant.incarnationVector(),
                             grant.maxDiskGeneration(),
-                            grant.requiredLogSequence());
+                            grant.requiredLogSequence(),
+                            new ClockOffset(grant.minClockOffsetNanos(), grant.maxClockOffsetNanos())
+                                    .addOffset(commitMonitor.getClockOffset(replicaIndex)));
                 }
             }
             case JournalPromiseConflictDecoder.TEMPLATE_ID -> {
@@ -445,6 +454,14 @@ public final class WriterChannel implements ReplicaLinks.Listener {
             case JournalReadResultDecoder.TEMPLATE_ID, JournalRecoveryStateDecoder.TEMPLATE_ID ->
                 relay.forwardResponse(buffer, offset, length);
             default -> {}
+        }
+    }
+
+    private void onCommitProbe(int replicaIndex, JournalCommitProbeDecoder response) {
+        boolean wasKnown = commitMonitor.getClockOffset(replicaIndex).isKnown();
+        commitMonitor.recordResponse(replicaIndex, response);
+        if (!wasKnown && commitMonitor.getClockOffset(replicaIndex).isKnown()) {
+            copyEndpoints().forEach(endpoint -> endpoint.onClockMeasured(replicaIndex));
         }
     }
 

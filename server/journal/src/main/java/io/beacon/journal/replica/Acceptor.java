@@ -1,5 +1,6 @@
 package io.beacon.journal.replica;
 
+import io.beacon.journal.ClockOffset;
 import io.beacon.journal.LogPosition;
 import io.beacon.journal.ReceivedEntries;
 import io.beacon.journal.client.JournalClient;
@@ -15,11 +16,13 @@ import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.JournalAppendProbeDecoder;
 import io.beacon.protocol.codec.JournalAppendProbeResultEncoder;
 import io.beacon.protocol.codec.JournalAppendRefusedEncoder;
+import io.beacon.protocol.codec.JournalCommitProbeDecoder;
 import io.beacon.protocol.codec.JournalCommitProbeEncoder;
 import io.beacon.protocol.codec.JournalFenceDecoder;
 import io.beacon.protocol.codec.JournalFenceGrantedEncoder;
 import io.beacon.protocol.codec.JournalPromiseConflictEncoder;
 import io.beacon.runtime.Connection;
+import io.beacon.runtime.Environment;
 import org.jspecify.annotations.Nullable;
 
 /** The voting part of a replica: it grants promises and accepts appends. */
@@ -29,6 +32,7 @@ public final class Acceptor {
 
     private final long maxLogCount;
 
+    private final Environment environment;
     private final JournalStorage storage;
     private final DurableReplies replies;
     private final CatchUp catchUp;
@@ -36,8 +40,14 @@ public final class Acceptor {
     private final MessageBuffer message = new MessageBuffer();
     private final JournalAppendRefusedEncoder refusedEncoder = new JournalAppendRefusedEncoder();
 
-    Acceptor(JournalStorage storage, DurableReplies replies, CatchUp catchUp, Recovery recovery, long heapLimitBytes) {
-        maxLogCount = heapLimitBytes / HEAP_BYTES_PER_LOG;
+    Acceptor(
+            JournalStorage storage,
+            DurableReplies replies,
+            CatchUp catchUp,
+            Recovery recovery,
+            Environment environment) {
+        maxLogCount = environment.getHeapLimitBytes() / HEAP_BYTES_PER_LOG;
+        this.environment = environment;
         this.storage = storage;
         this.replies = replies;
         this.catchUp = catchUp;
@@ -64,6 +74,7 @@ public final class Acceptor {
         } else if (canVote(log)) {
             promiseEpoch(log, fence.epoch(), ownerId, fence.partitionId(), connection);
             LogPosition end = log.getEnd();
+            ClockOffset clockOffset = log.getClockOffset();
             long requiredLogSequence = storage.getState().hasLog(fence.requiredLogId())
                     ? storage.getState().getLog(fence.requiredLogId()).getLastSequence()
                     : 0;
@@ -76,7 +87,9 @@ public final class Acceptor {
                         .lastEpoch(end.epoch())
                         .incarnationVector(replies.restrictVector(vector))
                         .maxDiskGeneration(generation)
-                        .requiredLogSequence(requiredLogSequence);
+                        .requiredLogSequence(requiredLogSequence)
+                        .minClockOffsetNanos(clockOffset.minNanos())
+                        .maxClockOffsetNanos(clockOffset.maxNanos());
                 connection.send(message.getBuffer(), message.getLength());
             });
         }
@@ -108,6 +121,10 @@ public final class Acceptor {
             return;
         }
         storage.storeEntries(log, previousSequence, entries, append.committedSequence());
+        if (log.getLastSequence() == previousSequence + entryCount
+                && append.minClockOffsetNanos() != ClockOffset.UNKNOWN_NANOS) {
+            log.setClockOffset(append.minClockOffsetNanos(), append.maxClockOffsetNanos());
+        }
         // Every entry of the writer's epoch came from the writer, so a log that ends in that epoch matches entirely.
         long matchSequence =
                 log.getLastEpoch() == append.epoch() ? log.getLastSequence() : previousSequence + entryCount;
@@ -123,10 +140,17 @@ public final class Acceptor {
         connection.send(message.getBuffer(), message.getLength());
     }
 
-    void onCommitProbe(Connection connection) {
+    void onCommitProbe(Connection connection, JournalCommitProbeDecoder probe) {
         if (recovery.isRecovered() && replies.hasCapacity() && storage.hasUnarchivedCapacity()) {
-            message.beginMessage(new JournalCommitProbeEncoder());
-            replies.sendWhenDurable(connection, message);
+            long requestNanos = probe.requestNanos();
+            long receiptNanos = environment.getMonotonicNanos();
+            replies.runWhenDurable(() -> {
+                message.beginMessage(new JournalCommitProbeEncoder())
+                        .requestNanos(requestNanos)
+                        .receiptNanos(receiptNanos)
+                        .replyNanos(environment.getMonotonicNanos());
+                connection.send(message.getBuffer(), message.getLength());
+            });
         }
     }
 

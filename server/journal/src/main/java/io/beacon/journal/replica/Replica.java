@@ -127,7 +127,7 @@ public final class Replica {
                 lossCheck,
                 mark,
                 settings.readEntryCount());
-        acceptor = new Acceptor(storage, replies, catchUp, recovery, environment.getHeapLimitBytes());
+        acceptor = new Acceptor(storage, replies, catchUp, recovery, environment);
         readServer = new ReadServer(environment, storage, settings, files, history, recovery, this::onDamagedArchive);
         repair = new ArchiveRepair(
                 environment, files, settings, storage, group::listMembers, peers, this::onArchiveReplaced);
@@ -374,7 +374,9 @@ public final class Replica {
                 case JournalPollDecoder.TEMPLATE_ID ->
                     readServer.onPoll(connection, Messages.wrapMessage(new JournalPollDecoder(), buffer, offset));
                 case JournalReadResultDecoder.TEMPLATE_ID -> onReadResult(buffer, offset, length);
-                case JournalCommitProbeDecoder.TEMPLATE_ID -> acceptor.onCommitProbe(connection);
+                case JournalCommitProbeDecoder.TEMPLATE_ID ->
+                    acceptor.onCommitProbe(
+                            connection, Messages.wrapMessage(new JournalCommitProbeDecoder(), buffer, offset));
                 case JournalAppendProbeDecoder.TEMPLATE_ID ->
                     acceptor.onAppendProbe(
                             connection, Messages.wrapMessage(new JournalAppendProbeDecoder(), buffer, offset));

@@ -2,6 +2,7 @@ package io.beacon.journal.storage;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
 
+import io.beacon.journal.ClockOffset;
 import io.beacon.journal.LogPosition;
 import io.beacon.journal.archive.ArchiveContent;
 import io.beacon.journal.archive.IndexRow;
@@ -39,6 +40,9 @@ public final class PairLog {
     private @Nullable Runnable changeListener;
     /** The last entry that was assigned to an archive file, which may still be unwritten. */
     private long assignedSequence;
+
+    private long minClockOffsetNanos = ClockOffset.UNKNOWN_NANOS;
+    private long maxClockOffsetNanos;
 
     /** index is the log's position in the state's list. */
     PairLog(int pairId, ReplicaState state, int index) {
@@ -83,6 +87,19 @@ public final class PairLog {
 
     public @Nullable Connection getWriterConnection() {
         return writerConnection;
+    }
+
+    /** Returns the clock of the timestamps at the log's end, less this process's monotonic clock. It is not stored. */
+    public ClockOffset getClockOffset() {
+        return minClockOffsetNanos == ClockOffset.UNKNOWN_NANOS
+                ? ClockOffset.UNKNOWN
+                : new ClockOffset(minClockOffsetNanos, maxClockOffsetNanos);
+    }
+
+    /** The bounds are valid until the log changes by more than an appended EPOCH_START, because any other entry may step the clock. */
+    public void setClockOffset(long minNanos, long maxNanos) {
+        minClockOffsetNanos = minNanos;
+        maxClockOffsetNanos = maxNanos;
     }
 
     public EpochHistory getEpochHistory() {
@@ -157,6 +174,9 @@ public final class PairLog {
                     + ", firstSequence=" + firstSequence + ", committedSequence=" + committedSequence
                     + ", lastSequence=" + getLastSequence());
         }
+        if (firstSequence <= lastSequence || entryCount > 1 || !EpochHistory.isEpochStart(source, offset)) {
+            minClockOffsetNanos = ClockOffset.UNKNOWN_NANOS;
+        }
         if (entries == null) {
             entries = new MemoryEntries(state, firstSequence);
         }
@@ -177,6 +197,7 @@ public final class PairLog {
         lastSequence = sequence;
         committedSequence = sequence;
         assignedSequence = sequence;
+        minClockOffsetNanos = ClockOffset.UNKNOWN_NANOS;
         updateFingerprint();
     }
 

@@ -248,8 +248,10 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                         tail,
                         events);
         entries.appendRecords(events.getEpochStartEntry(), 0, 1);
-        transitions.becomeOwner(new EpochStart(
-                current, handoffWriter, events, createClock(earliestSealNanos), disconnectedMillis, onActive));
+        EntryClock clock = new EntryClock(
+                context.getEnvironment(),
+                new EntryClock.LastEntry(lastTimestampNanos, earliestSealNanos, lastReceiptNanos));
+        transitions.becomeOwner(new EpochStart(current, handoffWriter, events, clock, disconnectedMillis, onActive));
         return true;
     }
 
@@ -274,12 +276,6 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     private void recordTimestamp(long timestampNanos) {
         lastTimestampNanos = timestampNanos;
         lastReceiptNanos = context.getEnvironment().getMonotonicNanos();
-    }
-
-    private EntryClock createClock(long earliestNanos) {
-        return new EntryClock(
-                context.getEnvironment(),
-                new EntryClock.LastEntry(lastTimestampNanos, earliestNanos, lastReceiptNanos));
     }
 
     @Override
@@ -373,7 +369,10 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                 current,
                 writer,
                 writerEvents,
-                createClock(EntryClock.LastEntry.UNKNOWN_NANOS),
+                new EntryClock(
+                        context.getEnvironment(),
+                        EntryClock.LastEntry.createFromOffset(
+                                lastTimestampNanos, lastReceiptNanos, writerEvents.getAdoptedClockOffset())),
                 inheritedDisconnectedMillis,
                 () -> {}));
         return true;

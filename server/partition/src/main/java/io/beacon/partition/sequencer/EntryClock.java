@@ -1,5 +1,6 @@
 package io.beacon.partition.sequencer;
 
+import io.beacon.journal.ClockOffset;
 import io.beacon.runtime.Environment;
 import java.util.concurrent.TimeUnit;
 
@@ -16,6 +17,16 @@ public final class EntryClock {
      */
     public record LastEntry(long timestampNanos, long earliestNanos, long latestNanos) {
         public static final long UNKNOWN_NANOS = Long.MIN_VALUE;
+
+        /** clockOffset is the clock of timestampNanos less the local monotonic clock. The entry arrived here at receiptNanos. */
+        public static LastEntry createFromOffset(long timestampNanos, long receiptNanos, ClockOffset clockOffset) {
+            return clockOffset.isKnown()
+                    ? new LastEntry(
+                            timestampNanos,
+                            timestampNanos - clockOffset.maxNanos(),
+                            Math.min(receiptNanos, timestampNanos - clockOffset.minNanos()))
+                    : new LastEntry(timestampNanos, UNKNOWN_NANOS, receiptNanos);
+        }
     }
 
     private static final long MAX_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -40,6 +51,10 @@ public final class EntryClock {
     /** Returns the time from the predecessor's last entry to this clock's creation. */
     public long getInheritedIdleNanos() {
         return inheritedIdleNanos;
+    }
+
+    long getOffsetNanos() {
+        return offsetNanos;
     }
 
     long getTimestampNanos() {

@@ -61,6 +61,7 @@ public final class Sequencer {
                     + writer.getNextSequence());
         }
         commitWaitStartNanos = context.getNanos();
+        writer.setEntryClock(getLastSequence(), clock.getOffsetNanos());
     }
 
     public CommitLatencyMeter getCommitLatency() {
@@ -123,6 +124,9 @@ public final class Sequencer {
         long stepNanos = clock.measureStepNanos();
         clock.applyStep(stepNanos);
         long timestampNanos = clock.getTimestampNanos();
+        if (stepNanos != 0) {
+            writer.setEntryClock(entries.getNextSequence(), clock.getOffsetNanos());
+        }
         if (stepNanos != 0 && rulesVersion >= 5) {
             forwardStepNanos = getUnappliedStepNanos() + Math.max(0, stepNanos);
             forwardStepSequence = entries.getNextSequence();
@@ -179,6 +183,7 @@ public final class Sequencer {
             }
         }
         entries.removeFrom(writer.getNextSequence());
+        writer.setEntryClock(writer.getNextSequence(), clock.getOffsetNanos());
         copyEntries(seal, 0, 1, clock.getTimestampNanos());
         appendThrough(entries.getNextSequence() - 1);
     }

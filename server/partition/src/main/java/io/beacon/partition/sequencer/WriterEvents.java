@@ -1,5 +1,6 @@
 package io.beacon.partition.sequencer;
 
+import io.beacon.journal.ClockOffset;
 import io.beacon.journal.client.LogWriter;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Records;
@@ -19,6 +20,7 @@ public final class WriterEvents implements LogWriter.Listener {
     private final long requiredSequence;
 
     private Receiver receiver;
+    private ClockOffset adoptedClockOffset = ClockOffset.UNKNOWN;
     private long epoch = Epochs.NONE;
     private long epochStartSequence = Long.MAX_VALUE;
 
@@ -37,6 +39,16 @@ public final class WriterEvents implements LogWriter.Listener {
     @Override
     public void onEntriesLost(long lastSequence) {
         onLost.run();
+    }
+
+    @Override
+    public void onLogAdopted(ClockOffset clockOffset) {
+        adoptedClockOffset = clockOffset;
+    }
+
+    /** Returns the clock of the predecessor's timestamps less the local monotonic clock. */
+    public ClockOffset getAdoptedClockOffset() {
+        return adoptedClockOffset;
     }
 
     public void setReceiver(Receiver receiver) {
