@@ -44,4 +44,4 @@ journals, partitions and gateways each stalled for 11 to 15 ms, probably in cold
 ## The status without a leader
 
 The owner ends a timed auction, but only a leader copies that into the catalog, so the channel `status` kept `auction`. A feed now refuses that status after 2 s without a leader.
-Reading it from the book would work only on the feeds that serve the pair. An announcement from the owner would also correct pair lists, but needs a new message and its replay on each new link. Neither was built.
+Reading it from the book would work only on the feeds that serve the pair. Pair lists [learn of the end from the owner's route](bugs/pair-list-keeps-ended-auction.md).

@@ -23,11 +23,17 @@ An owner derives its timestamps from the monotonic clock, and steps when the wal
 ## The time between two owners
 
 Counting only from the arrival of the last entry is never early. But with correct clocks it would let orders trade late whenever a target pauses, or a successor loads a checkpoint. So the wall clock decides, unless a
-monotonic bound contradicts it. The arrival of the last entry is a lower bound. A migration also has an upper one, because the source seals only after the answer to its last probe. A takeover has none: an
-entry that arrives a minute after its timestamp may have waited for a quorum. Trusting the clock there can cancel early, which is the safer error.
+monotonic bound contradicts it. The arrival of the last entry is a lower bound. A migration also has an upper one, because the source seals only after the answer to its last probe.
 
-A follower could also estimate its predecessor's clock from the entries that it receives. If a pause or a stall delayed all of them, orders would then trade late with correct clocks. A sound bound needs a round trip between
-the two partitions before the failure, and no such link exists yet.
+A takeover gets both bounds through the journal replicas. The time at which a replica stored the last entry would not do: the entry may have waited in a stall, and orders would then trade late with correct clocks.
+Sound bounds need round trips, and each partition already sends each replica a commit probe every 100 ms. The probes now bound the replica's monotonic clock against the partition's. An append carries the bounds of
+the owner's entry clock against the replica's clock, a grant returns them, and the successor adds its own. A stall delays the entry but does not widen the bounds, and a step travels with the entry that records it.
+
+The successor takes the time within the bounds that is nearest to its wall clock. So its error exceeds neither the skew nor the width of the bounds. The lower bound alone would never be early, but on a slow link
+it would make a skew of 1 ms into a lateness of the whole transit time.
+
+A replica cannot store the bounds, because a monotonic clock does not survive a restart. A running owner repeats them to a restarted replica. If no replica of the takeover's quorum has them, the wall clock decides.
+That can cancel early, which is the safer error: not counting the outage would let every expired order trade after a restart.
 
 ## Before the finalization
 

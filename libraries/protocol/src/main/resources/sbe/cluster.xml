@@ -115,6 +115,8 @@
     <field name="partitionId" id="2" type="int32"/>
     <field name="epoch" id="3" type="int64"/>
     <field name="gatewayLossMillis" id="4" type="int32"/>
+    <!-- The revision of the status if the sender owns the pair and that status is OPEN, or 0. An auction's end repeats the route. -->
+    <field name="openRevision" id="5" type="int64" sinceVersion="1"/>
   </sbe:message>
 
   <!-- Partition to consumer, before the first Route and after each change. The payload is int32 values: revokedCount
@@ -337,7 +339,7 @@
   <!-- Coordinator or gateway to a partition, or gateway to a feed, which returns it at once. At most one is outstanding per connection. -->
   <sbe:message name="Ping" id="124"/>
 
-  <!-- Gateway to partition, which responds at once with CommitStatus. -->
+  <!-- Gateway or feed to partition, which responds at once with CommitStatus. A feed only times the response. -->
   <sbe:message name="CommitStatusRequest" id="117">
     <!-- The median over all partitions of the shard's last round trip for this request, or 0. Absent before 0.4.0. -->
     <field name="roundTripNanos" id="1" type="int64"/>

@@ -2,6 +2,7 @@ package io.beacon.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.beacon.protocol.codec.TradingStatus;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -13,11 +14,18 @@ import org.jspecify.annotations.Nullable;
 /** The trading pairs of the newest catalog, by symbol and by pairId, for the text protocols. Used on one thread. */
 public final class PairIndex {
     private final Supplier<Catalog> catalogSource;
+    private final OpenedAuctions openedAuctions;
     private final Map<String, DecimalPair> pairsBySymbol = new LinkedHashMap<>();
     private final Int2ObjectHashMap<DecimalPair> pairsById = new Int2ObjectHashMap<>();
     private @Nullable Catalog indexedCatalog;
 
+    /** Creates a client's index, which has no links to the partitions. */
     public PairIndex(Supplier<Catalog> catalogSource) {
+        this(catalogSource, new OpenedAuctions());
+    }
+
+    public PairIndex(Supplier<Catalog> catalogSource, OpenedAuctions openedAuctions) {
+        this.openedAuctions = openedAuctions;
         this.catalogSource = catalogSource;
     }
 
@@ -36,6 +44,11 @@ public final class PairIndex {
     public Collection<DecimalPair> listPairs() {
         updateIndexes();
         return Collections.unmodifiableCollection(pairsBySymbol.values());
+    }
+
+    /** Returns the status for a pair list. pair.tradingStatus() is the catalog's, which lacks an auction's end while there is no leader. */
+    public TradingStatus getListedStatus(DecimalPair pair) {
+        return openedAuctions.getTradingStatus(catalogSource.get(), pair.getPairId());
     }
 
     /** A later catalog removes no pair. */

@@ -7,14 +7,21 @@ import io.beacon.runtime.Connection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The binary protocol's PairList, as gateways and feeds send it. It is encoded once per catalog. Used on one thread. */
+/** The binary protocol's PairList, as gateways and feeds send it. It is encoded once per change. Used on one thread. */
 public final class PairListMessage {
     private final MessageBuffer message = new MessageBuffer();
+    private final OpenedAuctions openedAuctions;
     private @Nullable Catalog encodedCatalog;
+    private long encodedChangeCount;
+
+    public PairListMessage(OpenedAuctions openedAuctions) {
+        this.openedAuctions = openedAuctions;
+    }
 
     @SuppressWarnings("ReferenceEquality") // A catalog is immutable.
     public void sendPairList(Connection connection, Catalog catalog) {
-        if (catalog != encodedCatalog) {
+        if (catalog != encodedCatalog || openedAuctions.getChangeCount() != encodedChangeCount) {
+            encodedChangeCount = openedAuctions.getChangeCount();
             encodedCatalog = catalog;
             encodePairs(catalog);
         }
@@ -46,7 +53,7 @@ public final class PairListMessage {
         PairListEncoder.RulesEncoder rules = list.rulesCount(pairs.size());
         for (PairDefinition pair : pairs) {
             rules.next()
-                    .tradingStatus(catalog.getTradingStatus(pair.pairId()))
+                    .tradingStatus(openedAuctions.getTradingStatus(catalog, pair.pairId()))
                     .priceIncrement(pair.rules().priceIncrement())
                     .quantityIncrement(pair.rules().quantityIncrement())
                     .priceBandBasisPoints(pair.rules().priceBandBasisPoints());

@@ -91,6 +91,7 @@ public final class PartitionLinks {
 
     private int gatewayLossMillis = Integer.MAX_VALUE;
     private final List<FrameListener> frameListeners = new ArrayList<>();
+    private final OpenedAuctions openedAuctions = new OpenedAuctions();
     private final CatalogAnnouncements announcements = new CatalogAnnouncements();
     private final Int2ObjectHashMap<OwnerConfirmations> confirmationsByPairId = new Int2ObjectHashMap<>();
     private volatile AccessLists accessLists;
@@ -141,6 +142,10 @@ public final class PartitionLinks {
     /** Sets the receiver of each OutcomeBatch with a negative subscriptionId, which responds to a read on {@link #findOwnerConnection}. */
     public void setReadHandler(ConnectionHandler handler) {
         readHandler = handler;
+    }
+
+    public OpenedAuctions getOpenedAuctions() {
+        return openedAuctions;
     }
 
     public CatalogAnnouncements getAnnouncements() {
@@ -394,6 +399,10 @@ public final class PartitionLinks {
         @Override
         public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {
             int templateId = Messages.getTemplateId(buffer, offset);
+            if (templateId == CommitStatusDecoder.TEMPLATE_ID && gatewayId == Records.NO_GATEWAY_ID) {
+                frameAge.recordPingResponse();
+                return;
+            }
             if (templateId == CommitStatusDecoder.TEMPLATE_ID) {
                 // The frame listeners time single pings, and these pipelined responses would hide a link's delay from
                 // them.
@@ -449,8 +458,14 @@ public final class PartitionLinks {
             link.send(message.getBuffer(), message.getLength());
         }
 
+        /** A feed requests the commit status instead, because release 0.4.0 counts each Ping as one of a gateway. */
         private void sendPing() {
-            if (frameAge.tryStartPing()) {
+            if (!frameAge.tryStartPing()) {
+                return;
+            }
+            if (gatewayId == Records.NO_GATEWAY_ID) {
+                requestCommitStatus();
+            } else {
                 message.beginMessage(pingEncoder);
                 link.send(message.getBuffer(), message.getLength());
             }
@@ -485,6 +500,9 @@ public final class PartitionLinks {
             gatewayLossMillis = route.gatewayLossMillis();
             accessListsConfirmed = true;
             boolean newer = storeRoute(route.pairId(), route.partitionId(), route.epoch());
+            if (new Route(partitionId, route.epoch()).equals(findRoute(route.pairId()))) {
+                openedAuctions.recordStatus(route.pairId(), route.openRevision());
+            }
             OwnerConfirmations confirmations = confirmationsByPairId.get(route.pairId());
             if (confirmations != null && route.partitionId() == partitionId) {
                 confirmations.repeatRequest();

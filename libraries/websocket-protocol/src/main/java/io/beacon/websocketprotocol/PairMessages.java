@@ -41,7 +41,7 @@ public final class PairMessages {
                         .writeInteger(
                                 Field.PRICE_BAND_BASIS_POINTS,
                                 definition.rules().priceBandBasisPoints())
-                        .writeString(Field.TRADING_STATUS, Labels.formatLabel(pair.tradingStatus()));
+                        .writeString(Field.TRADING_STATUS, Labels.formatLabel(pairs.getListedStatus(pair)));
                 writeFundsRules(output, pair);
                 output.endObject();
             }

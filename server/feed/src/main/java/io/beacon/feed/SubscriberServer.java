@@ -25,7 +25,7 @@ final class SubscriberServer {
     final AccessConfirmation access;
     final StallDetector stalls;
     final MessageBuffer message = new MessageBuffer();
-    final PairListMessage pairList = new PairListMessage();
+    final PairListMessage pairList;
     final DropCopy dropCopy = new DropCopy(message);
 
     /** The subscriptions that wait for a block from disk, longest wait first. */
@@ -50,6 +50,7 @@ final class SubscriberServer {
         this.apiKeys = apiKeys;
         this.maxConnectionCount = maxConnectionCount;
         access = new AccessConfirmation(environment, streams.getLinks(), streams::getCatalog);
+        pairList = new PairListMessage(streams.getLinks().getOpenedAuctions());
         stalls = new StallDetector(environment);
         streams.getLinks().setAccessListener(this::disconnectRevokedKeys);
         environment.scheduleRepeating(TimeUnit.SECONDS.toNanos(1), () -> {

@@ -14,12 +14,13 @@ import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.CommitStatusEncoder;
+import io.beacon.protocol.codec.CommitStatusRequestDecoder;
 import io.beacon.protocol.codec.ConfirmOwnerDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
 import io.beacon.protocol.codec.OutcomeEncoder;
 import io.beacon.protocol.codec.OwnerConfirmedEncoder;
 import io.beacon.protocol.codec.OwnerHeartbeatEncoder;
-import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
@@ -168,8 +169,10 @@ final class TestPartition implements LogWriter.Listener {
             connection.send(message.getBuffer(), message.getLength());
             return;
         }
-        if (Messages.getTemplateId(buffer, offset) == PingEncoder.TEMPLATE_ID) {
-            message.beginMessage(new PingEncoder());
+        if (Messages.getTemplateId(buffer, offset) == CommitStatusRequestDecoder.TEMPLATE_ID) {
+            CommitStatusEncoder status = message.beginMessage(new CommitStatusEncoder());
+            status.journalGroupsCount(0);
+            status.pairsCount(0);
             connection.send(message.getBuffer(), message.getLength());
             return;
         }

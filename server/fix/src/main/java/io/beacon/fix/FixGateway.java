@@ -114,7 +114,7 @@ public final class FixGateway {
                     context.apiKeys(),
                     GatewaySettings.MAX_SHARD_COUNT + threadIndex);
             node.startWithoutBinaryPort();
-            backend = new Backend(node, new PairIndex(node::getCatalog));
+            backend = new Backend(node, node.createPairIndex());
             acceptor.movePollerLast();
         }
         return backend;

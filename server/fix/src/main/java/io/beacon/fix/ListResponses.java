@@ -171,7 +171,7 @@ final class ListResponses {
     }
 
     /** FIX 4.4 has no field for a tick size or a maximum, so Text has them. */
-    private static Group describePair(DecimalPair pair) {
+    private Group describePair(DecimalPair pair) {
         TradingRules rules = pair.definition().rules();
         int[] fieldOrder = {Symbol.FIELD, RoundLot.FIELD, MinTradeVol.FIELD, Text.FIELD};
         Group group = new Group(NoRelatedSym.FIELD, Symbol.FIELD, fieldOrder);
@@ -181,7 +181,7 @@ final class ListResponses {
                 MinTradeVol.FIELD, pair.lot().formatCount(pair.definition().minQuantity()));
         group.setString(
                 Text.FIELD,
-                "trading_status=" + pair.tradingStatus() + " tick_size="
+                "trading_status=" + pairs.getListedStatus(pair) + " tick_size="
                         + pair.tick().formatCount(rules.priceIncrement()) + " price_band_basis_points="
                         + rules.priceBandBasisPoints()
                         + " max_price="

@@ -5,6 +5,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.GatewayIds;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberChanges;
+import io.beacon.cluster.OpenedAuctions;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.Zones;
 import io.beacon.protocol.codec.DisconnectReason;
@@ -23,11 +24,12 @@ final class BinaryAdapter {
 
     private final SessionManager sessionManager;
     private final BinaryDecoder decoder = new BinaryDecoder();
-    private final BinaryEncoder encoder = new BinaryEncoder();
+    private final BinaryEncoder encoder;
     private boolean draining;
     private String zone = "";
 
-    BinaryAdapter(SessionManager sessionManager) {
+    BinaryAdapter(SessionManager sessionManager, OpenedAuctions openedAuctions) {
+        encoder = new BinaryEncoder(openedAuctions);
         this.sessionManager = sessionManager;
     }
 

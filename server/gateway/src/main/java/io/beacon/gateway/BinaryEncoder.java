@@ -3,6 +3,7 @@ package io.beacon.gateway;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.OpenedAuctions;
 import io.beacon.cluster.PairListMessage;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -29,12 +30,16 @@ final class BinaryEncoder {
 
     private final MessageBuffer message = new MessageBuffer();
     private final MessageBuffer reportMessage = new MessageBuffer();
-    private final PairListMessage pairList = new PairListMessage();
+    private final PairListMessage pairList;
     private final ExecutionReportEncoder report = reportMessage.beginMessage(new ExecutionReportEncoder());
     private final RefusalEncoder refusal = new RefusalEncoder();
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
 
     private Catalog catalog = Catalog.EMPTY;
+
+    BinaryEncoder(OpenedAuctions openedAuctions) {
+        pairList = new PairListMessage(openedAuctions);
+    }
 
     void updateCatalog(Catalog catalog) {
         this.catalog = catalog;

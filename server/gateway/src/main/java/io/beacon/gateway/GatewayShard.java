@@ -9,6 +9,7 @@ import io.beacon.cluster.GatewayIds;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberChanges;
 import io.beacon.cluster.OwnerConfirmations;
+import io.beacon.cluster.PairIndex;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.runtime.ConnectionKind;
@@ -74,7 +75,8 @@ public final class GatewayShard {
         resources.feedLinks().attachPartitionLinks(router.getPartitionLinks());
         sessionManager = new SessionManager(resources, router, apiKeys, catalog);
         handover = new SessionHandover(resources.sessionTable(), router.getRegistryChannel());
-        binaryAdapter = new BinaryAdapter(sessionManager);
+        binaryAdapter =
+                new BinaryAdapter(sessionManager, router.getPartitionLinks().getOpenedAuctions());
         accessConfirmation = new AccessConfirmation(environment, router.getPartitionLinks(), this::getCatalog);
         peerGateways = new PeerGateways(environment, router, resources.sessionTable(), self, catalog);
     }
@@ -113,6 +115,11 @@ public final class GatewayShard {
     /** Opens a session for the adapter of another client protocol, which runs on this shard's thread. */
     public Session openSession(SessionTransport transport) {
         return sessionManager.openSession(transport);
+    }
+
+    /** Creates an index for use on this shard's thread. */
+    public PairIndex createPairIndex() {
+        return new PairIndex(this::getCatalog, router.getPartitionLinks().getOpenedAuctions());
     }
 
     /** Returns the newest catalog that this shard has received. Any thread may call it. */

@@ -79,7 +79,8 @@ final class ScriptedWriter implements ReplicaLinks.Listener {
                 .previousSequence(previousSequence)
                 .previousEpoch(Epochs.createEpoch(previousTerm, 0))
                 .committedSequence(committedSequence)
-                .streamId(0);
+                .streamId(0)
+                .minClockOffsetNanos(ClockOffset.UNKNOWN_NANOS);
         return exchangeMessage(replicaIndex, entries);
     }
 

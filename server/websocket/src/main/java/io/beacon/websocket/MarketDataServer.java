@@ -82,10 +82,10 @@ public final class MarketDataServer {
         this.catalogSource = catalogSource;
         this.member = member;
         this.settings = settings;
-        pairs = new PairIndex(catalogSource);
         retention = new MessageLog.Retention(settings.retainedBytes());
         followerResources = new FeedResources(environment, catalogSource, member);
         partitions = new PartitionLinks(environment, catalogSource.get(), Records.NO_GATEWAY_ID);
+        pairs = new PairIndex(catalogSource, partitions.getOpenedAuctions());
     }
 
     /** Sets the source of {@link io.beacon.feed.FeedNode#isCatalogCurrent}. */

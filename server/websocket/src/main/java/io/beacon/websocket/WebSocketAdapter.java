@@ -34,7 +34,7 @@ public final class WebSocketAdapter {
         this.environment = environment;
         this.shard = shard;
         this.settings = settings;
-        pairs = new PairIndex(shard::getCatalog);
+        pairs = shard.createPairIndex();
         decoder = new RequestDecoder(input, pairs);
         encoder = new ReportEncoder(output);
     }

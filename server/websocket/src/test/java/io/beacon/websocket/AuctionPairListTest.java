@@ -6,28 +6,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.TradingStatus;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A pair list that is requested 3 s after a timed auction has ended. */
 class AuctionPairListTest {
-    @Test
-    @ExpectedToFail(
-            value = "only the leader records the end in the catalog",
-            withExceptions = BrokenPromiseException.class)
-    void shouldNotListAnAuctionThatHasEndedWithoutALeader() {
-        String status = getListedStatus(true);
+    @ParameterizedTest
+    @EnumSource(names = {"GATEWAY", "FEED"})
+    void shouldNotListAnAuctionThatHasEndedWithoutALeader(Role role) {
+        String status = getListedStatus(true, role);
 
         checkPromise(!status.equals("auction"), "trading_status=" + status);
     }
 
     @Test
     void shouldListThePairAsOpenWithALeader() {
-        assertThat(getListedStatus(false)).isEqualTo("open");
+        assertThat(getListedStatus(false, Role.GATEWAY)).isEqualTo("open");
     }
 
-    private static String getListedStatus(boolean killsLeader) {
+    private static String getListedStatus(boolean killsLeader, Role role) {
         SimulatedVenue venue = new SimulatedVenue(1);
         JsonClient client = venue.logIn(1);
         long endNanos = venue.clientProcess.getHost().getEpochNanos() + SECONDS.toNanos(2);
@@ -45,9 +43,10 @@ class AuctionPairListTest {
         venue.runForMillis(100);
         client.messages.clear();
 
-        client.sendText("{'type':'list_pairs'}");
+        JsonClient reader = role == Role.FEED ? venue.connectClient(role, 0) : client;
+        reader.sendText("{'type':'list_pairs'}");
 
-        return client.expectMessage("{'type':'pairs'}")
+        return reader.expectMessage("{'type':'pairs'}")
                 .requiredAt("/pairs/0/trading_status")
                 .asText();
     }

@@ -8,9 +8,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
+import io.beacon.journal.ReceivedEntries;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.JournalAppendDecoder;
+import io.beacon.protocol.codec.StatusEntryDecoder;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Traders cannot cancel during an outage of 9 s or more around an auction's end time, so the auction has to continue. */
 class AuctionOutageTest {
@@ -30,6 +41,30 @@ class AuctionOutageTest {
         String status = runOutage(Role.JOURNAL, 20, 10_000);
 
         checkPromise(status.equals("AUCTION"), "tradingStatus=" + status);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an owner cannot withdraw an entry that a replica may have",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotOpenLateIfTheJournalFailsDuringTheOpeningCommit() {
+        run.simulation.restrictions.startAuction(
+                PAIR_ID, run.world.getHost(run.source.host()).getEpochNanos() + AUCTION_NANOS);
+        run.world.runFor(AUCTION_NANOS - SECOND);
+        AtomicBoolean paused = new AtomicBoolean();
+        run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (isOpeningAppend(buffer, offset, length) && !paused.getAndSet(true)) {
+                run.journals.forEach(replica -> run.injectFault(replica, NodeFault.PAUSE, 10 * SECOND));
+            }
+        });
+        run.world.runFor(6 * SECOND);
+        assertThat(paused).isTrue();
+        assertThat(getTradingStatus()).isEqualTo("AUCTION");
+
+        run.world.runFor(10 * SECOND);
+        run.simulation.waitUntilReady();
+
+        checkPromise(getTradingStatus().equals("AUCTION"), "the pair has opened 10 s after its end time");
     }
 
     @ParameterizedTest
@@ -71,6 +106,16 @@ class AuctionOutageTest {
         run.world.runFor(outageNanos + 5 * SECOND);
         run.simulation.waitUntilReady();
         return getTradingStatus();
+    }
+
+    private static boolean isOpeningAppend(DirectBuffer buffer, int offset, int length) {
+        if (Messages.getTemplateId(buffer, offset) != JournalAppendDecoder.TEMPLATE_ID) {
+            return false;
+        }
+        ReceivedEntries received = new ReceivedEntries().decodeFrame(buffer, offset, length);
+        return IntStream.range(0, received.getEntryCount())
+                .mapToObj(index -> new StatusEntryDecoder().wrap(received.getEntries(), index * Records.ENTRY_LENGTH))
+                .anyMatch(entry -> entry.entryType() == EntryType.TRADING_STATUS);
     }
 
     private String getTradingStatus() {

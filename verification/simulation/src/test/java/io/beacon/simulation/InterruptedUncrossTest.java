@@ -49,9 +49,9 @@ class InterruptedUncrossTest {
         }
         run.simulation.restrictions.startAuction(PAIR_ID, null);
         run.world.runFor(SECOND);
-        placeOrders(900, Side.BUY, 100, 50_000);
-        placeOrders(CHEAP_SELLER_ID, Side.SELL, 50, 50_000);
-        placeOrders(902, Side.SELL, 90, 1_000);
+        placeOrders(run, 900, Side.BUY, 100, 50_000);
+        placeOrders(run, CHEAP_SELLER_ID, Side.SELL, 50, 50_000);
+        placeOrders(run, 902, Side.SELL, 90, 1_000);
         Set<Long> prices = new TreeSet<>();
         run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             if (Messages.getTemplateId(buffer, offset) == ExecutionReportDecoder.TEMPLATE_ID) {
@@ -74,7 +74,7 @@ class InterruptedUncrossTest {
         return prices;
     }
 
-    private void placeOrders(int accountId, Side side, long price, int orderCount) {
+    static void placeOrders(ScriptedRun run, int accountId, Side side, long price, int orderCount) {
         Trader trader = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(accountId, accountId, false));
         for (int clientOrderId = 1; clientOrderId <= orderCount; clientOrderId++) {
             assertThat(run.world.runUntil(() -> trader.canSend() && trader.session.getUnresolvedCount() < 50, SECOND))

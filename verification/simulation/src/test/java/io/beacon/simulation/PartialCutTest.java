@@ -8,10 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.PingDecoder;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,7 +52,7 @@ class PartialCutTest {
         }
     }
 
-    /** Only the partitions can report which of them the gateway reaches. The feeds ping them too. */
+    /** Only the partitions can report which of them the gateway reaches. */
     @Test
     void shouldReplaceAnOwnerThatHearsOnlyFeeds() {
         ScriptedRun run = new ScriptedRun(1);
@@ -60,6 +64,23 @@ class PartialCutTest {
 
         assertThat(run.simulation.monitor.getOwnerHost(ScriptedRun.PAIR_ID))
                 .isEqualTo(parseSide(run, "P1").get(0).host());
+    }
+
+    /** A partition of release 0.4.0 counts each Ping as one of a gateway. */
+    @Test
+    void shouldSendNoPingFromAFeedToAPartition() {
+        ScriptedRun run = new ScriptedRun(1);
+        Set<String> senderNames = new TreeSet<>();
+        run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (Messages.getTemplateId(buffer, offset) == PingDecoder.TEMPLATE_ID
+                    && receiver.getHost().getName().equals(run.source.host())) {
+                senderNames.add(sender.getHost().getName());
+            }
+        });
+
+        run.world.runFor(SECOND);
+
+        assertThat(senderNames).contains("gateway-0").noneMatch(name -> name.startsWith(Role.FEED.getLabel()));
     }
 
     /** The paused replica still accepts connections. */

@@ -1,6 +1,7 @@
 package io.beacon.simulation;
 
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,7 +15,9 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.ClusterStatus;
 import io.beacon.coordinator.api.AdminService;
+import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.SelfTradePrevention;
@@ -30,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -73,6 +77,42 @@ class StateAfterRestoreTest {
                         .findPair(PAIR_ID)
                         .tradingStatus())
                 .isEqualTo("AUCTION");
+    }
+
+    @Test
+    void shouldContinueAnUncrossOnlyAfterTheConfirmation() throws IOException {
+        ScriptedRun run = new ScriptedRun(1);
+        for (Trader trader : run.simulation.workload.getLiveTraders()) {
+            trader.sendCommand(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.MASS_CANCEL, Side.NONE, 0));
+        }
+        run.simulation.restrictions.startAuction(PAIR_ID, null);
+        run.world.runFor(SECOND);
+        InterruptedUncrossTest.placeOrders(run, 900, Side.BUY, 100, 12_000);
+        InterruptedUncrossTest.placeOrders(run, 901, Side.SELL, 100, 12_000);
+        run.cluster.getProcess(run.source).setRoundDelayNanos(10 * MILLISECOND);
+        run.simulation.restrictions.setTradingStatus(PAIR_ID, TradingStatus.OPEN);
+        AtomicBoolean hasTraded = new AtomicBoolean();
+        run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (Messages.getTemplateId(buffer, offset) == ExecutionReportDecoder.TEMPLATE_ID
+                    && Messages.wrapMessage(new ExecutionReportDecoder(), buffer, offset)
+                                    .outcome()
+                                    .reason()
+                            == OutcomeReason.AUCTION) {
+                hasTraded.set(true);
+            }
+        });
+        assertThat(run.world.runUntil(hasTraded::get, 5 * SECOND)).isTrue();
+        run.cluster
+                .catalog
+                .getMembers(Role.PARTITION)
+                .forEach(partition -> run.injectFault(partition, NodeFault.KILL, 4 * SECOND));
+
+        restoreBackup(run, copyDisks(run), member -> false);
+
+        checkPromise(countOrders(run, PAIR_ID) > 0, "the uncross has ended while logins are suspended");
+        run.confirmRestore();
+        run.world.runFor(5 * SECOND);
+        assertThat(countOrders(run, PAIR_ID)).isZero();
     }
 
     @Test
@@ -235,7 +275,11 @@ class StateAfterRestoreTest {
     }
 
     private static long countOrdersInGroup1(ScriptedRun run) {
-        return run.cluster.callAdmin(AdminService::getStatus).findPair(2).restingOrderCount();
+        return countOrders(run, 2);
+    }
+
+    private static long countOrders(ScriptedRun run, int pairId) {
+        return run.cluster.callAdmin(AdminService::getStatus).findPair(pairId).restingOrderCount();
     }
 
     private static List<SimulatedDisk.Image> copyDisks(ScriptedRun run) {

@@ -54,6 +54,7 @@ final class AccessReconciler {
     private long lastUncheckedSequence;
 
     private int sessionCursor;
+    private boolean awaitingConfirmation;
     private @Nullable Runnable onReady;
 
     AccessReconciler(PartitionContext context, PairReplica replica, Sequencer sequencer, SettingsReconciler settings) {
@@ -117,11 +118,17 @@ final class AccessReconciler {
         }
     }
 
+    /** Returns true from a suspension of logins until every revocation up to its confirmation is queued. */
+    boolean isAwaitingConfirmation() {
+        return awaitingConfirmation || context.getAccessRules().loginsSuspended();
+    }
+
     void close() {
         phase = Phase.CLOSED;
     }
 
     private void startScan() {
+        awaitingConfirmation |= rules.loginsSuspended();
         if (rules.revision() >= journaledRevision) {
             phase = Phase.SCANNING;
             sessionCursor = 0;
@@ -163,6 +170,7 @@ final class AccessReconciler {
     }
 
     private void finishScan() {
+        awaitingConfirmation = rules.loginsSuspended();
         if (rules.revision() > journaledRevision) {
             // A finalization waits for its revision, which must therefore follow the new matching rules.
             settings.enqueueIfDue(context.getCatalog());

@@ -111,6 +111,11 @@ public final class Ingress {
         return open;
     }
 
+    /** After a restore, an uncross waits for the operator, who may have to repeat a lost revocation or halt. */
+    public boolean admitsUncross() {
+        return open && (access == null || !access.isAwaitingConfirmation());
+    }
+
     /** Returns null if the subscription was added. */
     public @Nullable SubscriptionRejection addSubscription(Connection connection, SubscribeDecoder request) {
         SubscriptionRejection rejection =

@@ -248,7 +248,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                         tail,
                         events);
         entries.appendRecords(events.getEpochStartEntry(), 0, 1);
-        EntryClock clock = new EntryClock(
+        EntryClock clock = EntryClock.createAfterHandoff(
                 context.getEnvironment(),
                 new EntryClock.LastEntry(lastTimestampNanos, earliestSealNanos, lastReceiptNanos));
         transitions.becomeOwner(new EpochStart(current, handoffWriter, events, clock, disconnectedMillis, onActive));
@@ -369,10 +369,11 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                 current,
                 writer,
                 writerEvents,
-                new EntryClock(
+                EntryClock.createAfterTakeover(
                         context.getEnvironment(),
-                        EntryClock.LastEntry.createFromOffset(
-                                lastTimestampNanos, lastReceiptNanos, writerEvents.getAdoptedClockOffset())),
+                        lastTimestampNanos,
+                        lastReceiptNanos,
+                        writerEvents.getAdoptedClockOffset()),
                 inheritedDisconnectedMillis,
                 () -> {}));
         return true;

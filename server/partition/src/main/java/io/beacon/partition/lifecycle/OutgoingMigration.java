@@ -156,7 +156,7 @@ public final class OutgoingMigration implements MigrationSource {
         if (owner.isActive()) {
             stages.publisher().publishOutcomes(true);
         }
-        services.publishing().getRoutes().announceRoute(getReplica().getPairId(), partitionId, laterEpoch);
+        services.publishing().getRoutes().announceRoute(getReplica().getPairId(), partitionId, laterEpoch, 0);
         stages.publisher().rejectAllSubscriptions();
     }
 

@@ -22,6 +22,7 @@ import io.beacon.protocol.codec.PairRole;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Connection;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     private final OutgoingMigration migration;
     private boolean active;
     private boolean sealed;
+    private boolean inAuction;
 
     OwnedPair(
             PairServices services,
@@ -84,6 +86,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         this.admission = admission;
         context = services.context();
         replica = start.replica();
+        inAuction = replica.getTradingStatus() == TradingStatus.AUCTION;
         writer = start.writer();
         writer.setFollowedClosely(false);
         onActive = start.onActive();
@@ -125,8 +128,21 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
     void start() {
         sequencer.checkDeadlines();
         settingsReconciler.enqueueIfDue(context.getCatalog());
-        ingress.open(
-                () -> services.publishing().getRoutes().announceRoute(getPairId(), context.getPartitionId(), epoch));
+        ingress.open(this::announceRoute);
+    }
+
+    private void announceRoute() {
+        long openRevision = replica.getTradingStatus() == TradingStatus.OPEN ? replica.getStatusRevision() : 0;
+        services.publishing().getRoutes().announceRoute(getPairId(), context.getPartitionId(), epoch, openRevision);
+    }
+
+    /** Without a leader, pair lists learn of an auction's end only from the route. */
+    private void announceAuctionEnd() {
+        boolean wasInAuction = inAuction;
+        inAuction = replica.getTradingStatus() == TradingStatus.AUCTION;
+        if (wasInAuction && !inAuction && ingress.isOpen()) {
+            announceRoute();
+        }
     }
 
     /** A batch in another epoch is discarded: its subscription has been rejected, so the gateway resends it. */
@@ -223,6 +239,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
         ingress.finishRound();
         confirmer.startRoundIfDue();
         if (active && !sealed) {
+            announceAuctionEnd();
             scanContinuation.enqueueIfDue();
             ingress.endAuctionIfDue();
             continueUncross();
@@ -373,7 +390,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
 
     /** An uncross trades, so it follows every entry that must precede a command. */
     private void continueUncross() {
-        if (replica.isUncrossing() && ingress.isOpen()) {
+        if (replica.isUncrossing() && ingress.admitsUncross()) {
             uncrossSchedule.enqueueIfDue(
                     replica.getOutcomes().getNextSequence() - 1 - publisher.getPublishedOutcomeSequence());
         }

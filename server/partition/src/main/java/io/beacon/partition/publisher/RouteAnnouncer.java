@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Remembers the newest route of each pair that this partition has held, and tells gateways and feeds about it. */
 public final class RouteAnnouncer {
-    private record KnownRoute(int partitionId, long epoch) {}
+    private record KnownRoute(int partitionId, long epoch, long openRevision) {}
 
     private record Consumer(Connection connection, int gatewayId) {}
 
-    private static final KnownRoute UNKNOWN = new KnownRoute(-1, Epochs.NONE);
+    private static final KnownRoute UNKNOWN = new KnownRoute(-1, Epochs.NONE, 0);
 
     private final Int2ObjectHashMap<KnownRoute> routes = new Int2ObjectHashMap<>();
     private final List<Consumer> consumers = new ArrayList<>();
@@ -104,12 +104,12 @@ public final class RouteAnnouncer {
         return false;
     }
 
-    /** Sends the route to every consumer, unless a newer one is known. */
-    public void announceRoute(int pairId, int partitionId, long epoch) {
+    /** Sends the route to every consumer, unless a newer one is known. openRevision is that of Route. */
+    public void announceRoute(int pairId, int partitionId, long epoch, long openRevision) {
         if (epoch < getRoute(pairId).epoch()) {
             return;
         }
-        routes.put(pairId, new KnownRoute(partitionId, epoch));
+        routes.put(pairId, new KnownRoute(partitionId, epoch, openRevision));
         for (int index = 0; index < consumers.size(); index++) {
             sendRoute(consumers.get(index).connection(), pairId);
         }
@@ -149,7 +149,8 @@ public final class RouteAnnouncer {
                 .pairId(pairId)
                 .partitionId(route.partitionId())
                 .epoch(route.epoch())
-                .gatewayLossMillis(gatewayLossMillis);
+                .gatewayLossMillis(gatewayLossMillis)
+                .openRevision(route.openRevision());
         connection.send(message.getBuffer(), message.getLength());
     }
 

@@ -10,24 +10,12 @@ import java.util.concurrent.TimeUnit;
  */
 public final class EntryClock {
     /**
-     * What a follower knows of the last entry that an owner has timestamped. EPOCH_START does not count: its writer has no EntryClock.
+     * What a migration's target knows of the last entry that an owner has timestamped. EPOCH_START does not count: its writer has no EntryClock.
      *
-     * @param earliestNanos a local monotonic time before the timestamp was taken, or UNKNOWN_NANOS
+     * @param earliestNanos a local monotonic time before the timestamp was taken
      * @param latestNanos a local monotonic time after it
      */
-    public record LastEntry(long timestampNanos, long earliestNanos, long latestNanos) {
-        public static final long UNKNOWN_NANOS = Long.MIN_VALUE;
-
-        /** clockOffset is the clock of timestampNanos less the local monotonic clock. The entry arrived here at receiptNanos. */
-        public static LastEntry createFromOffset(long timestampNanos, long receiptNanos, ClockOffset clockOffset) {
-            return clockOffset.isKnown()
-                    ? new LastEntry(
-                            timestampNanos,
-                            timestampNanos - clockOffset.maxNanos(),
-                            Math.min(receiptNanos, timestampNanos - clockOffset.minNanos()))
-                    : new LastEntry(timestampNanos, UNKNOWN_NANOS, receiptNanos);
-        }
-    }
+    public record LastEntry(long timestampNanos, long earliestNanos, long latestNanos) {}
 
     private static final long MAX_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -37,15 +25,37 @@ public final class EntryClock {
     /** A timestamp less the monotonic time. */
     private long offsetNanos;
 
-    /** The wall clock tells the time since lastEntry, unless the monotonic bounds contradict it. The lower bound applies then. */
-    public EntryClock(Environment environment, LastEntry lastEntry) {
+    private EntryClock(Environment environment, long lastTimestampNanos, long offsetNanos) {
         this.environment = environment;
+        this.offsetNanos = offsetNanos;
+        inheritedIdleNanos = getTimestampNanos() - lastTimestampNanos;
+    }
+
+    /** The wall clock tells the time since lastEntry, unless the monotonic bounds contradict it. The lower bound applies then. */
+    public static EntryClock createAfterHandoff(Environment environment, LastEntry lastEntry) {
         long wallOffsetNanos = environment.getEpochNanos() - environment.getMonotonicNanos();
-        boolean wallClockAhead = lastEntry.earliestNanos() != LastEntry.UNKNOWN_NANOS
-                && wallOffsetNanos > lastEntry.timestampNanos() - lastEntry.earliestNanos();
+        boolean wallClockAhead = wallOffsetNanos > lastEntry.timestampNanos() - lastEntry.earliestNanos();
         long minOffsetNanos = lastEntry.timestampNanos() - lastEntry.latestNanos();
-        offsetNanos = wallClockAhead ? minOffsetNanos : Math.max(minOffsetNanos, wallOffsetNanos);
-        inheritedIdleNanos = getTimestampNanos() - lastEntry.timestampNanos();
+        return new EntryClock(
+                environment,
+                lastEntry.timestampNanos(),
+                wallClockAhead ? minOffsetNanos : Math.max(minOffsetNanos, wallOffsetNanos));
+    }
+
+    /**
+     * Starts at the time nearest to the wall clock's that the bounds permit, so the error exceeds neither their width nor the skew.
+     *
+     * @param receiptNanos the local monotonic time at which the entry with lastTimestampNanos arrived
+     * @param clockOffset the predecessor's clock less the local monotonic clock, as far as the journal replicas know it
+     */
+    public static EntryClock createAfterTakeover(
+            Environment environment, long lastTimestampNanos, long receiptNanos, ClockOffset clockOffset) {
+        long offsetNanos = environment.getEpochNanos() - environment.getMonotonicNanos();
+        if (clockOffset.isKnown()) {
+            offsetNanos = Math.max(clockOffset.minNanos(), Math.min(offsetNanos, clockOffset.maxNanos()));
+        }
+        return new EntryClock(
+                environment, lastTimestampNanos, Math.max(offsetNanos, lastTimestampNanos - receiptNanos));
     }
 
     /** Returns the time from the predecessor's last entry to this clock's creation. */
