@@ -80,6 +80,21 @@ class AuctionOutageTest {
     }
 
     @Test
+    void shouldOpenIfEveryCommitIsSlow() {
+        run.simulation.restrictions.startAuction(
+                PAIR_ID, run.world.getHost(run.source.host()).getEpochNanos() + AUCTION_NANOS);
+        run.world.runFor(SECOND);
+
+        for (int cycle = 0; cycle < 30; cycle++) {
+            run.journals.forEach(replica -> run.injectFault(replica, NodeFault.PAUSE, 380 * MILLISECOND));
+            run.world.runFor(400 * MILLISECOND);
+        }
+        run.world.runFor(2 * SECOND);
+
+        assertThat(getTradingStatus()).isEqualTo("OPEN");
+    }
+
+    @Test
     void shouldNotOpenIfAnotherOwnerStartsJustBeforeTheEndTime() {
         run.simulation.restrictions.startAuction(
                 PAIR_ID, run.world.getHost(run.source.host()).getEpochNanos() + AUCTION_NANOS);

@@ -32,6 +32,8 @@ final class AuctionTimer {
 
     private long probeNanos;
     private long nextProbeNanos;
+    /** Whether a probe from the end time or later has committed. The next one follows a further interval, however slow the commits are. */
+    private boolean servedAfterEnd;
 
     AuctionTimer(PartitionContext context, PairReplica replica, Sequencer sequencer) {
         this.context = context;
@@ -46,6 +48,7 @@ final class AuctionTimer {
         servedNanos = context.getEnvironment().getEpochNanos();
         probeSequence = 0;
         nextProbeNanos = 0;
+        servedAfterEnd = false;
     }
 
     /** Returns OPEN if the auction is over, AUCTION if it must lose its end time, and otherwise null. */
@@ -64,9 +67,10 @@ final class AuctionTimer {
             return null;
         }
         if (probeSequence != 0) {
-            if (probeNanos >= endNanos && gapNanos <= MAX_LAST_GAP_NANOS) {
+            if (probeNanos >= endNanos && (gapNanos <= MAX_LAST_GAP_NANOS || servedAfterEnd)) {
                 return TradingStatus.OPEN;
             }
+            servedAfterEnd = probeNanos >= endNanos;
             probeSequence = 0;
             servedNanos = probeNanos;
             nextProbeNanos = gapNanos <= MAX_LAST_GAP_NANOS
