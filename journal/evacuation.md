@@ -107,5 +107,5 @@ A later trace, on an idle machine, had a response of 194 ms and corrects part of
 - **The 194 ms were a collapse of the credits.** The first saturation began with a pause, so it measured half of the real drain rate. Each shard then had 46 to 154 credits for cancels during 70 ms, with
   a round trip of two pauses. The results of the nine small pairs waited behind those cancels. Around the hot pair's own takeover, the response was 67.
 
-Neither was changed. Earlier checkpoints would cost a pair without a standby its capacity. Cancel credits for three windows might bring the 194 near the 67, but would also lengthen the queue of every order
+Neither was changed then; the first [was later](bugs/growing-book-gets-no-checkpoint.md). Earlier checkpoints would cost a pair without a standby its capacity. Cancel credits for three windows might bring the 194 near the 67, but would also lengthen the queue of every order
 behind them. Even 67 misses the floor: a cancel waits up to 40 ms for an earlier order of its session to expire, and then for two pauses.

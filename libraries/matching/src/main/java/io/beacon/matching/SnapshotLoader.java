@@ -51,6 +51,14 @@ public final class SnapshotLoader implements AutoCloseable {
         return (long) Arrays.stream(pageCounts).sum() * PageAllocator.PAGE_LENGTH;
     }
 
+    /** Returns the approximate share of the pages that is loaded, from 0 to 1. */
+    public double getLoadedShare() {
+        long pageCount = Arrays.stream(pageCounts).sum();
+        return pageCount == 0
+                ? 0
+                : Math.min(1, Math.max(0.0, nextChunkIndex - 1) * SnapshotFormat.PAGES_PER_CHUNK / pageCount);
+    }
+
     public boolean isComplete() {
         return ownsState && tableIndex == tables.size();
     }

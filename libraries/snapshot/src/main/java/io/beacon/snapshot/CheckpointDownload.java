@@ -70,6 +70,11 @@ final class CheckpointDownload implements CheckpointLoad {
         return attempt == null ? 0 : attempt.receiver.getSizeBytes();
     }
 
+    @Override
+    public double getLoadedShare() {
+        return attempt == null ? 0 : attempt.receiver.getLoadedShare();
+    }
+
     /** Returns whether a silent server or an interrupted transfer may have hidden a checkpoint after appliedSequence. */
     boolean mayHaveMissedCheckpoint(long appliedSequence) {
         return unanswered || interruptedSequence > appliedSequence;

@@ -6,4 +6,7 @@ import io.beacon.runtime.Environment;
 public interface CheckpointLoad extends Environment.Cancellable {
     /** Returns the memory that the loaded state will need, or 0 until its first chunk has arrived. */
     long getSizeBytes();
+
+    /** Returns the share of the running transfer that has arrived, from 0 to 1. */
+    double getLoadedShare();
 }

@@ -48,6 +48,11 @@ final class RepeatedCheckpointLoad implements CheckpointLoad {
         return Objects.requireNonNull(download).getSizeBytes();
     }
 
+    @Override
+    public double getLoadedShare() {
+        return Objects.requireNonNull(download).getLoadedShare();
+    }
+
     private void startDownload(long minAppliedSequence) {
         download = downloads.startDownload(minAppliedSequence, this::onDownloaded);
     }

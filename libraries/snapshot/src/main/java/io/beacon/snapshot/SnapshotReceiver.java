@@ -43,6 +43,11 @@ public final class SnapshotReceiver {
         return loader.getSizeBytes();
     }
 
+    /** Returns the share of the state that is loaded, from 0 to 1. */
+    double getLoadedShare() {
+        return loader.getLoadedShare();
+    }
+
     /** Frees an incomplete state. */
     public void close() {
         if (!closed) {

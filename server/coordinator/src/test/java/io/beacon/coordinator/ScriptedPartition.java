@@ -235,6 +235,7 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
                     .replayWorkCount(log.replayWorkCount)
                     .migrationId(0)
                     .auctionEndNanos(0)
+                    .loadedShare(0)
                     .entrySequence(0)
                     .entryTimestampNanos(0);
         }

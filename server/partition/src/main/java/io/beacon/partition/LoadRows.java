@@ -131,6 +131,7 @@ final class LoadRows {
                 .outOfMemory((short) (owned != null && owned.isOutOfMemory() ? 1 : 0))
                 .unreconciled((short) (replica != null && replica.isUnreconciled() ? 1 : 0))
                 .auctionEndNanos(replica == null ? 0 : replica.getAuctionEndNanos())
+                .loadedShare((float) pair.getLoadedShare())
                 .workUnitCount(replica == null ? 0 : replica.getWorkUnitCount())
                 .offeredCommandCount(owned == null ? 0 : owned.getOfferedCommandCount())
                 .replayWorkCount(lifecycle.getReplayWorkCount())

@@ -6,10 +6,8 @@ import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.codec.StoreCheckpointDecoder;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When an owner is replaced, and what its successor has to replay. */
 class OwnerReplacementTest {
@@ -31,9 +29,6 @@ class OwnerReplacementTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a checkpoint is due only after twice as much work as the book has orders",
-            withExceptions = BrokenPromiseException.class)
     void shouldStoreACheckpointOfABookThatOnlyGrows() {
         placeOrders(5_000);
         AtomicInteger storeCount = run.countSends(run.source, StoreCheckpointDecoder.TEMPLATE_ID);
@@ -41,7 +36,7 @@ class OwnerReplacementTest {
         placeOrders(35_000);
         run.world.runFor(5 * SECOND);
 
-        checkPromise(storeCount.get() > 0, "the book has grown eightfold without a checkpoint");
+        assertThat(storeCount).hasPositiveValue();
     }
 
     private boolean acceptsOrderAfterCut() {

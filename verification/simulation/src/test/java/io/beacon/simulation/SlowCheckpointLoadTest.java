@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -13,12 +12,10 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.StoreCheckpointDecoder;
 import io.beacon.protocol.codec.TakeOverPairDecoder;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair without a standby loses its owner, and each link to the checkpoint servers carries one chunk per 30 ms. */
 class SlowCheckpointLoadTest {
@@ -28,13 +25,8 @@ class SlowCheckpointLoadTest {
             """));
 
     @Test
-    @ExpectedToFail(
-            value = "the arrival of a checkpoint does not count as progress",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotCancelATakeoverWhoseCheckpointIsArriving() {
-        int successorCount = countSuccessors(30_000);
-
-        checkPromise(successorCount == 1, "successorCount=" + successorCount);
+        assertThat(countSuccessors(30_000)).isOne();
     }
 
     @Test
@@ -48,7 +40,7 @@ class SlowCheckpointLoadTest {
             run.sendOrders(100);
             run.waitUntilAckCount(ackCount + 100);
         }
-        // A book that only grows gets no checkpoint.
+        // Waits for a checkpoint of the whole book.
         AtomicInteger storeCount = run.countSends(run.source, StoreCheckpointDecoder.TEMPLATE_ID);
         while (storeCount.get() == 0) {
             long ackCount = run.trader.getAckCount();

@@ -248,7 +248,7 @@ public final class OwnershipReconciler {
         return false;
     }
 
-    /** No takeover can finish without a journal quorum, and a large checkpoint loads without visible progress. */
+    /** No takeover can finish without a journal quorum, and release 0.4.0 loads a checkpoint without visible progress. */
     private boolean hasTimedOut(PairView pair, Recovery recovery, long progressNanos) {
         if (clusterStart.isFirstPlacement(pair)) {
             return false;

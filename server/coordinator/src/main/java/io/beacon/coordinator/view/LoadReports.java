@@ -191,7 +191,8 @@ public final class LoadReports {
         if (copy.role != row.role()) {
             copy.roleNanos = nowNanos;
         }
-        if (changed
+        if (copy.recordLoadedShare(row.loadedShare(), row.requiredBytes(), nowNanos)
+                || changed
                 || copy.appliedSequence != row.appliedSequence()
                 || copy.workUnitCount != row.workUnitCount()
                 || copy.requiredBytes != row.requiredBytes()) {

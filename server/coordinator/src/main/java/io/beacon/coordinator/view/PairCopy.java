@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One pair on one partition, as last reported. The fields mirror a row of PartitionLoad. */
 public final class PairCopy {
+    private static final double BASE_LOAD_SECONDS = 60;
+    private static final double MIN_LOAD_BYTES_PER_SECOND = 1e6;
+
     public final PairView pair;
     public final PartitionView partition;
     public PairRole role = PairRole.NULL_VAL;
@@ -23,6 +26,8 @@ public final class PairCopy {
     long commandCount;
     long offeredCommandCount;
     long workUnitCount;
+    private float loadedShare;
+    private long loadStartNanos;
     public long replayWorkCount;
     public long requiredBytes;
     public boolean outOfMemory;
@@ -59,6 +64,20 @@ public final class PairCopy {
     PairCopy(PairView pair, PartitionView partition) {
         this.pair = pair;
         this.partition = partition;
+    }
+
+    /**
+     * Returns whether the load of a checkpoint has advanced, at a rate that completes it in time. Without the second
+     * condition, a successor with a nearly dead link could keep a takeover for hours. Release 0.4.0 reports share=NaN.
+     */
+    boolean recordLoadedShare(float share, long stateBytes, long nowNanos) {
+        boolean advanced = share > loadedShare;
+        if (loadedShare == 0 || share < loadedShare) {
+            loadStartNanos = nowNanos;
+        }
+        loadedShare = share;
+        double maxSeconds = BASE_LOAD_SECONDS + stateBytes / MIN_LOAD_BYTES_PER_SECOND;
+        return advanced && (nowNanos - loadStartNanos) / 1e9 <= share * maxSeconds;
     }
 
     void startSample() {

@@ -41,6 +41,9 @@ public final class CheckpointSchedule {
     private long extraWorkCount;
 
     private long checkpointExtraWorkCount;
+    /** The resting orders when newestSequence was recorded, or -1 until the copy is next examined. */
+    private long checkpointOrderCount = -1;
+
     private long earliestStartNanos;
     private long delegationEndNanos;
     private boolean finalStorePlanned;
@@ -67,6 +70,7 @@ public final class CheckpointSchedule {
             newestSequence = sequence;
             checkpointNanos = context.getNanos();
             checkpointExtraWorkCount = extraWorkCount;
+            checkpointOrderCount = -1;
         }
     }
 
@@ -74,6 +78,9 @@ public final class CheckpointSchedule {
     public long computeReplayWorkCount(PairReplica replica) {
         extraWorkCount = replica.getWorkUnitCount() - (replica.getAppliedSequence() - loadedSequence);
         checkpointExtraWorkCount = Math.min(checkpointExtraWorkCount, extraWorkCount);
+        if (checkpointOrderCount < 0) {
+            checkpointOrderCount = replica.getRestingOrderCount();
+        }
         long entryCount = replica.getAppliedSequence() - newestSequence;
         return entryCount <= 0 ? 0 : entryCount + extraWorkCount - checkpointExtraWorkCount;
     }
@@ -154,9 +161,10 @@ public final class CheckpointSchedule {
     }
 
     private boolean isDue(PairReplica replica, double intervalCount) {
-        long intervalWorkCount =
-                Math.max(context.getSettings().checkpointEntryCount(), 2 * replica.getRestingOrderCount());
         long workCount = computeReplayWorkCount(replica);
+        // With the current count alone, the interval of a book that only grows would rise faster than its work.
+        long orderCount = Math.min(checkpointOrderCount, replica.getRestingOrderCount());
+        long intervalWorkCount = Math.max(context.getSettings().checkpointEntryCount(), 2 * orderCount);
         long activeSeconds = Math.min(workCount, TimeUnit.NANOSECONDS.toSeconds(context.getNanos() - checkpointNanos));
         long readWorkCount = activeSeconds * context.getSettings().checkpointEntryCount() / ACTIVE_SECONDS_PER_INTERVAL;
         return Math.max(workCount, readWorkCount) >= intervalWorkCount * intervalCount;

@@ -490,6 +490,11 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     }
 
     @Override
+    public double getLoadedShare() {
+        return replica != null || checkpointLoad == null ? 0 : checkpointLoad.getLoadedShare();
+    }
+
+    @Override
     public long getKnownCommittedSequence() {
         return reader == null ? -1 : reader.getKnownCommittedSequence();
     }

@@ -25,6 +25,11 @@ public interface HostedPair {
     /** Returns the size of the copy, or the size that it will have once it is loaded. */
     long getChargedBytes();
 
+    /** Returns the share of its first checkpoint that has arrived, from 0 to 1, or 0 once the pair has a state. */
+    default double getLoadedShare() {
+        return 0;
+    }
+
     /** Runs in each scheduled round, after matching. Returns true if work remains that needs no further event. */
     boolean finishRound();
 
