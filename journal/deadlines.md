@@ -23,7 +23,7 @@ An owner derives its timestamps from the monotonic clock, and steps when the wal
 ## The time between two owners
 
 Counting only from the arrival of the last entry is never early. But with correct clocks it would let orders trade late whenever a target pauses, or a successor loads a checkpoint. So the wall clock decides, unless a
-monotonic bound contradicts it. The arrival of the last entry is a lower bound. A migration also has an upper one, because the source seals only after the answer to its last probe.
+monotonic bound contradicts it. The arrival of the last entry is a lower bound. A migration also has an upper one, because the source seals only after the target has reported the sequence of its last probe.
 
 A takeover gets both bounds through the journal replicas. The time at which a replica stored the last entry would not do: the entry may have waited in a stall, and orders would then trade late with correct clocks.
 Sound bounds need round trips, and each partition already sends each replica a commit probe every 100 ms. The probes now bound the replica's monotonic clock against the partition's. An append carries the bounds of

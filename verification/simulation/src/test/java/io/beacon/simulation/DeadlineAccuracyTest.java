@@ -55,7 +55,11 @@ class DeadlineAccuracyTest {
 
     /** Level 2 has matching rules 4, as before the finalization of an upgrade from release 0.4.0. */
     private void startMakers(int featureLevel) {
-        run = new ScriptedRun(1, MixedReleases.startAtLevel(ClusterPlan.createFixed(), featureLevel));
+        startMakers(MixedReleases.startAtLevel(ClusterPlan.createFixed(), featureLevel));
+    }
+
+    private void startMakers(ClusterPlan plan) {
+        run = new ScriptedRun(1, plan);
         for (Trader trader : run.simulation.workload.getLiveTraders()) {
             trader.sendCommand(Trader.Command.createWithoutOrder(PAIR_ID, EntryType.MASS_CANCEL, Side.NONE, 0));
         }
@@ -212,6 +216,28 @@ class DeadlineAccuracyTest {
                 assertThat(run.cluster.callAdmin(AdminService::finalizeUpgrade)).isNotNull();
         }
 
+        assertExpiryAt(deadlineNanos);
+    }
+
+    /** The skew is below the migration's duration, and every probe has the same sequence. */
+    @Test
+    void shouldExpireAfterTheElapsedTimeAfterALongMigrationOfAnIdlePair() {
+        startMakers(TestPlans.createPlan("""
+                partition: {snapshot_bytes_per_second: 100000}
+                coordinator: {max_standby_count_per_partition: 0}
+                """));
+        run.sendOrders(2_000);
+        run.world.runFor(SECOND);
+        placeBid(10_000);
+        long startNanos = run.world.getMonotonicNanos();
+
+        migrateToClock(150 * MILLISECOND);
+
+        assertThat(run.world.getMonotonicNanos() - startNanos).isGreaterThan(300 * MILLISECOND);
+        assertExpiryAt(startNanos + 10 * SECOND);
+    }
+
+    private void assertExpiryAt(long deadlineNanos) {
         // The ack and the report each take up to a few milliseconds.
         run.world.runFor(deadlineNanos - 5 * MILLISECOND - run.world.getMonotonicNanos());
         assertThat(cancellationCount).isZero();

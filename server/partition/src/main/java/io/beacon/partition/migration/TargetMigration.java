@@ -53,7 +53,7 @@ public final class TargetMigration implements ConnectionHandler {
     private boolean ended;
     private long stepCount;
     private long earliestSealNanos;
-    private long lastProbeSequence = -1;
+    private long maxReportedProbeSequence = -1;
     private long awaitedProbeSequence = -1;
 
     public TargetMigration(
@@ -202,12 +202,7 @@ public final class TargetMigration implements ConnectionHandler {
         }
     }
 
-    /** The source seals only after a response to its last probe. The first probe, or a repeated one, may have been answered before. */
     private void onProbe(long sequence) {
-        if (lastProbeSequence >= 0 && sequence != lastProbeSequence) {
-            earliestSealNanos = context.getEnvironment().getMonotonicNanos();
-        }
-        lastProbeSequence = sequence;
         PairReplica replica = pair.getReplica();
         if (replica != null) {
             replica.setProbe(sequence);
@@ -248,13 +243,18 @@ public final class TargetMigration implements ConnectionHandler {
 
     private void sendProgress() {
         PairReplica replica = pair.getReplica();
+        long probeSequence = replica == null || !canServePair()
+                ? -1
+                : replica.getReachedProbe().sequence();
+        // The source seals only after a report of its last probe's sequence. A repeated report may follow the seal.
+        if (probeSequence > maxReportedProbeSequence) {
+            maxReportedProbeSequence = probeSequence;
+            earliestSealNanos = context.getEnvironment().getMonotonicNanos();
+        }
         context.beginMessage(progressEncoder)
                 .stepCount(replica == null ? stepCount : replica.getWorkUnitCount())
                 .appliedSequence(replica == null ? -1 : replica.getAppliedSequence())
-                .probeSequence(
-                        replica == null || !canServePair()
-                                ? -1
-                                : replica.getReachedProbe().sequence())
+                .probeSequence(probeSequence)
                 .probeHash(replica == null ? 0 : replica.getReachedProbe().stateHash())
                 .committedSequence(pair.getKnownCommittedSequence());
         context.sendMessage(connection);
