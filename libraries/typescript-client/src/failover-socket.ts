@@ -87,15 +87,19 @@ export class FailoverSocket<Message extends { type: string }> {
     this.#settleReady();
   }
 
-  /** Sends readiness_check to the next server on a new connection, and moves there if it answers while isMoveNeeded returns true. */
-  moveToReadyServer(cause: string, isMoveNeeded: () => boolean): void {
+  /**
+   * Sends readiness_check with cursors to the next server on a new connection, and moves there if it confirms while isMoveNeeded returns true.
+   * A gateway of release 0.4.0 does not know that message, so its protocol_error counts as a confirmation.
+   */
+  moveToReadyServer(cause: string, cursors: Record<string, number>, isMoveNeeded: () => boolean): void {
     this.#discardProbe();
     const urlIndex = (this.#urlIndex + 1 + this.#probeCount++) % this.#options.urls.length;
     const probe = this.#createSocket(urlIndex)
-      .on("open", () => probe.send(JSON.stringify({ type: "readiness_check" })))
+      .on("open", () => probe.send(JSON.stringify({ type: "readiness_check", cursors })))
       .on("message", (data) => {
         this.#discardProbe();
-        if ((JSON.parse((data as Buffer).toString()) as Message).type === "readiness_check" && isMoveNeeded()) {
+        const answer = JSON.parse((data as Buffer).toString()) as Message & Partial<ErrorFields>;
+        if ((answer.type === "readiness_check" || answer.code === "protocol_error") && isMoveNeeded()) {
           this.failOver(cause, urlIndex);
         }
       })

@@ -230,8 +230,12 @@ export class TradingClient extends EventEmitter<TradingEvents> {
     }
   }
 
-  #sendLogin(): void {
+  #collectResumeCursors(): Record<string, number> {
     const unresolvedCursors = [...this.#unresolvedByRequestId.values()].map(({ fields }) => [fields.symbol, 0] as const);
+    return Object.fromEntries([...unresolvedCursors, ...this.#cursors]);
+  }
+
+  #sendLogin(): void {
     this.#socket.sendMessage({
       type: "login",
       api_key: this.#options.apiKey,
@@ -243,7 +247,7 @@ export class TradingClient extends EventEmitter<TradingEvents> {
         previous_generation: this.#generation,
         first_unresolved_request_id: this.#firstUnresolvedId,
         unresolved_count: this.#unresolvedByRequestId.size,
-        cursors: Object.fromEntries([...unresolvedCursors, ...this.#cursors]),
+        cursors: this.#collectResumeCursors(),
         cursor_timestamps: Object.fromEntries(this.#cursorTimestamps),
         complete_cursors: true,
       }),
@@ -324,11 +328,13 @@ export class TradingClient extends EventEmitter<TradingEvents> {
     [...this.#queued, ...this.#unlisted].forEach((command) => this.#refuseIfExpired(command));
     this.#requestPairList();
     this.#stalledMillis = this.#loggedIn && this.#unresolvedByRequestId.size > 0 ? this.#stalledMillis + TICK_MILLIS : 0;
-    // A resume would wait for an unavailable pair, so the client keeps its login until a gateway confirms that every pair can commit.
+    // A resume would wait for an unavailable pair, so the client keeps its login until a gateway confirms that its pairs can commit.
     const keepsOrders = this.#options.cancelOnDisconnect !== true || (this.#options.cancelGraceMillis ?? 0) > 0;
     const isStalled = (): boolean => this.#stalledMillis >= PROGRESS_TIMEOUT_MILLIS;
     if (keepsOrders && isStalled() && this.#stalledMillis % READINESS_INTERVAL_MILLIS === 0) {
-      this.#socket.moveToReadyServer(`no result for ${this.#stalledMillis} ms`, isStalled);
+      const cursors = this.#collectResumeCursors();
+      const hasCheckedEveryPair = (): boolean => Object.keys(this.#collectResumeCursors()).every((symbol) => Object.hasOwn(cursors, symbol));
+      this.#socket.moveToReadyServer(`no result for ${this.#stalledMillis} ms`, cursors, () => isStalled() && hasCheckedEveryPair());
     }
   }
 

@@ -84,10 +84,17 @@ async function countConnectionsForPairList(context, fragmentCount) {
 }
 
 /** A cancel gets no result for 15 s, and the server answers readiness_check with readinessAnswer. Returns the causes of lost connections. */
-async function listLossesWhileCancelWaits(context, readinessAnswer, clientOptions = {}) {
+async function listLossesWhileCancelWaits(context, readinessAnswer, clientOptions = {}, recordCheck = () => undefined) {
   const advanceTick = simulateClock(context);
   const answersByType = { list_pairs: { type: "pairs", pairs: [{ symbol: "A-B" }] }, readiness_check: readinessAnswer };
-  const answerRequest = (socket, { type }) => type in answersByType && socket.send(JSON.stringify(answersByType[type]));
+  const answerRequest = (socket, request) => {
+    if (request.type === "readiness_check") {
+      recordCheck(request);
+    }
+    if (request.type in answersByType) {
+      socket.send(JSON.stringify(answersByType[request.type]));
+    }
+  };
   const client = await TradingClient.connect({ ...(await startServer(context, answerRequest, true)), ...clientOptions });
   const causes = [];
   client.on("connectionLost", (cause) => causes.push(cause));
@@ -106,6 +113,17 @@ test("keeps its login while a result waits and no gateway is ready", async (cont
 
 test("leaves a gateway without results once a gateway is ready", async (context) => {
   assert.match((await listLossesWhileCancelWaits(context, { type: "readiness_check" })).join(), /^[^,]*no result for \d+ ms$/);
+});
+
+test("leaves a gateway without results for one that does not know readiness_check", async (context) => {
+  const causes = await listLossesWhileCancelWaits(context, { type: "disconnect", code: "protocol_error", retryable: false });
+  assert.match(causes.join(), /^[^,]*no result for \d+ ms$/);
+});
+
+test("names only its own pairs in readiness_check", async (context) => {
+  const checks = [];
+  await listLossesWhileCancelWaits(context, { type: "readiness_check" }, {}, (check) => checks.push(check));
+  assert.deepEqual(checks, [{ type: "readiness_check", cursors: { "A-B": 0 } }]);
 });
 
 test("keeps a login with cancelOnDisconnect while a result waits", async (context) => {

@@ -14,6 +14,10 @@
       <type name="blockLength" primitiveType="uint16"/>
       <type name="numInGroup" primitiveType="uint16"/>
     </composite>
+    <composite name="varBytes">
+      <type name="length" primitiveType="uint32" maxValue="16777216"/>
+      <type name="varData" primitiveType="uint8" length="0"/>
+    </composite>
     <composite name="varString">
       <type name="length" primitiveType="uint32" maxValue="16777216"/>
       <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
@@ -340,13 +344,20 @@
   <sbe:message name="Heartbeat" id="4">
   </sbe:message>
 
-  <!-- Client to gateway, at any time. A gateway that reaches every pair's owner responds with the same message. -->
+  <!-- Client to gateway, at any time. A gateway that reaches every pair's owner, and on which a resume would not wait,
+       responds with the same message, without the group. -->
   <sbe:message name="ReadinessCheck" id="9">
+    <!-- The session's pairs. The frame may end before this group, and then asks about every pair. -->
+    <group name="pairs" id="1">
+      <field name="pairId" id="2" type="int32"/>
+    </group>
   </sbe:message>
 
   <!-- Client to gateway, before Login: keeps the connection open for a later Login. The response is GatewayInfo. -->
   <sbe:message name="Standby" id="40">
     <data name="apiKey" id="1" type="varString"/>
+    <!-- The frame may end before this one. The pairs of a resume, each an int32, whose owners must be able to commit. -->
+    <data name="pairIds" id="2" type="varBytes"/>
   </sbe:message>
 
   <!-- Gateway to a client whose Login had requestsGatewayInfo: the gateway will be stopped, so move to another one. -->

@@ -15,6 +15,8 @@ import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.runtime.security.LinkKey;
 import io.beacon.runtime.security.ServerTls;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,6 +132,48 @@ class TransportSecurityTest {
         assertThat(rotated.frames.take()).isEqualTo(frame);
         assertThat(rotated.ended).isNotDone();
         assertThat(outdated.frames).isEmpty();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void shouldReportTheAcceptDelayFromBeforeTheTlsHandshake() throws Exception {
+        NetworkSecurity security = createTlsNode("ca", LOOPBACK, VALID);
+        CompletableFuture<Long> acceptDelayNanos = new CompletableFuture<>();
+        ConnectionHandler handler = new ConnectionHandler() {
+            @Override
+            public void onOpen(Connection connection) {
+                acceptDelayNanos.complete(connection.getAcceptDelayNanos());
+            }
+
+            @Override
+            public void onFrame(Connection connection, DirectBuffer buffer, int offset, int length) {}
+        };
+        server.setSecurity(security);
+        CompletableFuture<Boolean> listening = new CompletableFuture<>();
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        server.execute(() -> {
+            server.listen(address, ConnectionKind.CLIENT, () -> handler);
+            listening.complete(true);
+            release.join();
+        });
+        listening.join();
+        CompletableFuture<Boolean> connected = new CompletableFuture<>();
+        client.execute(() -> client.setOutgoingChannelInitializer(
+                (target, channel) -> channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+                    @Override
+                    public void channelActive(ChannelHandlerContext context) {
+                        connected.complete(true);
+                        context.fireChannelActive();
+                    }
+                })));
+
+        connectClient(address, ConnectionKind.CLIENT, security);
+        connected.join();
+        Thread.sleep(500);
+        release.complete(true);
+
+        // The kernel counts in ticks of up to 10 ms.
+        assertThat(acceptDelayNanos.join()).isGreaterThanOrEqualTo(TimeUnit.MILLISECONDS.toNanos(490));
     }
 
     /** Single records bypass the pipeline, until the socket accepts only a part of one. */

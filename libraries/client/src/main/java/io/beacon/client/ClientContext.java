@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,9 @@ public final class ClientContext {
 
     private final List<FailoverLink> links = new ArrayList<>();
     private final Map<Address, GatewayProbe> probesByAddress = new LinkedHashMap<>();
+    /** The pairs of the sessions that have recently asked for a probe. The next probe names them. */
+    private final Set<Integer> probedPairIds = new TreeSet<>();
+
     private final Map<Address, Long> minRoundTripNanosByAddress = new HashMap<>();
     private final Map<Address, GatewayMonitor> monitorsByAddress = new LinkedHashMap<>();
     private final Map<Address, String> zonesByAddress = new HashMap<>();
@@ -132,9 +136,10 @@ public final class ClientContext {
     }
 
     /** Returns the recent probe of a gateway, or starts one. */
-    GatewayProbe getProbe(Address address) {
+    GatewayProbe getProbe(Address address, Set<Integer> pairIds) {
+        probedPairIds.addAll(pairIds);
         return probesByAddress.computeIfAbsent(address, key -> {
-            GatewayProbe probe = new GatewayProbe(this);
+            GatewayProbe probe = new GatewayProbe(this, probedPairIds);
             connector.connect(key, probe);
             return probe;
         });
@@ -174,6 +179,8 @@ public final class ClientContext {
         long nowNanos = clock.getNanos();
         if (!probesByAddress.isEmpty()) {
             probesByAddress.values().removeIf(probe -> probe.checkExpiry(nowNanos));
+        } else {
+            probedPairIds.clear();
         }
         int sliceCount = getSliceCount();
         long elapsedNanos = environment.getMonotonicNanos() - sliceScheduledNanos;

@@ -23,6 +23,7 @@ import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.Address;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntArrayList;
@@ -88,8 +89,8 @@ public final class ClientSession {
         this.cancelOnDisconnect = cancelOnDisconnect;
         this.listener = listener;
         this.link = new FailoverLink(context, gateways, context.settings.idleHeartbeatMillis(), new LinkEvents());
-        departure = new GatewayDeparture(context, link, unresolved, apiKey);
-        selector = new GatewaySelector(context, link, unresolved, canMoveWithOrders());
+        departure = new GatewayDeparture(context, link, unresolved, apiKey, this::getUsedPairIds);
+        selector = new GatewaySelector(context, link, unresolved, canMoveWithOrders(), this::getUsedPairIds);
     }
 
     /** Makes the first login replay the session's acks and reports since timestampNanos. Call it before start. */
@@ -302,11 +303,7 @@ public final class ClientSession {
             context.message.beginMessage(new ReplaySinceEncoder()).timestampNanos(replaySinceNanos);
             link.sendMessage();
         }
-        Map<Integer, Long> cursors = new TreeMap<>();
-        for (int index = 0; index < unresolved.getCount(); index++) {
-            cursors.put(unresolved.getPairId(index), 0L);
-        }
-        cursorByPairId.forEachLong((pairId, sequence) -> cursors.put((int) pairId, sequence));
+        Map<Integer, Long> cursors = collectResumeCursors();
         LoginEncoder login = context.message
                 .beginMessage(new LoginEncoder())
                 .cancelOnDisconnect(cancelOnDisconnect ? BooleanType.TRUE : BooleanType.FALSE)
@@ -325,6 +322,19 @@ public final class ClientSession {
                 .timestampNanos(cursorTimestampsByPairId.getOrDefault(pairId.longValue(), Cursors.NO_TIMESTAMP)));
         login.apiKey(apiKey);
         link.sendMessage();
+    }
+
+    private Map<Integer, Long> collectResumeCursors() {
+        Map<Integer, Long> cursors = new TreeMap<>();
+        for (int index = 0; index < unresolved.getCount(); index++) {
+            cursors.put(unresolved.getPairId(index), 0L);
+        }
+        cursorByPairId.forEachLong((pairId, sequence) -> cursors.put((int) pairId, sequence));
+        return cursors;
+    }
+
+    private Set<Integer> getUsedPairIds() {
+        return collectResumeCursors().keySet();
     }
 
     private boolean canMoveWithOrders() {

@@ -1,6 +1,8 @@
 package io.beacon.client;
 
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,16 +24,23 @@ final class GatewayDeparture {
     private final FailoverLink link;
     private final UnresolvedCommands unresolved;
     private final String apiKey;
+    private final Supplier<Set<Integer>> usedPairIds;
     private @Nullable StandbyConnection destination;
     private long drainStartNanos = NOT_REQUESTED;
     private boolean sendingStopped;
     private long sendingStopNanos;
 
-    GatewayDeparture(ClientContext context, FailoverLink link, UnresolvedCommands unresolved, String apiKey) {
+    GatewayDeparture(
+            ClientContext context,
+            FailoverLink link,
+            UnresolvedCommands unresolved,
+            String apiKey,
+            Supplier<Set<Integer>> usedPairIds) {
         this.context = context;
         this.link = link;
         this.unresolved = unresolved;
         this.apiKey = apiKey;
+        this.usedPairIds = usedPairIds;
     }
 
     void scheduleMove() {
@@ -58,7 +67,7 @@ final class GatewayDeparture {
             return;
         }
         if (destination == null) {
-            destination = StandbyConnection.createForDeparture(context, link, apiKey);
+            destination = StandbyConnection.createForDeparture(context, link, apiKey, usedPairIds);
         }
         destination.onTick();
         if (!sendingStopped) {

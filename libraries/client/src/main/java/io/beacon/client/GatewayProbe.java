@@ -7,6 +7,8 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -19,17 +21,25 @@ final class GatewayProbe implements ConnectionHandler {
 
     private final ClientContext context;
     private final long startNanos;
+    private final Set<Integer> requestedPairIds;
+    private final Set<Integer> checkedPairIds = new TreeSet<>();
     private @Nullable Connection connection;
     private long readyNanos = RunClock.NEVER;
     private boolean expired;
 
-    GatewayProbe(ClientContext context) {
+    /** requestedPairIds is read when the connection opens. */
+    GatewayProbe(ClientContext context, Set<Integer> requestedPairIds) {
+        this.requestedPairIds = requestedPairIds;
         this.context = context;
         startNanos = context.clock.getNanos();
     }
 
-    /** Returns whether the gateway has confirmed that the owner of every pair can commit. */
-    boolean isReady() {
+    /** Returns whether the gateway has confirmed that it reaches every owner, and that the registry and pairIds can commit. */
+    boolean isReadyFor(Set<Integer> pairIds) {
+        return isReady() && checkedPairIds.containsAll(pairIds);
+    }
+
+    private boolean isReady() {
         return readyNanos != RunClock.NEVER;
     }
 
@@ -52,7 +62,10 @@ final class GatewayProbe implements ConnectionHandler {
     @Override
     public void onOpen(Connection opened) {
         connection = opened;
-        context.message.beginMessage(new ReadinessCheckEncoder());
+        checkedPairIds.addAll(requestedPairIds);
+        ReadinessCheckEncoder.PairsEncoder pairs =
+                context.message.beginMessage(new ReadinessCheckEncoder()).pairsCount(checkedPairIds.size());
+        checkedPairIds.forEach(pairId -> pairs.next().pairId(pairId));
         opened.send(context.message.getBuffer(), context.message.getLength());
         if (expired) {
             opened.close();

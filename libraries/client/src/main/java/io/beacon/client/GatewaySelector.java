@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,7 @@ final class GatewaySelector {
     private final FailoverLink link;
     private final UnresolvedCommands unresolved;
     private final boolean movesEnabled;
+    private final Supplier<Set<Integer>> usedPairIds;
     private int preferredIndex;
 
     /** The distance in the address list from the current gateway to the next one to compare it with. */
@@ -60,11 +63,17 @@ final class GatewaySelector {
     private long lastReturnDelayNanos;
 
     /** movesEnabled is false with cancel-on-disconnect, because a new login then cancels the session's orders. */
-    GatewaySelector(ClientContext context, FailoverLink link, UnresolvedCommands unresolved, boolean movesEnabled) {
+    GatewaySelector(
+            ClientContext context,
+            FailoverLink link,
+            UnresolvedCommands unresolved,
+            boolean movesEnabled,
+            Supplier<Set<Integer>> usedPairIds) {
         this.context = context;
         this.link = link;
         this.unresolved = unresolved;
         this.movesEnabled = movesEnabled;
+        this.usedPairIds = usedPairIds;
         clock = context.clock;
     }
 
@@ -121,13 +130,16 @@ final class GatewaySelector {
     /** The session's own backlog also delays its heartbeats, so both gateways are measured on new connections. */
     private void compareWithCandidate() {
         int candidateIndex = (link.getAddressIndex() + candidateOffset) % link.getAddressCount();
-        GatewayProbe current = context.getProbe(link.getAddress());
-        GatewayProbe candidate = context.getProbe(link.getAddress(candidateIndex));
+        Set<Integer> pairIds = usedPairIds.get();
+        GatewayProbe current = context.getProbe(link.getAddress(), pairIds);
+        GatewayProbe candidate = context.getProbe(link.getAddress(candidateIndex), pairIds);
         if (link.getRoundTrips().getResponseTimeNanos() < MIN_SPEED_RATIO * candidate.getResponseTimeNanos()) {
             candidateOffset = candidateOffset % (link.getAddressCount() - 1) + 1;
             confirmingProbeCount = 0;
             rejectedCandidateCount++;
-        } else if (candidate.isReady() && candidate != lastConfirmingProbe && current.isSlowerThan(candidate, 0)) {
+        } else if (candidate.isReadyFor(pairIds)
+                && candidate != lastConfirmingProbe
+                && current.isSlowerThan(candidate, 0)) {
             lastConfirmingProbe = candidate;
             confirmingProbeCount++;
         }
@@ -146,9 +158,10 @@ final class GatewaySelector {
 
     /** Moves only between commands, so that none is refused as NOT_SEQUENCED. */
     private void checkPreferredGateway() {
-        GatewayProbe current = context.getProbe(link.getAddress());
-        GatewayProbe preferred = context.getProbe(link.getAddress(preferredIndex));
-        if (preferred.isReady()
+        Set<Integer> pairIds = usedPairIds.get();
+        GatewayProbe current = context.getProbe(link.getAddress(), pairIds);
+        GatewayProbe preferred = context.getProbe(link.getAddress(preferredIndex), pairIds);
+        if (preferred.isReadyFor(pairIds)
                 && !preferred.isSlowerThan(current, MIN_SLOW_RESPONSE_NANOS)
                 && unresolved.getCount() == 0) {
             lastReturnNanos = clock.getNanos();

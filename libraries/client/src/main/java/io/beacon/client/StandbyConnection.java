@@ -10,8 +10,12 @@ import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.PeerLiveness;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +35,19 @@ final class StandbyConnection {
     private final List<Address> candidates;
     private final String apiKey;
     private final boolean prefersOtherZone;
+    /** The pairs that must be able to commit, or null for a failover. */
+    private final @Nullable Supplier<Set<Integer>> usedPairIds;
+
     private int attemptCountBeforeBackoff;
     private @Nullable Attempt attempt;
     private int nextCandidateIndex;
     private long connectDelayNanos = MIN_CONNECT_DELAY_NANOS;
     private long nextConnectNanos;
 
-    private StandbyConnection(ClientContext context, FailoverLink link, String apiKey, boolean departs) {
+    private StandbyConnection(
+            ClientContext context, FailoverLink link, String apiKey, @Nullable Supplier<Set<Integer>> usedPairIds) {
+        boolean departs = usedPairIds != null;
+        this.usedPairIds = usedPairIds;
         this.context = context;
         this.apiKey = apiKey;
         currentAddress = link.getAddress();
@@ -52,12 +62,13 @@ final class StandbyConnection {
 
     /** Uses link's other addresses, and among them those of another zone if there are any. */
     static StandbyConnection createForFailover(ClientContext context, FailoverLink link, String apiKey) {
-        return new StandbyConnection(context, link, apiKey, false);
+        return new StandbyConnection(context, link, apiKey, null);
     }
 
-    /** Uses all of link's addresses, the current one last. */
-    static StandbyConnection createForDeparture(ClientContext context, FailoverLink link, String apiKey) {
-        return new StandbyConnection(context, link, apiKey, true);
+    /** Uses all of link's addresses, the current one last. The gateway must confirm that usedPairIds can commit. */
+    static StandbyConnection createForDeparture(
+            ClientContext context, FailoverLink link, String apiKey, Supplier<Set<Integer>> usedPairIds) {
+        return new StandbyConnection(context, link, apiKey, usedPairIds);
     }
 
     /** Returns null until a gateway has accepted the connection as a standby. */
@@ -142,6 +153,8 @@ final class StandbyConnection {
         @Nullable
         ConnectionHandler delegate;
 
+        Set<Integer> checkedPairIds = Set.of();
+
         Attempt(Address address) {
             this.address = address;
             liveness.recordRequest();
@@ -149,7 +162,15 @@ final class StandbyConnection {
 
         void sendRequest() {
             liveness.recordRequest();
-            context.message.beginMessage(new StandbyEncoder()).apiKey(apiKey);
+            StandbyEncoder request =
+                    context.message.beginMessage(new StandbyEncoder()).apiKey(apiKey);
+            if (usedPairIds != null) {
+                checkedPairIds = usedPairIds.get();
+                ByteBuffer pairIds = ByteBuffer.allocate(Integer.BYTES * checkedPairIds.size())
+                        .order(ByteOrder.LITTLE_ENDIAN);
+                checkedPairIds.forEach(pairIds::putInt);
+                request.putPairIds(pairIds.array(), 0, pairIds.capacity());
+            }
             Objects.requireNonNull(connection).send(context.message.getBuffer(), context.message.getLength());
         }
 
@@ -176,6 +197,8 @@ final class StandbyConnection {
                 if (!mayBeInOtherZone(address)
                         && candidates.stream().anyMatch(StandbyConnection.this::mayBeInOtherZone)) {
                     connectDelayNanos = MIN_CONNECT_DELAY_NANOS;
+                    close();
+                } else if (usedPairIds != null && !checkedPairIds.containsAll(usedPairIds.get())) {
                     close();
                 }
             }

@@ -47,8 +47,8 @@ public interface Connection extends FrameOutput {
     default void limitSocketQueue() {}
 
     /**
-     * Returns how long an accepted connection has waited for this thread, for example during a pause of the process, or 0 if the
-     * transport cannot tell. Call it in onOpen. With TLS, it can include a round trip of the handshake.
+     * Returns the time since an accepted client connection's TCP handshake, as far as the transport can tell. Call it in onOpen.
+     * It includes a wait for this thread, for example during a pause of the process, and the TLS handshake.
      */
     default long getAcceptDelayNanos() {
         return 0;

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.beacon.fixprotocol.FixFramer;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
+import io.beacon.gateway.SessionTransport;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import org.agrona.DirectBuffer;
@@ -52,6 +53,8 @@ final class FixConnection implements ConnectionHandler {
     private String clientCompId = "";
     private int connectedSessionId;
     private int waitingMillis;
+    private long acceptDelayNanos;
+    private long establishedNanos;
     private long holdStartMillis;
     private long writtenBytes;
 
@@ -72,10 +75,23 @@ final class FixConnection implements ConnectionHandler {
     @Override
     public void onOpen(Connection opened) {
         connection = opened;
+        long delayNanos = opened.getAcceptDelayNanos();
+        acceptDelayNanos = delayNanos > SessionTransport.MAX_DELAY_NANOS ? delayNanos : 0;
+        establishedNanos = acceptor.getMonotonicNanos() - delayNanos;
         opened.limitSocketQueue();
         if (!acceptor.addConnection(this)) {
             closeConnection();
         }
+    }
+
+    /** Returns the time from the TCP handshake to onOpen if the client may have abandoned the connection within it, or 0. */
+    long getAcceptDelayNanos() {
+        return acceptDelayNanos;
+    }
+
+    /** Returns the time since the TCP handshake if there is an accept delay, or 0. */
+    long getDelayedAgeNanos() {
+        return acceptDelayNanos == 0 ? 0 : acceptor.getMonotonicNanos() - establishedNanos;
     }
 
     @Override

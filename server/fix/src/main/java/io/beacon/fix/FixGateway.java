@@ -242,7 +242,9 @@ public final class FixGateway {
             int accountId = requireNonNull(context.apiKeys().authenticateKey(logon.getValue(Password.FIELD)))
                     .accountId();
             LongSupplier positionSource = LogonOrder.createPositionSource(
-                    logon, requireNonNull(context.shardSource().get()));
+                    logon,
+                    session.getConnection(),
+                    requireNonNull(context.shardSource().get()));
             return new TradingSession(
                     session, accountId, logon, positionSource, started.node(), started.pairs(), context.settings());
         }

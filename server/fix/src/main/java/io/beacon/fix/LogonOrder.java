@@ -42,46 +42,63 @@ final class LogonOrder {
     private static final int MAX_TIMED_TERM = 1 << 30;
 
     private long sendingTimeMillis;
+
+    /** An engine may create its Logon only after the TLS handshake, so SendingTime can follow the connect by the accept delay. */
+    private long connectTimeMillis;
+
     private int resolutionMillis;
 
-    /** Returns the writerId of logon, which has passed {@link LogonChecks}. */
-    int startLogon(InboundMessage logon) {
+    /** Returns the writerId of logon, which has passed {@link LogonChecks}. See {@link FixConnection#getAcceptDelayNanos}. */
+    int startLogon(InboundMessage logon, long acceptDelayNanos) {
         sendingTimeMillis = getSendingTimeMillis(logon);
+        connectTimeMillis = sendingTimeMillis - TimeUnit.NANOSECONDS.toMillis(acceptDelayNanos);
         resolutionMillis = getResolutionMillis(logon);
+        return getWriterId();
+    }
+
+    private int getWriterId() {
         return MAX_WRITER_ID - Math.floorMod(sendingTimeMillis, PERIOD_MILLIS);
     }
 
     /** Returns the epoch that the current Logon's writer must exceed. */
     long getMinimumEpoch() {
-        return Epochs.createEpoch((int) Math.min(sendingTimeMillis / MILLIS_PER_TERM, MAX_TIMED_TERM), 0);
+        return convertToEpoch(sendingTimeMillis);
+    }
+
+    private static long convertToEpoch(long timeMillis) {
+        return Epochs.createEpoch((int) Math.min(timeMillis / MILLIS_PER_TERM, MAX_TIMED_TERM), 0);
     }
 
     /**
-     * Returns false if the current Logon must be refused, because it was sent before the one with otherEpoch and otherWriterId.
+     * Returns false if the current Logon must be refused, because it may have been started before the one with otherEpoch and otherWriterId.
      *
      * @param termsTimed whether every gateway respects {@link #getMinimumEpoch}
      */
     boolean canReplaceWriter(long otherEpoch, int otherWriterId, boolean termsTimed) {
-        if (termsTimed && Epochs.getTerm(otherEpoch) >= MIN_TIMED_TERM && otherEpoch < getMinimumEpoch()) {
+        if (termsTimed
+                && Epochs.getTerm(otherEpoch) >= MIN_TIMED_TERM
+                && otherEpoch < convertToEpoch(connectTimeMillis)) {
             return true;
         }
-        int inversionMillis = Math.floorMod((long) MAX_WRITER_ID - otherWriterId - sendingTimeMillis, PERIOD_MILLIS);
+        int inversionMillis = Math.floorMod((long) MAX_WRITER_ID - otherWriterId - connectTimeMillis, PERIOD_MILLIS);
         return otherWriterId > MAX_WRITER_ID
+                || otherWriterId == getWriterId()
                 || inversionMillis < resolutionMillis
                 || inversionMillis > MAX_INVERSION_MILLIS;
     }
 
     /**
      * Returns a source of the registry's first outcome sequence that may be newer than logon, if the clocks of its client and this
-     * gateway agree. It orders logon with a login over another protocol.
+     * gateway agree. It orders logon with a login over another protocol. So does the age of a delayed connection, which needs no clock of the client.
      */
-    static LongSupplier createPositionSource(InboundMessage logon, GatewayShard shard) {
+    static LongSupplier createPositionSource(InboundMessage logon, FixConnection connection, GatewayShard shard) {
         long latestSendingMillis = getSendingTimeMillis(logon) + getResolutionMillis(logon);
         return () -> {
             long ageMillis = SystemTime.currentTimeMillis() - latestSendingMillis;
-            return ageMillis <= MAX_CURRENT_AGE_MILLIS
-                    ? Long.MAX_VALUE
-                    : shard.findRegistryCursor(TimeUnit.MILLISECONDS.toNanos(ageMillis)) + 1;
+            long ageNanos = Math.max(
+                    connection.getDelayedAgeNanos(),
+                    ageMillis <= MAX_CURRENT_AGE_MILLIS ? 0 : TimeUnit.MILLISECONDS.toNanos(ageMillis));
+            return ageNanos == 0 ? Long.MAX_VALUE : shard.findRegistryCursor(ageNanos) + 1;
         };
     }
 

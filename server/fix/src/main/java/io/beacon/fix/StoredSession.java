@@ -87,7 +87,7 @@ final class StoredSession implements SessionLog.Owner {
         session = newSession;
         idleMillis = 0;
         log.closeWriter();
-        int writerId = logonOrder.startLogon(logon);
+        int writerId = logonOrder.startLogon(logon, newSession.getConnection().getAcceptDelayNanos());
         log.takeOver(writerId, logonOrder.getMinimumEpoch(), incarnation);
         updateCharge();
     }

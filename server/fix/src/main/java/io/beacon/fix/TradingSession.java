@@ -292,7 +292,8 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public boolean isLoginAnswered() {
-        return resuming && session.isLogonAnswerReleased();
+        // Without CancelOnDisconnect, the answer precedes the fences.
+        return (resuming || !cancelOnDisconnect) && session.isLogonAnswerReleased();
     }
 
     @Override

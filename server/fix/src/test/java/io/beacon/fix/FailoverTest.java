@@ -133,6 +133,25 @@ class FailoverTest extends VenueTest {
     }
 
     @Test
+    void shouldEndAGracePeriodOnAHealthyPairAtAnAnsweredLogonWithoutOne() {
+        RawClient first = sendLogon(0, apiKey, 1, "|8013=Y|9010=60000");
+        first.expectMessage("35=A");
+        placeOrder(first, "bid", BUY + "|44=99|38=1");
+        placeOrder(first, "other", BUY.replace("BTC-USD", "ETH-USD") + "|44=99|38=1");
+        first.disconnect();
+        venue.runForMillis(500);
+        venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).pause();
+        venue.getProcess(venue.catalog.findMember(Role.PARTITION, 1)).pause();
+
+        sendLogon(0, apiKey, first.nextNumber, "").expectMessage("35=A");
+        venue.runForMillis(50);
+
+        seller.sendMessage("D", "11=hit|40=2|59=3|44=99|38=1|" + SELL);
+        seller.expectMessage("150=0");
+        seller.expectMessage("150=4|14=0");
+    }
+
+    @Test
     void shouldGiveAnAnsweredLogonAGracePeriodBeforeItsResumeEnds() {
         String graceFields = "|8013=Y|9010=2000";
         RawClient first = sendLogon(0, apiKey, 1, graceFields);

@@ -6,6 +6,9 @@ import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quickfix.SystemTime;
+import quickfix.UtcTimestampPrecision;
+import quickfix.field.converter.UtcTimestampConverter;
 
 /** A Logon waits in the socket of a paused gateway, or in the network. */
 class LateLogonTest extends VenueTest {
@@ -33,6 +36,67 @@ class LateLogonTest extends VenueTest {
 
         client.expectMessage("35=A");
         placeOrder(client, "bid", BUY + "|44=1|38=1");
+    }
+
+    @Test
+    void shouldKeepALoginOfAnotherProtocolAfterAShortPause() {
+        String apiKey = venue.createKey(1, 1);
+        RawClient abandoned = connectToPausedGateway();
+        sendLogonWithMillis(abandoned, apiKey);
+        CoreClient working = new CoreClient(venue, apiKey);
+
+        venue.getProcess(venue.getGateway(0)).resume();
+        venue.runForMillis(2000);
+
+        assertThat(working.isClosed()).isFalse();
+        assertThat(abandoned.isClosed()).isTrue();
+    }
+
+    /** An engine may create its Logon when the TLS handshake ends. */
+    @Test
+    void shouldKeepALogonIfADelayedConnectionHasALaterSendingTime() {
+        String apiKey = venue.createKey(1, 1);
+        RawClient abandoned = connectToPausedGateway();
+        RawClient working = connectClient(1);
+        sendLogonWithMillis(working, apiKey);
+        venue.runForMillis(40);
+
+        venue.getProcess(venue.getGateway(0)).resume();
+        sendLogonWithMillis(abandoned, apiKey);
+        venue.runForMillis(2000);
+
+        assertThat(working.isClosed()).isFalse();
+        abandoned.expectClose("SendingTime");
+    }
+
+    @Test
+    void shouldAcceptALogonAfterAShortPauseIfNobodyHasLoggedInSince() {
+        RawClient client = connectToPausedGateway();
+        sendLogonWithMillis(client, venue.createKey(1, 1));
+
+        venue.getProcess(venue.getGateway(0)).resume();
+
+        client.expectMessage("35=A");
+        placeOrder(client, "bid", BUY + "|44=1|38=1");
+    }
+
+    private RawClient connectToPausedGateway() {
+        venue.runForMillis(2000);
+        venue.getProcess(venue.getGateway(0)).pause();
+        RawClient client = connectClient(0);
+        venue.runForMillis(60);
+        return client;
+    }
+
+    private static void sendLogonWithMillis(RawClient client, String apiKey) {
+        String sendingTime = UtcTimestampConverter.convert(SystemTime.getLocalDateTime(), UtcTimestampPrecision.MILLIS);
+        sendLogonWithTime(client, apiKey, sendingTime);
+    }
+
+    private static void sendLogonWithTime(RawClient client, String apiKey, String sendingTime) {
+        client.nextNumber = 2;
+        client.sendText(RawClient.completeMessage("8=FIX.4.4|35=A|34=1|49=CLIENT|52=" + sendingTime
+                + "|56=BEACON|98=0|108=30|141=Y|554=" + apiKey + "|"));
     }
 
     private RawClient sendLogonToPausedGateway(String apiKey) {
@@ -170,9 +234,7 @@ class LateLogonTest extends VenueTest {
 
     private RawClient sendLogonWithAge(String apiKey, int ageSeconds) {
         RawClient client = connectClient(0);
-        client.nextNumber = 2;
-        client.sendText(RawClient.completeMessage("8=FIX.4.4|35=A|34=1|49=CLIENT|52=<TIME-" + ageSeconds
-                + ">|56=BEACON|98=0|108=30|141=Y|554=" + apiKey + "|"));
+        sendLogonWithTime(client, apiKey, "<TIME-" + ageSeconds + ">");
         return client;
     }
 }

@@ -22,6 +22,8 @@ final class BinaryAdapter {
     /** A pair list is thousands of times larger than its request. */
     private static final int MAX_PAIR_LISTS_PER_SECOND = 100;
 
+    private static final String DRAINING_REASON = "the gateway is draining";
+
     private final SessionManager sessionManager;
     private final BinaryDecoder decoder = new BinaryDecoder();
     private final BinaryEncoder encoder;
@@ -44,8 +46,8 @@ final class BinaryAdapter {
 
     /** A draining gateway still accepts logins, because a client may reach no other. */
     @Nullable
-    String getNotReadyReason() {
-        return draining ? "the gateway is draining" : sessionManager.getRouter().findResumeObstacle();
+    String findResumeObstacle(@Nullable List<Integer> pairIds) {
+        return draining ? DRAINING_REASON : sessionManager.getRouter().findResumeObstacle(pairIds);
     }
 
     ConnectionHandler createHandler() {
@@ -127,8 +129,10 @@ final class BinaryAdapter {
         }
 
         @Override
-        public void onReadinessCheck() {
-            String reason = getNotReadyReason();
+        public void onReadinessCheck(@Nullable List<Integer> pairIds) {
+            // An optional move must not cost the session a pair that it may use later.
+            String routeReason = draining ? null : sessionManager.getRouter().getNotReadyReason();
+            String reason = routeReason != null ? routeReason : findResumeObstacle(pairIds);
             if (reason == null) {
                 encoder.sendReadinessCheck(connection);
                 session.recordOutput();
@@ -139,10 +143,10 @@ final class BinaryAdapter {
 
         /** The connection is not admitted, so the gateway closes it first at its connection limit. */
         @Override
-        public void onStandby(String apiKey) {
+        public void onStandby(String apiKey, @Nullable List<Integer> pairIds) {
             AccessControl access = sessionManager.getAccessControl();
             ApiKeys.Identity identity = access.authenticateKey(apiKey);
-            String notReadyReason = standby && !draining ? null : getNotReadyReason();
+            String notReadyReason = pairIds == null ? findFailoverObstacle() : findResumeObstacle(pairIds);
             if (session.isAuthenticated()) {
                 session.disconnect(DisconnectReason.PROTOCOL_ERROR, "Standby after Login");
             } else if (identity == null || identity.readOnly() || access.isSessionRevoked(identity.sessionId())) {
@@ -155,6 +159,14 @@ final class BinaryAdapter {
                 session.recordLoginProgress();
                 sendGatewayInfo();
             }
+        }
+
+        /** A failover has no working login to lose, so its standby needs no pair that can commit. */
+        private @Nullable String findFailoverObstacle() {
+            if (draining) {
+                return DRAINING_REASON;
+            }
+            return standby ? null : sessionManager.getRouter().getNotReadyReason();
         }
 
         @Override

@@ -26,8 +26,10 @@ import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.StandbyDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes the untrusted frames of the binary protocol. Generated codecs do not know where a frame ends, so every length
@@ -43,9 +45,11 @@ final class BinaryDecoder {
 
         void onHeartbeat();
 
-        void onReadinessCheck();
+        /** pairIds is null if the frame has no such group. */
+        void onReadinessCheck(@Nullable List<Integer> pairIds);
 
-        void onStandby(String apiKey);
+        /** pairIds is null if the frame ends before that field. */
+        void onStandby(String apiKey, @Nullable List<Integer> pairIds);
 
         /** Follows onLogin. */
         void onGatewayInfoRequest();
@@ -97,7 +101,8 @@ final class BinaryDecoder {
             case FundsCommandDecoder.TEMPLATE_ID -> listener.onCommand(decodeFundsCommand());
             case LoginDecoder.TEMPLATE_ID -> decodeLogin(buffer, offset + length, listener);
             case HeartbeatDecoder.TEMPLATE_ID -> listener.onHeartbeat();
-            case ReadinessCheckDecoder.TEMPLATE_ID -> listener.onReadinessCheck();
+            case ReadinessCheckDecoder.TEMPLATE_ID ->
+                listener.onReadinessCheck(decodeCheckedPairIds(buffer, offset + length));
             case ReplaySinceDecoder.TEMPLATE_ID -> {
                 ReplaySinceDecoder replay = new ReplaySinceDecoder();
                 wrapBlock(replay, ReplaySinceDecoder.BLOCK_LENGTH);
@@ -107,7 +112,8 @@ final class BinaryDecoder {
                 StandbyDecoder standby = new StandbyDecoder();
                 wrapBlock(standby, StandbyDecoder.BLOCK_LENGTH);
                 requireApiKey(buffer, standby.limit(), offset + length);
-                listener.onStandby(standby.apiKey());
+                String apiKey = standby.apiKey();
+                listener.onStandby(apiKey, decodeStandbyPairIds(buffer, standby.limit(), offset + length));
             }
             case ListPairsDecoder.TEMPLATE_ID -> listener.onListPairs();
             default -> throw new MalformedFrameException("unexpected templateId=" + header.templateId());
@@ -195,13 +201,8 @@ final class BinaryDecoder {
         if (login.cancelOnDisconnectRaw() > 1) {
             throw new MalformedFrameException("cancelOnDisconnect=" + login.cancelOnDisconnectRaw() + " is not 0 or 1");
         }
-        requireBytes("cursors header", GroupSizeEncodingDecoder.ENCODED_LENGTH, endOffset - login.limit());
-        GroupSizeEncodingDecoder group = new GroupSizeEncodingDecoder().wrap(buffer, login.limit());
-        if (group.numInGroup() > 0) {
-            requireBytes("cursor", LoginDecoder.CursorsDecoder.timestampNanosEncodingOffset(), group.blockLength());
-        }
-        long groupLength = group.encodedLength() + (long) group.blockLength() * group.numInGroup();
-        requireBytes("cursors", groupLength, endOffset - login.limit());
+        GroupSizeEncodingDecoder group = requireGroup(
+                "cursor", LoginDecoder.CursorsDecoder.timestampNanosEncodingOffset(), buffer, login.limit(), endOffset);
         boolean hasTimestamps = group.blockLength() >= LoginDecoder.CursorsDecoder.sbeBlockLength();
         List<PairCursor> cursors = new ArrayList<>();
         for (LoginDecoder.CursorsDecoder cursor : login.cursors()) {
@@ -229,6 +230,50 @@ final class BinaryDecoder {
                 && login.requestsGatewayInfoRaw() == 1) {
             listener.onGatewayInfoRequest();
         }
+    }
+
+    private @Nullable List<Integer> decodeCheckedPairIds(DirectBuffer buffer, int endOffset)
+            throws MalformedFrameException {
+        ReadinessCheckDecoder check = new ReadinessCheckDecoder();
+        wrapBlock(check, ReadinessCheckDecoder.BLOCK_LENGTH);
+        if (check.limit() == endOffset) {
+            return null;
+        }
+        requireGroup("pair", ReadinessCheckDecoder.PairsDecoder.sbeBlockLength(), buffer, check.limit(), endOffset);
+        List<Integer> pairIds = new ArrayList<>();
+        check.pairs().forEach(pair -> pairIds.add(pair.pairId()));
+        return pairIds;
+    }
+
+    private static @Nullable List<Integer> decodeStandbyPairIds(DirectBuffer buffer, int offset, int endOffset)
+            throws MalformedFrameException {
+        if (offset == endOffset) {
+            return null;
+        }
+        int startOffset = offset + StandbyDecoder.pairIdsHeaderLength();
+        requireBytes("pairIds length", StandbyDecoder.pairIdsHeaderLength(), endOffset - offset);
+        long byteCount = Integer.toUnsignedLong(buffer.getInt(offset, LITTLE_ENDIAN));
+        requireBytes("pairIds", byteCount, endOffset - startOffset);
+        if (byteCount % Integer.BYTES != 0) {
+            throw new MalformedFrameException("pairIds has length=" + byteCount + ", which is not a multiple of 4");
+        }
+        return IntStream.range(0, (int) byteCount / Integer.BYTES)
+                .mapToObj(index -> buffer.getInt(startOffset + index * Integer.BYTES, LITTLE_ENDIAN))
+                .toList();
+    }
+
+    /** Returns the header of the group at offset. */
+    private static GroupSizeEncodingDecoder requireGroup(
+            String elementName, int minElementLength, DirectBuffer buffer, int offset, int endOffset)
+            throws MalformedFrameException {
+        requireBytes(elementName + "s header", GroupSizeEncodingDecoder.ENCODED_LENGTH, endOffset - offset);
+        GroupSizeEncodingDecoder group = new GroupSizeEncodingDecoder().wrap(buffer, offset);
+        if (group.numInGroup() > 0) {
+            requireBytes(elementName, minElementLength, group.blockLength());
+        }
+        long groupLength = group.encodedLength() + (long) group.blockLength() * group.numInGroup();
+        requireBytes(elementName + "s", groupLength, endOffset - offset);
+        return group;
     }
 
     private static void requireApiKey(DirectBuffer buffer, int offset, int endOffset) throws MalformedFrameException {

@@ -162,9 +162,9 @@ public final class GatewayShard {
         return router.getNotReadyReason();
     }
 
-    /** Returns why a client should not move a working session to this gateway, or null. */
-    public @Nullable String findResumeObstacle() {
-        return binaryAdapter.getNotReadyReason();
+    /** Returns why a client should not move a working session to this gateway, or null. A null pairIds stands for every pair. */
+    public @Nullable String findResumeObstacle(@Nullable List<Integer> pairIds) {
+        return binaryAdapter.findResumeObstacle(pairIds);
     }
 
     /** Returns whether this shard ends every session, because it reaches no partition that could serve one. Any thread may call it. */

@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import static io.beacon.gateway.SessionTransport.MAX_DELAY_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.OwnerConfirmations;
@@ -14,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * costs a retry, and one that is too high loses that protection.
  */
 final class RegistryPositions {
-    /** A client may have abandoned its connection after this delay, in the accept queue and on the link to the registry together. */
-    private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(50);
-
     /** A tick that is later than this shows a pause. */
     private static final long MAX_TICK_DELAY_NANOS = MILLISECONDS.toNanos(150);
 

@@ -141,13 +141,37 @@ final class Router {
 
     @Nullable
     String getNotReadyReason() {
+        return findMissingRoute(watchedChannels.getChannels());
+    }
+
+    /**
+     * Returns why a resume might have to wait, or null. A client asks this before it gives up a working login.
+     *
+     * @param pairIds the session's pairs, or null for every pair
+     */
+    @Nullable
+    String findResumeObstacle(@Nullable List<Integer> pairIds) {
+        if (pairIds == null) {
+            String reason = getNotReadyReason();
+            return reason != null || !partitionLinks.hasCommitStall() ? reason : findCommitStall(tradingChannels);
+        }
+        if (!pairIds.stream().allMatch(tradingChannelsByPairId::containsKey)) {
+            return "the gateway's catalog lacks a named pair";
+        }
+        List<PairChannel> channels =
+                pairIds.stream().map(this::getTradingChannel).toList();
+        String reason = findMissingRoute(channels);
+        return reason != null ? reason : findCommitStall(channels);
+    }
+
+    private @Nullable String findMissingRoute(Iterable<PairChannel> channels) {
         if (!registryChannel.hasOwner()) {
             return "no route to the session registry";
         }
         if (isCatalogOutdated()) {
             return "waiting for a newer catalog than version=" + appliedCatalog.version();
         }
-        for (PairChannel channel : watchedChannels.getChannels()) {
+        for (PairChannel channel : channels) {
             if (!channel.hasOwner()) {
                 return "no route to pairId=" + channel.getPairId();
             }
@@ -158,14 +182,8 @@ final class Router {
         return null;
     }
 
-    /** Returns why a resume might have to wait, or null. A client asks this before it gives up a working login. */
-    @Nullable
-    String findResumeObstacle() {
-        String reason = getNotReadyReason();
-        if (reason != null || !partitionLinks.hasCommitStall()) {
-            return reason;
-        }
-        return Stream.concat(Stream.of(registryChannel), tradingChannels.stream())
+    private @Nullable String findCommitStall(List<PairChannel> channels) {
+        return Stream.concat(Stream.of(registryChannel), channels.stream())
                 .filter(channel -> !channel.canCommit())
                 .map(channel -> "the owner of pairId=" + channel.getPairId() + " cannot commit")
                 .findFirst()

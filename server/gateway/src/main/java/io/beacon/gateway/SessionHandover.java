@@ -51,14 +51,27 @@ final class SessionHandover {
         if (waitingSessions.isEmpty() && dueSessions.isEmpty()) {
             return;
         }
+        if (elapsedTicks >= DEADLINE_TICKS) {
+            restartAfterOutage();
+        }
         int remainingTicks = Math.max(1, SPREAD_TICKS - elapsedTicks++);
-        if (elapsedTicks <= 0) {
+        if (elapsedTicks <= 0 || elapsedTicks > DEADLINE_TICKS) {
             return;
         }
         for (int count = (waitingSessions.size() + remainingTicks - 1) / remainingTicks; count > 0; count--) {
             dueSessions.add(waitingSessions.removeFirst());
         }
         dueSessions.removeIf(this::tryEndSession);
+    }
+
+    /** The FIX port is open again after the deadline, so the sessions that have waited for an outage need a new start delay. */
+    private void restartAfterOutage() {
+        dueSessions.removeIf(Session::isClosed);
+        if (dueSessions.stream().anyMatch(this::canResume)) {
+            waitingSessions.addAll(dueSessions);
+            dueSessions.clear();
+            elapsedTicks = -START_DELAY_TICKS;
+        }
     }
 
     /** Returns false if session needs another attempt. */

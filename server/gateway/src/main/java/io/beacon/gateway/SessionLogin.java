@@ -228,6 +228,8 @@ final class SessionLogin {
         manager.getLoginScheduler().releaseFence(pairId);
         if (pendingFencePairIds.isEmpty()) {
             startReplay();
+        } else if (session.getTransport().isLoginAnswered()) {
+            session.getPairs().stopDeadlines();
         }
     }
 

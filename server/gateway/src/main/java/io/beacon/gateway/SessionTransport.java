@@ -4,6 +4,7 @@ import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.RefusalReason;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /**
@@ -11,12 +12,15 @@ import org.agrona.DirectBuffer;
  * blocks or calls the session.
  */
 public interface SessionTransport {
+    /** A client may have abandoned its connection after this delay, in the accept queue and on the link to the registry together. */
+    long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     /** See {@link io.beacon.runtime.Connection#tryAdmit}. The default suits a protocol that has authenticated before. */
     default boolean tryAdmit(long outputBudgetBytes) {
         return true;
     }
 
-    /** See {@link io.beacon.runtime.Connection#getAcceptDelayNanos}. The default suits a client that first awaits a handshake. */
+    /** See {@link io.beacon.runtime.Connection#getAcceptDelayNanos}. The default suits a transport that {@link #ordersLogins}. */
     default long getAcceptDelayNanos() {
         return 0;
     }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The simulated world fails a test if any exception escapes the gateway. */
@@ -175,10 +176,10 @@ class MalformedInputTest {
         public void onHeartbeat() {}
 
         @Override
-        public void onReadinessCheck() {}
+        public void onReadinessCheck(@Nullable List<Integer> pairIds) {}
 
         @Override
-        public void onStandby(String apiKey) {}
+        public void onStandby(String apiKey, @Nullable List<Integer> pairIds) {}
 
         @Override
         public void onGatewayInfoRequest() {}

@@ -24,6 +24,23 @@ class SessionHandoverTest {
         assertThat(affected.waitForClose()).containsExactly("DISCONNECT UNAVAILABLE retryable");
     }
 
+    @Test
+    void shouldCloseTheFixPortBeforeEndingASessionThatWaitedForAnOutage() {
+        TestClient client = startTrading(1, 2);
+        cluster.partitions.get(2).process.kill();
+        cluster.runForMillis(1000);
+        cluster.drainFirstGateway();
+        cluster.runForMillis(7000);
+        assertThat(cluster.gateways[0].isHandingOverSessions()).isFalse();
+
+        cluster.takeOverPair(2, ScriptedCluster.SPARE_PARTITION_ID);
+
+        cluster.waitUntil(cluster.gateways[0]::isHandingOverSessions);
+        cluster.runForMillis(200); // Two ticks of FixPort.
+        assertThat(client.takeEvents()).isEmpty();
+        assertThat(client.waitForClose()).containsExactly("DISCONNECT UNAVAILABLE retryable");
+    }
+
     private TestClient startTrading(int sessionId, int pairId) {
         TestClient client = TestClient.createLoggedIn(cluster, sessionId, 0);
         client.sendList(pairId);

@@ -96,17 +96,7 @@ final class RequestDecoder {
         input.requireOnlyFields(LOGIN_FIELDS);
         int generation = (int) input.getOptionalInteger(PREVIOUS_GENERATION, RequestSequences.MAX_GENERATION);
         long firstRequestId = input.getOptionalInteger(FIRST_UNRESOLVED_REQUEST_ID, RequestSequences.MAX_COUNTER);
-        List<PairCursor> cursors = new ArrayList<>();
-        Map<String, Long> timestamps = input.getCursorTimestamps();
-        for (Map.Entry<String, Long> cursor : input.getCursors().entrySet()) {
-            DecimalPair pair = pairs.findPair(cursor.getKey());
-            cursors.add(new PairCursor(
-                    // The session refuses an unknown pair. Each gets its own pairId, because cursors must not repeat
-                    // one.
-                    pair == null ? UNKNOWN_PAIR_ID - cursors.size() : pair.getPairId(),
-                    cursor.getValue(),
-                    timestamps.getOrDefault(cursor.getKey(), Cursors.NO_TIMESTAMP)));
-        }
+        List<PairCursor> cursors = decodeCursors();
         return new LoginRequest(
                 input.getString(API_KEY),
                 input.getOptionalBoolean(CANCEL_ON_DISCONNECT),
@@ -118,6 +108,21 @@ final class RequestDecoder {
                 (int) input.getOptionalInteger(Field.INSTANCE_ID, Integer.MAX_VALUE),
                 (int) input.getOptionalInteger(Field.ATTEMPT_NUMBER, Integer.MAX_VALUE),
                 (int) input.getOptionalInteger(Field.CANCEL_GRACE_MILLIS, Records.MAX_CANCEL_GRACE_MILLIS));
+    }
+
+    List<PairCursor> decodeCursors() throws MessageException {
+        List<PairCursor> cursors = new ArrayList<>();
+        Map<String, Long> timestamps = input.getCursorTimestamps();
+        for (Map.Entry<String, Long> cursor : input.getCursors().entrySet()) {
+            DecimalPair pair = pairs.findPair(cursor.getKey());
+            cursors.add(new PairCursor(
+                    // The session refuses an unknown pair. Each gets its own pairId, because cursors must not repeat
+                    // one.
+                    pair == null ? UNKNOWN_PAIR_ID - cursors.size() : pair.getPairId(),
+                    cursor.getValue(),
+                    timestamps.getOrDefault(cursor.getKey(), Cursors.NO_TIMESTAMP)));
+        }
+        return cursors;
     }
 
     /** The result is valid until the next call. accountId is the session's. */

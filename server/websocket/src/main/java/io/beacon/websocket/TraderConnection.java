@@ -26,6 +26,7 @@ import java.util.Deque;
 import java.util.EnumSet;
 import java.util.LinkedList;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +50,6 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
     private final JsonInput input;
     private final JsonOutput output;
     private final WebSocketStream stream;
-    private final Session session;
     private final RateLimiter messageLimiter;
     private final RateLimiter pairListLimiter;
     private final RateLimiter unsolicitedListLimiter;
@@ -59,6 +59,9 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
 
     /** Replaces the session's description of the disconnect in progress. */
     private @Nullable MessageException disconnectCause;
+
+    @SuppressWarnings("NullAway.Init") // onConnected precedes every other event.
+    private Session session;
 
     private boolean loggedIn;
     private int listedPairCount;
@@ -77,12 +80,21 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         stream =
                 new WebSocketStream(adapter.environment, Handshake.createForServer(adapter.getMaxMessageBytes()), this);
         stream.setPingIntervalBytes(PING_INTERVAL_BYTES);
-        // The login timeout starts now, so it also bounds the handshake.
-        session = adapter.shard.openSession(this);
     }
 
     WebSocketStream getStream() {
         return stream;
+    }
+
+    @Override
+    public void onConnected() {
+        // The login timeout starts now, so it also bounds the handshake.
+        session = adapter.shard.openSession(this);
+    }
+
+    @Override
+    public long getAcceptDelayNanos() {
+        return Objects.requireNonNull(stream.getConnection()).getAcceptDelayNanos();
     }
 
     @Override
@@ -98,7 +110,7 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
                     session.recordOutput();
                 }
                 case "readiness_check" -> {
-                    input.requireOnlyFields(EnumSet.of(Field.TYPE));
+                    input.requireOnlyFields(EnumSet.of(Field.TYPE, Field.CURSORS));
                     answerReadinessCheck();
                 }
                 case "list_pairs" -> {
@@ -252,8 +264,13 @@ final class TraderConnection implements WebSocketStream.Listener, SessionTranspo
         session.startLogin(adapter.decoder.decodeLogin());
     }
 
-    private void answerReadinessCheck() {
-        String obstacle = adapter.shard.findResumeObstacle();
+    private void answerReadinessCheck() throws MessageException {
+        String obstacle = adapter.shard.findResumeObstacle(
+                input.hasField(Field.CURSORS)
+                        ? adapter.decoder.decodeCursors().stream()
+                                .map(PairCursor::pairId)
+                                .toList()
+                        : null);
         if (obstacle == null) {
             output.beginMessage("readiness_check").sendMessage(stream);
             session.recordOutput();

@@ -37,6 +37,9 @@ final class JsonClient implements WebSocketStream.Listener {
         Environment environment = venue.clientProcess.getEnvironment();
         stream = new WebSocketStream(environment, Handshake.createForClient(address, 1 << 20), this);
         venue.clientProcess.execute(() -> environment.connect(address, ConnectionKind.CLIENT_STREAM, stream));
+    }
+
+    void waitForHandshake() {
         venue.waitUntil(() -> opened);
     }
 

@@ -38,6 +38,26 @@ class LateLoginTest {
     }
 
     @Test
+    void shouldRefuseALoginWhoseHandshakeWaitedForAShortPause() {
+        venue.runForMillis(500);
+        venue.getProcess(Role.GATEWAY, 0).pause();
+        JsonClient delayed =
+                new JsonClient(venue, venue.getMember(Role.GATEWAY, 0).getWebSocketAddress());
+        venue.runForMillis(60);
+        JsonClient working = sendLogin(1, loginPrefix + "}");
+        working.expectMessage("{'type':'login_accepted'}");
+        venue.runForMillis(40);
+
+        venue.getProcess(Role.GATEWAY, 0).resume();
+        delayed.waitForHandshake();
+        delayed.sendText(loginPrefix + "}");
+
+        delayed.expectDisconnect("unavailable", true);
+        venue.runForMillis(100);
+        assertThat(working.messages).isEmpty();
+    }
+
+    @Test
     void shouldRefuseAnotherProcessesLoginThatWaitedOnACutOffGateway() {
         venue.world.getNetwork().cut("gateway-0", "partition-0");
         JsonClient delayed = sendLogin(0, formatNumberedLogin(7, 1));

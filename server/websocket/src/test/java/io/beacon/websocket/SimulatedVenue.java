@@ -115,7 +115,9 @@ final class SimulatedVenue {
     }
 
     JsonClient connectClient(Role role, int index) {
-        return new JsonClient(this, getMember(role, index).getWebSocketAddress());
+        JsonClient client = new JsonClient(this, getMember(role, index).getWebSocketAddress());
+        client.waitForHandshake();
+        return client;
     }
 
     JsonClient logIn(int sessionId) {

@@ -103,6 +103,55 @@ class SessionOutageTest {
     }
 
     @Test
+    void shouldLeaveADrainingGatewayDuringTheOutageOfAnUnusedPair() {
+        Trader trader = startTraderDuringUnrelatedOutage();
+
+        run.cluster.callAdmin(admin -> admin.setMemberDraining(gateways.get(0).getName(), true));
+        run.world.runFor(12 * SECOND);
+
+        assertLoggedInOn(trader, 1);
+    }
+
+    @Test
+    void shouldFailOverToAStandbyDuringTheOutageOfAnUnusedPair() {
+        Trader trader = startTraderDuringUnrelatedOutage();
+        run.world.runFor(22 * SECOND);
+
+        run.injectFault(gateways.get(0), NodeFault.PAUSE, 5 * SECOND);
+        trader.sendCommand(createOrder(PAIR_ID));
+        run.world.runFor(SECOND / 2);
+
+        assertLoggedInOn(trader, 1);
+    }
+
+    @Test
+    void shouldReturnToTheFirstGatewayDuringTheOutageOfAnUnusedPair() {
+        Trader trader = startTraderDuringUnrelatedOutage();
+        run.injectFault(gateways.get(0), NodeFault.PAUSE, 3 * SECOND);
+        trader.sendCommand(createOrder(PAIR_ID));
+        run.world.runFor(2 * SECOND);
+        assertLoggedInOn(trader, 1);
+
+        run.world.runFor(25 * SECOND);
+
+        assertLoggedInOn(trader, 0);
+    }
+
+    private Trader startTraderDuringUnrelatedOutage() {
+        stopQuorum(1);
+        run.world.runFor(2 * SECOND);
+        Trader trader = startTrader(false, 0);
+        placeOrder(trader, PAIR_ID);
+        return trader;
+    }
+
+    private void assertLoggedInOn(Trader trader, int gatewayIndex) {
+        assertThat(trader.session.getGatewayAddress())
+                .isEqualTo(gateways.get(gatewayIndex).getClientAddress());
+        assertThat(trader.canSend()).isTrue();
+    }
+
+    @Test
     void shouldLeaveADrainingGatewayWithTwoAddresses() {
         assertThat(leavesDrainingGateway(2)).isTrue();
     }

@@ -54,6 +54,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     /** Whether the connection was accepted and is not admitted yet, or its set-up is incomplete. */
     private boolean anonymous = true;
 
+    /** When the TCP handshake of an accepted client connection ended, by System.nanoTime. */
+    private long establishedNanos;
+
     private boolean open;
     private boolean lingering;
     private boolean dirty;
@@ -134,7 +137,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
     @Override
     public long getAcceptDelayNanos() {
-        return Transport.readSilenceNanos(channel);
+        return System.nanoTime() - establishedNanos;
     }
 
     @Override
@@ -212,6 +215,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         }
         network.loop.markBusy();
         open = true;
+        // A TLS handshake resets the kernel's silence times, so they are read before it.
+        boolean acceptedClient = channel.parent() != null && kind != ConnectionKind.INTERNAL;
+        establishedNanos = System.nanoTime() - (acceptedClient ? Transport.readSilenceNanos(channel) : 0);
         tls = channel.pipeline().get(DirectTlsHandler.class);
         account = channel.parent() == null
                 ? null
