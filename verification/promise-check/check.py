@@ -20,6 +20,7 @@ from pair_settings import check_setting_changes, read_setting_changes
 from recording import read_end_sequences, read_manifest, read_records, select_traded_pairs
 from revocation import check_revocation
 from silence_check import check_silence, classify_stream_frame, create_market_data_classifier
+from stall_check import check_stalls, read_fault_intervals
 from stream_check import Streams, check_matching
 from ticker_check import TickerCheck
 from websocket_check import WebSocketSessionCheck
@@ -56,6 +57,7 @@ def check_sessions(directory, manifest, streams, findings):
             ack_times[pair_id].append(ack_time)
     check_elapsed_times(manifest.sessions, ack_times, streams, findings)
     return dict(stalls=timing.merge_stalls(stalls), max_cancellation_seconds=cancellation_seconds,
+                max_fault_free_stall_seconds=check_stalls(stalls, read_fault_intervals(directory), findings),
                 cutover_latency=timing.summarize_cutover_latency(latencies, streams.handoffs))
 
 

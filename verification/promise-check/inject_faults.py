@@ -18,6 +18,7 @@ from disabled_accounts import disable_account_temporarily
 from large_auction import LargeAuction
 from migrate import add_admin_arguments, create_admin_client
 from record import parse_address
+from stall_check import append_fault_interval
 from zone_network import ZONE_COUNT, cut_zone, get_member_zone
 
 HOT_PAIR_ID = 1
@@ -167,8 +168,8 @@ class FaultInjector:
         return start
 
     def inject_fault(self, members, action):
-        seconds = self.random.uniform(0.3, 4)
-        print(f"{time.time():.1f} {action} {' '.join(members)} for {seconds:.1f} s", flush=True)
+        start_time, seconds = time.time(), self.random.uniform(0.3, 4)
+        print(f"{start_time:.1f} {action} {' '.join(members)} for {seconds:.1f} s", flush=True)
         if action == "pause":
             self.pause_members(members, seconds)
         elif action == "brief_pause":
@@ -200,6 +201,8 @@ class FaultInjector:
                 for member in {members[-1], *(member for member in members if member.startswith("feed"))}:
                     shutil.rmtree(self.arguments.data_directory / member)
             self.run_cluster_command("start", members)
+        if self.arguments.recording_directory:
+            append_fault_interval(self.arguments.recording_directory, start_time, time.time())
         self.wait_until_ready()
 
     def wait_until_ready(self):
@@ -226,6 +229,7 @@ def main():
     add_admin_arguments(parser)
     parser.add_argument("--beacon", required=True, help="the beacon script; BEACON_CLUSTER names the cluster file")
     parser.add_argument("--data-directory", type=Path, required=True)
+    parser.add_argument("--recording-directory", type=Path, help="record.py's output directory, for the times of the faults")
     parser.add_argument("--profile", choices=ACTIONS, default="mixed", help="see README.md")
     parser.add_argument("--duration-seconds", type=float, required=True)
     parser.add_argument("--interval-seconds", type=float, default=0, help="from a ready cluster to the next fault")

@@ -55,6 +55,8 @@ class SessionCheck:
                 self.end_connection()
             elif direction == RETURNED:
                 self.progress_time = self.current_time
+        if self.login_end_times and not self.is_logged_in and not self.session.revocation:
+            self.add_wait(self.login_end_times[-1])
         self.report_unresolved(self.exemption_time)
         if not self.latencies:
             self.report_violation("empty_recording", "no command has a result")

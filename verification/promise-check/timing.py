@@ -1,4 +1,4 @@
-"""Stalls and cutover latency, as the recorded sessions saw them. They are reported, and are not violations."""
+"""Stalls and cutover latency, as the recorded sessions saw them. stall_check.py decides which stalls are violations."""
 import math
 from bisect import bisect_right
 
