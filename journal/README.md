@@ -133,6 +133,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Fault injection into real processes](fault-injection.md)
 - [Causes of flaky and hanging tests](flaky-tests.md)
 - [Tests that were loosened between 0.1.0 and 0.2.0](restored-tests.md)
+- [Checks that were loosened for 0.4.0 and 0.5.0](restored-checks.md)
 - [Safety review](review.md)
 - [Design review](design-review.md)
 - [Suspicions about the catalog that are not bugs](suspicions-catalog.md)

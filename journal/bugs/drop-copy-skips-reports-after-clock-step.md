@@ -7,3 +7,4 @@
   Both changes can only make the start earlier. They need `upgrade finalize`.
 - **Test:** `DropCopyClockStepTest`. It replaces `DropCopyStartTest.shouldNotSkipOutcomesIfTheOwnersClockStepsForward`, whose scripted owner records no step.
 - **Open:** Nothing dates a delayed request without `ageMillis`. `DropCopyStartTest.shouldNotSkipOutcomesIfARequestWithoutAnAgeIsDelayed` is expected to fail.
+  Before the finalization a forward step still skips reports, which `DropCopyClockStepTest.shouldNotSkipOutcomesIfTheOwnersClockStepsForwardBeforeTheFinalization` shows.

@@ -19,5 +19,10 @@
       <artifactId>beacon-reference</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-simulated-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

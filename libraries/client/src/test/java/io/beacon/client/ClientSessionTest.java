@@ -110,12 +110,14 @@ class ClientSessionTest {
     @Test
     void shouldLeaveAGatewayThatAnswersOnlyHeartbeats() {
         sendCancel(1, 10);
+        long startNanos = world.getMonotonicNanos();
         runForSeconds(9);
         assertThat(events).isEmpty();
         second.awaitMessage(new StandbyDecoder(), 2000);
         second.sendMessage(new GatewayInfoEncoder(), info -> info.zone(""));
         assertThat(second.awaitMessage(new LoginDecoder(), 500).unresolvedCount())
                 .isEqualTo(1);
+        assertThat(world.getMonotonicNanos() - startNanos).isLessThanOrEqualTo(TimeUnit.SECONDS.toNanos(11));
     }
 
     @Test

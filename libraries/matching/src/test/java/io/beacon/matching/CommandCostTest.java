@@ -2,6 +2,7 @@ package io.beacon.matching;
 
 import static io.beacon.protocol.codec.SelfTradePrevention.CANCEL_MAKER;
 import static io.beacon.protocol.codec.SelfTradePrevention.CANCEL_TAKER;
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.protocol.RecordQueue;
@@ -14,6 +15,7 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,11 +49,19 @@ class CommandCostTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the check visits the account's orders", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "the check visits the account's orders", withExceptions = BrokenPromiseException.class)
     void shouldKillLargeAccountsOrderWithinTheWorkBudget() {
         shouldKillOrderWithoutVisitingTheBook(3, 500);
 
-        verifyKilled(2, CANCEL_MAKER, 500, ORDER_COUNT / 2 + 3);
+        EntryEncoder entry = createFillOrKill(2, 500, ORDER_COUNT / 2 + 3).selfTradePrevention(CANCEL_MAKER);
+        RecordQueue outcomes = Journals.createOutcomeQueue(state);
+        int callCount = 1;
+        while (state.applyEntries(entry.buffer(), 0, 1, workBudget, outcomes) == 0) {
+            assertThat(++callCount).as("callCount").isLessThanOrEqualTo(ORDER_COUNT / WORK_BUDGET + 2);
+        }
+
+        assertThat(takeDescriptions(outcomes)).containsExactly("ACCEPTED NONE", "CANCELLED UNFILLED");
+        checkPromise(callCount == 1, "callCount=" + callCount);
     }
 
     @ParameterizedTest
@@ -276,6 +286,10 @@ class CommandCostTest {
         assertThat(state.applyEntries(entry.buffer(), 0, 1, workBudget, outcomes))
                 .as("completed entries")
                 .isOne();
+        return takeDescriptions(outcomes);
+    }
+
+    private static List<String> takeDescriptions(RecordQueue outcomes) {
         List<String> descriptions = new ArrayList<>();
         for (long sequence = outcomes.getFirstSequence(); sequence < outcomes.getNextSequence(); sequence++) {
             OutcomeDecoder outcome =

@@ -1,14 +1,17 @@
 package io.beacon.matching;
 
 import static io.beacon.protocol.Records.ENTRY_LENGTH;
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.beacon.matching.EntryGenerator.Profile;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -176,7 +179,7 @@ class SnapshotTest {
     @Test
     @ExpectedToFail(
             value = "only a second replay of the journal can show that memory was damaged before it was encoded",
-            withExceptions = AssertionError.class)
+            withExceptions = BrokenPromiseException.class)
     void shouldRejectAWrongLinkWithinThePageTable() {
         PairState state = createState(0);
         Journals.applyUntil(state, createSparseJournal(100), 50);
@@ -185,8 +188,10 @@ class SnapshotTest {
         NativeMemory.putInt(book.getAddress(orderIndex) + OrderRecord.NEXT_IN_SEGMENT, orderIndex);
         List<byte[]> chunks = Snapshots.encodeState(state);
 
-        assertThatThrownBy(() -> Snapshots.loadState(PAIR_ID, allocator, chunks))
-                .isInstanceOf(SnapshotException.class);
+        Throwable failure = catchThrowable(() -> Snapshots.loadState(PAIR_ID, allocator, chunks));
+
+        checkPromise(failure != null, "the loader accepted a wrong link of orderIndex=" + orderIndex);
+        assertThat(failure).isInstanceOf(SnapshotException.class);
     }
 
     @Test

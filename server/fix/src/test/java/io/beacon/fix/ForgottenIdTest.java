@@ -35,6 +35,15 @@ class ForgottenIdTest extends VenueTest {
     }
 
     @Test
+    void shouldRejectTheFirstClOrdIdOfAHexadecimalCounterInTheSameLogin() {
+        sendClosedOrders(client, 0, 5 * SETTINGS.retainedIdCount());
+
+        client.sendMessage("D", "11=" + formatUuid(0) + "|40=2|" + FIELDS);
+
+        client.expectMessage("11=" + formatUuid(0) + "|150=8|58=DUPLICATE_CL_ORD_ID retryable=false...");
+    }
+
+    @Test
     @ExpectedToFail(
             value = "a session remembers only retainedIdCount ClOrdIDs that are not consecutive",
             withExceptions = BrokenPromiseException.class)

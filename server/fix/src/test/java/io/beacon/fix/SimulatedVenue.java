@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.slf4j.LoggerFactory;
 import quickfix.Session;
 import quickfix.SystemTime;
@@ -72,11 +73,11 @@ final class SimulatedVenue implements AutoCloseable {
     private CoordinatorNode coordinator;
 
     SimulatedVenue(long seed, FixSettings settings) {
-        this(seed, settings, 1);
+        this(seed, settings, 1, UnaryOperator.identity());
     }
 
     /** The trading pairs are on the last journal group. */
-    SimulatedVenue(long seed, FixSettings settings, int groupCount) {
+    SimulatedVenue(long seed, FixSettings settings, int groupCount, UnaryOperator<Catalog> changeCatalog) {
         this.settings = settings;
         logEvents.start();
         logger.addAppender(logEvents);
@@ -97,7 +98,7 @@ final class SimulatedVenue implements AutoCloseable {
                 PairDefinition.createSessionRegistry(0),
                 PairDefinition.createDefault(1, "BTC-USD", groupCount - 1, 0),
                 PairDefinition.createDefault(2, "ETH-USD", groupCount - 1, 1));
-        catalog = new Catalog(0, members, pairs, 1, List.of(), List.of());
+        catalog = changeCatalog.apply(new Catalog(0, members, pairs, 1, List.of(), List.of()));
         clientProcess = world.startProcess("client", environment -> {});
         long epochOffsetNanos = clientProcess.getEnvironment().getEpochNanos() - world.getMonotonicNanos();
         SystemTime.setTimeSource(new SystemTimeSource() {
@@ -123,7 +124,12 @@ final class SimulatedVenue implements AutoCloseable {
     }
 
     static SimulatedVenue startCluster(long seed, FixSettings settings, int groupCount) {
-        SimulatedVenue venue = new SimulatedVenue(seed, settings, groupCount);
+        return startCluster(seed, settings, groupCount, UnaryOperator.identity());
+    }
+
+    static SimulatedVenue startCluster(
+            long seed, FixSettings settings, int groupCount, UnaryOperator<Catalog> changeCatalog) {
+        SimulatedVenue venue = new SimulatedVenue(seed, settings, groupCount, changeCatalog);
         venue.catalog.members().forEach(venue::startMember);
         venue.waitUntil(() -> venue.callAdmin(
                 admin -> admin.getLeadership().leader() && admin.getStatus().ready()));

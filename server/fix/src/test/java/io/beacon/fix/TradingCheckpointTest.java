@@ -68,18 +68,29 @@ class TradingCheckpointTest {
     /** Feature level 1 does not allow the record UNSTORED_ORDERS. */
     @Test
     void shouldKeepTheDigestOfUnstoredOrdersWithoutItsOwnRecord() {
+        assertThat(copyStateBeyondTheLimit(Placement.RESTING).unstoredOrders.mayHaveOpenOrder(1))
+                .isTrue();
+    }
+
+    @Test
+    void shouldKeepATradingOrderBeyondTheLimit() {
+        assertThat(copyStateBeyondTheLimit(Placement.NONE).orders.findOpenOrder(1, 1))
+                .isNotNull();
+    }
+
+    /** Returns the checkpoint's copy of a state that has an order limit of 0 and the ack of another protocol's order. */
+    private static TradingState copyStateBeyondTheLimit(Placement placement) {
         TradingState state = new TradingState(1, 10, 0);
         UnsafeBuffer ack = new UnsafeBuffer(new byte[Records.OUTCOME_LENGTH]);
         new OutcomeEncoder()
                 .wrap(ack, 0)
                 .outcomeType(OutcomeType.ACCEPTED)
                 .entryType(EntryType.NEW_ORDER)
-                .placement(Placement.RESTING)
+                .placement(placement)
                 .orderId(1)
                 .remainingQuantity(1);
         state.applyOutcome(1, new OutcomeDecoder().wrap(ack, 0), 0, new TradingState.Listener() {});
-
-        assertThat(copyState(state, 10).unstoredOrders.mayHaveOpenOrder(1)).isTrue();
+        return copyState(state, 10);
     }
 
     /** A current checkpoint starts with the fields of version 2. */

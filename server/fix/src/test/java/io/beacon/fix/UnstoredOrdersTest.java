@@ -3,6 +3,7 @@ package io.beacon.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.math.BigDecimal;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -117,7 +118,9 @@ class UnstoredOrdersTest extends VenueTest {
         logOnAgain();
         for (int index = 0; index <= OrderTable.TRADING_ORDER_RESERVE_COUNT; index++) {
             client.expectMessage("150=0");
-            client.expectMessage("150=F|14=0.00000001");
+            int priceTicks = 900 - OrderTable.TRADING_ORDER_RESERVE_COUNT + index;
+            client.expectMessage("150=F|14=0.00000001|6="
+                    + BigDecimal.valueOf(priceTicks, 2).stripTrailingZeros().toPlainString());
         }
         return client.expectMessage("150=F");
     }

@@ -20,7 +20,11 @@ abstract class VenueTest {
     }
 
     VenueTest(FixSettings settings, int groupCount) {
-        venue = SimulatedVenue.startCluster(1, settings, groupCount);
+        this(SimulatedVenue.startCluster(1, settings, groupCount));
+    }
+
+    VenueTest(SimulatedVenue venue) {
+        this.venue = venue;
     }
 
     @AfterEach

@@ -1,8 +1,11 @@
 package io.beacon.gateway;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -30,7 +33,9 @@ class DelayedLoginTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the delay hides which of the two came first", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the delay hides which of the two came first",
+            withExceptions = BrokenPromiseException.class)
     void shouldAcceptASequentialLoginWhileTheRegistrysLinkIsDelayed() {
         cluster.runForMillis(500);
         cluster.world.getNetwork().setLinkDelayNanos("partition-0", "gateway-0", MILLISECONDS.toNanos(100));
@@ -41,6 +46,8 @@ class DelayedLoginTest {
         client.sendLogin();
         cluster.runForMillis(1000);
 
-        assertThat(client.takeEvents()).containsExactly("LOGIN 2");
+        List<String> events = client.takeEvents();
+        assertThat(events).singleElement().isIn("LOGIN 2", "DISCONNECT UNAVAILABLE retryable");
+        checkPromise(events.contains("LOGIN 2"), "events=" + events);
     }
 }

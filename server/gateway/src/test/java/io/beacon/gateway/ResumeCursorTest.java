@@ -38,7 +38,7 @@ class ResumeCursorTest {
         taker.sendOrder(1, Side.SELL, 100, 1);
         assertThat(taker.waitForResults()).contains("FILL 1");
 
-        assertThat(resumeWithoutCursor(1)).containsExactly("DISCONNECT");
+        assertThat(resumeWithoutCursor(1)).containsExactly("DISCONNECT PROTOCOL_ERROR retryable=FALSE");
     }
 
     @Test
@@ -85,7 +85,8 @@ class ResumeCursorTest {
         client.connect(1);
         client.setReadPaused(true);
         client.sendLogin();
-        cluster.waitUntil(() -> events.contains("LOGIN") || events.contains("DISCONNECT"));
+        cluster.waitUntil(
+                () -> events.contains("LOGIN") || events.stream().anyMatch(event -> event.startsWith("DISCONNECT")));
         return events;
     }
 
@@ -98,7 +99,10 @@ class ResumeCursorTest {
                         .name();
             case RefusalDecoder.TEMPLATE_ID -> "REFUSAL";
             case LoginAcceptedDecoder.TEMPLATE_ID -> "LOGIN";
-            case DisconnectDecoder.TEMPLATE_ID -> "DISCONNECT";
+            case DisconnectDecoder.TEMPLATE_ID -> {
+                DisconnectDecoder disconnect = Messages.wrapMessage(new DisconnectDecoder(), buffer, offset);
+                yield "DISCONNECT " + disconnect.reason() + " retryable=" + disconnect.retryable();
+            }
             default -> throw new AssertionError("templateId=" + Messages.getTemplateId(buffer, offset));
         };
     }

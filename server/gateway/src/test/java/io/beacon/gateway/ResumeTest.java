@@ -80,6 +80,33 @@ class ResumeTest {
                 .containsExactly("ACCEPTED 2", "NOT_SEQUENCED 3 retryable", hasLaterLogin ? "LOGIN 3" : "LOGIN 2");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRefuseOnlyTheLoginIfAnOmittedPairHasAReceivedAckAndAnExecutedCommand(boolean hasLaterLogin) {
+        client.sendOrders(1, 1);
+        assertThat(client.waitForResults()).containsExactly("ACCEPTED 1");
+        pair.publishing = false;
+        client.sendOrders(1, 1);
+        cluster.waitUntil(() -> pair.countEntries(EntryType.NEW_ORDER) == 2);
+        cluster.gatewayProcesses[0].kill();
+        client.sendOrders(2, 1);
+        pair.publishing = true;
+        if (hasLaterLogin) {
+            TestClient.createLoggedIn(cluster, 1, 1);
+        }
+
+        client.connect(1);
+        long omittedCursor = client.cursors.remove(1);
+        client.sendLogin();
+        client.cursors.put(1, omittedCursor);
+        client.waitForLogin();
+
+        assertThat(client.takeEvents()).containsExactly("DISCONNECT PROTOCOL_ERROR");
+        client.logIn(1);
+        assertThat(client.takeEvents())
+                .containsExactly("ACCEPTED 2", "NOT_SEQUENCED 3 retryable", hasLaterLogin ? "LOGIN 4" : "LOGIN 3");
+    }
+
     @Test
     void shouldRefuseACommandWhileAnUnusedPairIsUnavailable() {
         cluster.getPair(2).committing = false;

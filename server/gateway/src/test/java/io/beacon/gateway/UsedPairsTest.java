@@ -1,10 +1,13 @@
 package io.beacon.gateway;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.KeyState;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -104,13 +107,17 @@ class UsedPairsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a pair knows whether a session has used it", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "only a pair knows whether a session has used it",
+            withExceptions = BrokenPromiseException.class)
     void shouldNotFenceAnUnusedPairForEachKeyAfterARestore() {
         recordRestore();
 
         IntStream.rangeClosed(1, 9).forEach(sessionId -> TestClient.createLoggedIn(cluster, sessionId, 1));
 
-        assertThat(cluster.getPair(2).countEntries(EntryType.SESSION_FENCE)).isLessThanOrEqualTo(1);
+        long fenceCount = cluster.getPair(2).countEntries(EntryType.SESSION_FENCE);
+        assertThat(fenceCount).isLessThanOrEqualTo(9);
+        checkPromise(fenceCount <= 1, "fenceCount=" + fenceCount);
     }
 
     @Test
@@ -186,7 +193,7 @@ class UsedPairsTest {
     @Test
     @ExpectedToFail(
             value = "a registry at feature level 1 cannot skip generations",
-            withExceptions = AssertionError.class)
+            withExceptions = BrokenPromiseException.class)
     void shouldAcceptTheFirstLoginAfterTheRegistryHasLostLoginsAtFeatureLevel1() {
         cluster.featureLevel = 1;
         cluster.gatewayProcesses[0].kill();
@@ -207,6 +214,8 @@ class UsedPairsTest {
         TestClient restarted = new TestClient(cluster, 1);
         restarted.logIn(1);
 
-        assertThat(restarted.takeEvents()).singleElement().asString().startsWith("LOGIN");
+        List<String> events = restarted.takeEvents();
+        assertThat(events).singleElement().asString().matches("LOGIN \\d+|DISCONNECT (SUPERSEDED|LOGIN_TIMEOUT).*");
+        checkPromise(events.get(0).startsWith("LOGIN"), "events=" + events);
     }
 }

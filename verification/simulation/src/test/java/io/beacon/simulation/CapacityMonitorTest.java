@@ -38,10 +38,25 @@ class CapacityMonitorTest {
 
         monitor.startInterval();
         run.cluster.getProcess(run.source).setRoundDelayNanos(DELAY_NANOS);
+        long initialBacklogCount = countCommandsWithoutAck(run);
         run.world.runFor(5 * SECOND);
 
+        long addedBacklogCount = countCommandsWithoutAck(run) - initialBacklogCount;
+        if (expectedOverload) {
+            assertThat(addedBacklogCount)
+                    .as("the owner falls behind by over 0.5 s of commands")
+                    .isGreaterThan(commandsPerSecond / 2);
+        }
         assertThat(monitor.computePartitionUtilization(run.source, DELAY_NANOS) > 1)
                 .isEqualTo(expectedOverload);
         assertThat(monitor.computePartitionUtilization(run.target, DELAY_NANOS)).isZero();
+    }
+
+    private static long countCommandsWithoutAck(ScriptedRun run) {
+        Workload workload = run.simulation.workload;
+        return workload.getSentCommandCount(ScriptedRun.PAIR_ID)
+                - workload.getLiveTraders().stream()
+                        .mapToLong(Trader::getAckCount)
+                        .sum();
     }
 }

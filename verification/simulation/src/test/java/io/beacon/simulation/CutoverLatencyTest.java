@@ -25,12 +25,12 @@ class CutoverLatencyTest {
 
     @Test
     void shouldMeetBoundOnASaturatedSource() {
-        verifyCutoverBound(CutoverLatencyTest::limitSourceRate, CommandFlow.UNFILLED_ORDER, 60);
+        verifyCutoverBound(CutoverLatencyTest::limitSourceRate, CommandFlow.UNFILLED_ORDER, 60, 50);
     }
 
     @Test
     void shouldMeetBoundOnASaturatedSourceWithACpuQuota() {
-        verifyCutoverBound(CutoverLatencyTest::limitSourceCpuTime, CommandFlow.UNFILLED_ORDER, 60, 450, 100);
+        verifyCutoverBound(CutoverLatencyTest::limitSourceCpuTime, CommandFlow.UNFILLED_ORDER, 60, 450, 100, 50);
     }
 
     /** Two of these pauses and the time between them exceed the bound. The search ends at the first such seed. */
@@ -39,7 +39,7 @@ class CutoverLatencyTest {
             value = "a command can wait for two pauses of the source",
             withExceptions = BrokenPromiseException.class)
     void shouldMeetBoundOnASourceThatStaysSaturatedWithACpuQuota() {
-        verifyCutoverBound(run -> limitSourceCpuTime(run, 24), CommandFlow.UNFILLED_ORDER, 60, 1500, 3000);
+        verifyCutoverBound(run -> limitSourceCpuTime(run, 24), CommandFlow.UNFILLED_ORDER, 60, 1500, 3000, 75);
     }
 
     @Test
@@ -60,18 +60,18 @@ class CutoverLatencyTest {
     @Test
     @ExpectedToFail(value = "admission never refuses a cancel", withExceptions = BrokenPromiseException.class)
     void shouldMeetBoundWhileCancelsSaturateTheSource() {
-        verifyCutoverBound(CutoverLatencyTest::limitSourceRate, CommandFlow.UNKNOWN_ORDER_CANCEL, 60);
+        verifyCutoverBound(CutoverLatencyTest::limitSourceRate, CommandFlow.UNKNOWN_ORDER_CANCEL, 60, 250);
     }
 
     @Test
     void shouldMeetBoundWithASlowJournal() {
-        verifyCutoverBound(CutoverLatencyTest::slowJournalSyncs, CommandFlow.UNFILLED_ORDER, 5);
+        verifyCutoverBound(CutoverLatencyTest::slowJournalSyncs, CommandFlow.UNFILLED_ORDER, 5, 50);
     }
 
     @Test
     @ExpectedToFail(value = "credits do not bound the journal's queue", withExceptions = BrokenPromiseException.class)
     void shouldMeetBoundWithASaturatedJournal() {
-        verifyCutoverBound(CutoverLatencyTest::slowJournalSyncs, CommandFlow.UNFILLED_ORDER, 200);
+        verifyCutoverBound(CutoverLatencyTest::slowJournalSyncs, CommandFlow.UNFILLED_ORDER, 200, 250);
     }
 
     /** With a one-way latency of 8 ms, the p99 before the migration is 49 to 50 ms. */
@@ -81,7 +81,8 @@ class CutoverLatencyTest {
         verifyCutoverBound(
                 run -> run.world.getNetwork().setLatencyNanos(8 * MILLISECOND, 8 * MILLISECOND),
                 CommandFlow.UNFILLED_ORDER,
-                1);
+                1,
+                100);
     }
 
     /** The source then applies about 40 work units per millisecond. */
@@ -106,20 +107,23 @@ class CutoverLatencyTest {
     }
 
     private static void verifyCutoverBound(
-            Consumer<ScriptedRun> applyLimit, Trader.Command command, int commandsPerMillisecond) {
-        verifyCutoverBound(applyLimit, command, commandsPerMillisecond, 450, SEED_COUNT);
+            Consumer<ScriptedRun> applyLimit, Trader.Command command, int commandsPerMillisecond, long maxP99Millis) {
+        verifyCutoverBound(applyLimit, command, commandsPerMillisecond, 450, SEED_COUNT, maxP99Millis);
     }
 
+    /** A p99 of maxP99Millis or more also fails a test that is expected to miss the bound. */
     private static void verifyCutoverBound(
             Consumer<ScriptedRun> applyLimit,
             Trader.Command command,
             int commandsPerMillisecond,
             int surgeMillis,
-            int seedCount) {
+            int seedCount,
+            long maxP99Millis) {
         for (long seed = 1; seed <= seedCount; seed++) {
             ScriptedRun run = new ScriptedRun(seed, PLAN);
             applyLimit.accept(run);
             long p99Millis = measureCutoverP99Millis(run, command, commandsPerMillisecond, surgeMillis);
+            assertThat(p99Millis).as("p99Millis of seed=%d", seed).isLessThan(maxP99Millis);
             checkPromise(p99Millis < 50, "p99Millis=" + p99Millis + ", seed=" + seed);
         }
     }

@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static io.beacon.simulation.SmallPartitionFixture.BURST_ORDER_COUNT;
@@ -10,7 +11,9 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order credits and the restart of a partition without free pages. */
 class OrderCreditTest {
@@ -101,6 +104,27 @@ class OrderCreditTest {
 
         long maxBytes = MemoryBudget.divideLimit(limitBytes).computeReserveLimitBytes(0, 0);
         assertThat(migratedBytes).isBetween(maxBytes * 9 / 10, maxBytes);
+    }
+
+    @Test
+    void shouldAcceptTheFirstOrderOfABookAfterElevenOthersHaveReachedTheirLimits() {
+        assertThat(trySendFirstOrderAfterFullBooks(11)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the allowance for the other books' next growth uses half of the reserve",
+            withExceptions = BrokenPromiseException.class)
+    void shouldAcceptTheFirstOrderOfABookAfterTheOthersHaveReachedTheirLimits() {
+        checkPromise(
+                trySendFirstOrderAfterFullBooks(PAIR_COUNT - 1), "the first order was refused: pairId=" + PAIR_COUNT);
+    }
+
+    private boolean trySendFirstOrderAfterFullBooks(int fullBookCount) {
+        for (int pairId = 1; pairId <= fullBookCount; pairId++) {
+            fixture.fillBook(pairId);
+        }
+        return fixture.trySendCommands(PAIR_COUNT, EntryType.NEW_ORDER, 1);
     }
 
     /** Returns the pair's size, or 0 if the target has refused it. */

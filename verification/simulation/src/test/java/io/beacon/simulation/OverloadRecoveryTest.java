@@ -30,7 +30,7 @@ class OverloadRecoveryTest {
     private CommandFlow flow;
 
     @ParameterizedTest
-    @ValueSource(ints = {20, 100, 150})
+    @ValueSource(ints = {20, 100, 150, 300})
     void shouldTakeNoPairFromABusyPartitionAndRecoverWhenItsOverloadEnds(int slowdownFactor) {
         startTrading(ACTIVE_PAIR_COUNT);
 
@@ -47,18 +47,6 @@ class OverloadRecoveryTest {
         verifyRecoveryFromOverload(run.cluster.catalog.getMembers(Role.PARTITION), slowdownFactor);
 
         assertThat(listTakenOverPairIds()).isEmpty();
-    }
-
-    /** Frames arrive faster than the partition processes them, so its rounds grow until its links time out. */
-    @Test
-    void shouldMoveEachPairOfALivelockedPartitionOnceAndRecover() {
-        startTrading(ACTIVE_PAIR_COUNT);
-
-        verifyRecoveryFromOverload(List.of(run.source), 300);
-
-        assertThat(run.cluster.callAdmin(AdminService::getStatus).pairs())
-                .allMatch(
-                        pair -> Epochs.getTerm(pair.epoch()) <= (pair.homePartitionId() == run.source.index() ? 2 : 1));
     }
 
     @ParameterizedTest

@@ -1,0 +1,46 @@
+# Checks that were loosened for 0.4.0 and 0.5.0
+
+A model's audit of 0.4.0, and second readings of later changes, listed these. Each earlier case was run again.
+
+## Restored, and passing
+
+| Test | Case |
+|---|---|
+| `OverloadRecoveryTest` | The slowdown factor 300 is again in the test that permits no takeover. The test that permitted one of every pair is deleted. |
+| `ResumeTest` | A resume omits a pair with a received ack and an executed command. It ends with `PROTOCOL_ERROR` alone, and a complete resume then delivers the ack. |
+| `ResumeCursorTest` | The disconnect must be a permanent `PROTOCOL_ERROR`. |
+| `ClientSessionTest` | The login on the next gateway follows within 11 s, including its readiness check. |
+| `ImportedPairBeforeFinalizationTest` | The four cases of a late group that the backup lists. They had moved to a newer group, but still occur at feature level 2. |
+| `UnstoredOrdersTest` | The first fill of an unstored order has its `AvgPx`. |
+| `ForgottenIdTest` | The identifiers and steps of the earlier expected failure, without a restart |
+| `TradingCheckpointTest` | An ack without a placement, beyond the order limit, survives a checkpoint. |
+
+`CutoverLatencyTest` already permitted only 3 misses in 200 seeds again, instead of 12. `OrderBurstTest` may now replace two seeds without a backlog.
+It still needs 200 with one, and counts the refusals of all, so it is as strict.
+
+## Restored as expected failures
+
+**A first order on a full partition** (`OrderCreditTest`). Fifteen books are filled on a partition with 6 MiB, and the sixteenth refuses its first order.
+The books take 3,953,664 of 4,325,376 bytes. The [allowance for each book's next growth](../docs/memory.md#partition) takes 290,304 more, which leaves less than
+the 1/32 that orders need. The test passes without that allowance, but the allowance keeps books that grow together within the memory. Omitting it only for the
+three largest books did not suffice. A second test requires the first order after eleven books.
+
+**A step of the owner's clock before the finalization** (`DropCopyClockStepTest`). The [fix](bugs/drop-copy-skips-reports-after-clock-step.md) needs matching rules 5.
+
+## An earlier check that was wrong
+
+`CapacityMonitor` assumed two rounds per entry, and [now assumes three](liveness-check.md#an-overload-that-is-not-proven). By the earlier bound, an owner with rounds of 10 ms and
+4 unapplied entries serves 200 commands/s. Offered 190 a second for 5 s, it falls behind by 321 commands. `CapacityMonitorTest` now requires such a backlog wherever it expects an overload.
+Seeds 7112431, 53116609 and 55083481 pass on 0.5.0, but their scenarios have changed, so that shows no fix.
+
+## Expected failures
+
+Five accepted any `AssertionError`, also from their set-up: one each in `CommandCostTest`, `SnapshotTest` and `DelayedLoginTest`, and two in `UsedPairsTest`. They now accept only
+`BrokenPromiseException`, and assert that the result is no worse than the known one. The four in `CutoverLatencyTest` have upper bounds of 75 to 250 ms, against measured values of 57 to 184 ms.
+
+## Stalls in promise-check
+
+A stall was only a figure, and a run passed with one of 21.8 s. The injector now records each fault's start and end, and a wait with over 5 s outside all faults is the violation `stall_without_fault`.
+A resume that never completes counts too. Those seconds are summed, because the next fault follows a ready cluster at once. A stall that spans a few faults can therefore still pass.
+
+In `overload` at a scale of 0.05 (seed 61001), the longest stall took 5.8 s, and at most 1.7 s of a stall were outside the faults.
