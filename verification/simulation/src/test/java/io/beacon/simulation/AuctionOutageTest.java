@@ -94,6 +94,26 @@ class AuctionOutageTest {
         assertThat(getTradingStatus()).isEqualTo("OPEN");
     }
 
+    /** The stalls add up to over 2 s, and both end before the end time. */
+    @ParameterizedTest
+    @CsvSource({"JOURNAL, 20", "JOURNAL, 80", "JOURNAL, 300", "PARTITION, 20"})
+    void shouldOpenAfterTwoSeparateStalls(Role role, int intervalMillis) {
+        run.simulation.restrictions.startAuction(
+                PAIR_ID, run.world.getHost(run.source.host()).getEpochNanos() + AUCTION_NANOS);
+        run.world.runFor(AUCTION_NANOS - 2_850 * MILLISECOND);
+
+        for (int stall = 0; stall < 2; stall++) {
+            run.cluster
+                    .catalog
+                    .getMembers(role)
+                    .forEach(member -> run.injectFault(member, NodeFault.PAUSE, 1_050 * MILLISECOND));
+            run.world.runFor((1_050 + intervalMillis) * MILLISECOND);
+        }
+        run.world.runFor(5 * SECOND);
+
+        assertThat(getTradingStatus()).isEqualTo("OPEN");
+    }
+
     @Test
     void shouldNotOpenIfAnotherOwnerStartsJustBeforeTheEndTime() {
         run.simulation.restrictions.startAuction(

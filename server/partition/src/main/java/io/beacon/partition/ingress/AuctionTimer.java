@@ -31,6 +31,9 @@ final class AuctionTimer {
     private long probeSequence;
 
     private long probeNanos;
+    /** The last wall clock time at which that probe had not committed. The commit may be noticed only after a pause of this owner. */
+    private long uncommittedNanos;
+
     private long nextProbeNanos;
     /** Whether a probe from the end time or later has committed. The next one follows a further interval, however slow the commits are. */
     private boolean servedAfterEnd;
@@ -64,6 +67,7 @@ final class AuctionTimer {
             return TradingStatus.AUCTION;
         }
         if (probeSequence > replica.getCommittedSequence()) {
+            uncommittedNanos = nowNanos;
             return null;
         }
         if (probeSequence != 0) {
@@ -72,13 +76,14 @@ final class AuctionTimer {
             }
             servedAfterEnd = probeNanos >= endNanos;
             probeSequence = 0;
-            servedNanos = probeNanos;
+            servedNanos = uncommittedNanos;
             nextProbeNanos = gapNanos <= MAX_LAST_GAP_NANOS
                     ? Math.min(nowNanos + PROBE_INTERVAL_NANOS, endNanos)
                     : nowNanos + PROBE_INTERVAL_NANOS;
         }
         if (nowNanos >= nextProbeNanos) {
             probeNanos = nowNanos;
+            uncommittedNanos = nowNanos;
             probeSequence = sequencer.enqueueProbe();
         }
         return null;
