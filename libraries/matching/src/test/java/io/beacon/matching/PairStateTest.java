@@ -153,6 +153,8 @@ class PairStateTest {
         int entryCount = 400_000;
         DirectBuffer journal = new EntryGenerator(new SplittableRandom(3), new Profile(50, 20, 30, 100, 1_000))
                 .createEntries(entryCount);
+        // A rare entry type can first occur in the second half, and loading its classes allocates.
+        Journals.applyUntil(new PairState(1, allocator), journal, entryCount);
         PairState state = new PairState(1, allocator);
         Journals.applyUntil(state, journal, entryCount / 2);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -1,14 +1,7 @@
 package io.beacon.cli;
 
-import io.beacon.cluster.ApiKeys;
-import io.beacon.cluster.Catalog;
-import io.beacon.cluster.ClusterFile;
-import io.beacon.cluster.Member;
-import io.beacon.cluster.Role;
-import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
-import io.beacon.runtime.security.ListenerOwners;
 import io.beacon.sink.FeedAccess;
 import io.beacon.sink.FeedAccessMonitor;
 import java.io.IOException;
@@ -57,20 +50,7 @@ final class FeedOptions {
         if (caFile != null) {
             throw new IllegalArgumentException("--ca-file needs --feed");
         }
-        ClusterFile file = cluster.readFile();
-        return new FeedAccessMonitor(
-                createAccess(file, PairLookup.readCatalog(file)),
-                () -> createAccess(file, new AdminClient(file).getCatalog().withMembersOf(file.getCatalog())));
-    }
-
-    private static FeedAccess createAccess(ClusterFile file, Catalog catalog) throws IOException {
-        List<Address> feeds = catalog.getMembers(Role.FEED).stream()
-                .map(Member::getClientAddress)
-                .toList();
-        String apiKey = ApiKeys.createForTool(file.readSecret(), catalog).createKey(ReplayCommand.REPLAY_IDENTITY);
-        ListenerOwners owners = file.getPlaintextOwners();
-        ClientTls tls =
-                owners == null ? file.createClientSecurity(catalog).clientTls() : ClientTls.createDefault(owners);
-        return new FeedAccess(feeds, apiKey, tls);
+        ClusterFeedReader reader = new ClusterFeedReader(cluster.readFile());
+        return new FeedAccessMonitor(reader.createAccess(), reader);
     }
 }

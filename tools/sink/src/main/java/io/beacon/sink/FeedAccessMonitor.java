@@ -32,7 +32,7 @@ public final class FeedAccessMonitor implements AutoCloseable {
         return access;
     }
 
-    /** Keeps the last access if the reader fails, because the feeds also serve without a coordinator. */
+    /** Keeps the last access if the reader fails. */
     synchronized void refreshAccess() {
         try {
             FeedAccess current = reader.readAccess();
@@ -41,7 +41,10 @@ public final class FeedAccessMonitor implements AutoCloseable {
                 access = current;
             }
         } catch (IOException | RuntimeException e) {
-            LOG.warn("cannot read the cluster's feeds, keeping feeds={}: {}", access, e.getMessage());
+            LOG.warn(
+                    "cannot read the cluster's secret or certificates, keeping the access to feeds={}: {}",
+                    access,
+                    e.getMessage());
         }
     }
 

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.MessageHeaderDecoder;
-import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,15 +66,22 @@ class OrderBurstTest {
         for (long seed = 1; seed <= 1005 && backlogSeedCount < 1000; seed++) {
             sendTwoBursts(seed);
             checkPromise(run.trader.getRefusalCount() == 0, "seed=" + seed);
-            backlogSeedCount += backlogCount > 0 && queueObserver.maxQueuedCount > 0 ? 1 : 0;
+            backlogSeedCount += hasQueuedOrders() ? 1 : 0;
         }
         assertThat(backlogSeedCount).isEqualTo(1000);
     }
 
     @Test
     void shouldRarelyRefuseAnOrderThatArrivesDuringAShortBacklog() {
-        assertThat(LongStream.rangeClosed(1, 200).filter(seed -> countShortBacklogRefusals(seed) > 0))
-                .hasSizeLessThanOrEqualTo(6);
+        int backlogSeedCount = 0;
+        int refusalSeedCount = 0;
+        for (long seed = 1; seed <= 202 && backlogSeedCount < 200; seed++) {
+            sendTwoBursts(seed);
+            refusalSeedCount += run.trader.getRefusalCount() > 0 ? 1 : 0;
+            backlogSeedCount += hasQueuedOrders() ? 1 : 0;
+        }
+        assertThat(backlogSeedCount).isEqualTo(200);
+        assertThat(refusalSeedCount).isLessThanOrEqualTo(6);
     }
 
     @ParameterizedTest
@@ -88,13 +94,9 @@ class OrderBurstTest {
         }
     }
 
-    /** The later orders exceed the credits, so they wait in the gateway. */
-    private long countShortBacklogRefusals(long seed) {
-        sendTwoBursts(seed);
-
-        assertThat(backlogCount).isPositive();
-        assertThat(queueObserver.maxQueuedCount).isPositive();
-        return run.trader.getRefusalCount();
+    /** In nearly every seed the later orders exceed the credits, so they wait in the gateway. */
+    private boolean hasQueuedOrders() {
+        return backlogCount > 0 && queueObserver.maxQueuedCount > 0;
     }
 
     private void sendTwoBursts(long seed) {

@@ -4,11 +4,14 @@ import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.beacon.client.BeaconClient;
 import io.beacon.client.Order;
 import io.beacon.client.Report;
+import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.network.FreePorts;
@@ -60,7 +63,8 @@ class ReaderFailuresIT {
         sinkLog = clusterDirectory.resolve("sink.log");
         cluster = new TestCluster("""
                 {gateways: 1, partitions: 1, spares: 0, journals: 3, feeds: 2, coordinators: 1, zookeepers: 1, feed_copy_count: 1,
-                 pairs: [{symbol: FIRST}, {symbol: SECOND}, {symbol: LOST}, {symbol: LOCKED}, {symbol: PAGED}, {symbol: ROTATED}],
+                 pairs: [{symbol: FIRST}, {symbol: SECOND}, {symbol: LOST}, {symbol: LOCKED}, {symbol: PAGED}, {symbol: ROTATED},
+                         {symbol: STAGED}],
                  settings: {partition: {warm_up_millis: 0}}}
                 """, clusterDirectory);
         cluster.start();
@@ -214,6 +218,36 @@ class ReaderFailuresIT {
         waitUntil(() -> api.sendRequest("orders", key).statusCode() == 200);
     }
 
+    /** The sink's machine has the staged secret, and commits it only after the feeds' machine. */
+    @Test
+    void shouldContinueWhileOnlyAnotherMachineHasCommittedTheSecret(@TempDir Path machine) throws Exception {
+        runCommand("secret stage");
+        Path secretFile = cluster.file.getSecretFile();
+        Files.copy(secretFile, machine.resolve("secret"));
+        Files.copy(Path.of(secretFile + ".next"), machine.resolve("secret.next"));
+        Path otherFile = cluster.file.getPath().resolveSibling("other-machine.yaml");
+        ObjectNode document = YamlFiles.parseTree(Files.readString(cluster.file.getPath()), "cluster");
+        Files.writeString(
+                otherFile,
+                document.put("secret_file", machine.resolve("secret").toString())
+                        .toString());
+        processes.add(database.createReaderProcess(ClusterFile.readFile(otherFile), "sink", "postgres")
+                .redirectError(sinkLog.toFile())
+                .start());
+        executeTrades("STAGED", 1);
+        waitUntil(this::hasSchema);
+        waitForTrades("STAGED", 1);
+
+        runCommand("secret commit");
+        executeTrades("STAGED", 1);
+
+        Process sink = processes.get(0);
+        waitUntil(() -> !sink.isAlive() || Files.readString(sinkLog).contains("secret have changed"));
+        assertThat(sink.isAlive()).as(Files.readString(sinkLog)).isTrue();
+        executeTrades("STAGED", 1);
+        waitForTrades("STAGED", 3);
+    }
+
     /** The 200 logins that need the stopped feed take over 2 minutes if only 8 of them can wait at a time. */
     @Test
     void shouldAcceptAStreamWhileOtherAccountsWaitForAnUnavailablePair() throws Exception {
@@ -337,9 +371,13 @@ class ReaderFailuresIT {
     /** Returns once the schema exists. */
     private Process startSink() throws Exception {
         Process sink = startProcess(ProcessBuilder.Redirect.appendTo(sinkLog.toFile()), "sink", "postgres");
-        waitUntil(() -> database.queryRows("SELECT to_regclass('beacon.pairs') IS NOT NULL")
-                .equals(List.of("t")));
+        waitUntil(this::hasSchema);
         return sink;
+    }
+
+    private boolean hasSchema() throws SQLException {
+        return database.queryRows("SELECT to_regclass('beacon.pairs') IS NOT NULL")
+                .equals(List.of("t"));
     }
 
     private ApiClient startApi() throws Exception {
