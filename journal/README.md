@@ -111,6 +111,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 ## Speed and scale
 
 - [Measurement log](measurements.md)
+- [Where the time goes](time-breakdown.md)
 - [Latency of `slice`: sockets, wake-ups and synchronized work](latency.md)
 - [A gateway's CPU time](gateway-cpu.md)
 - [A second thread for a shard's client writes](send-thread.md)

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A ticker or a depth message is as current as it claims, and its subscriber learns when it no longer is. */
 class TickerFreshnessTest {
     private final SimulatedVenue venue = new SimulatedVenue(3);
+    private JsonClient tickerSubscriber;
 
     @Test
     void shouldIncludeEveryTradeUpToTheStatisticsSequence() {
@@ -96,12 +97,13 @@ class TickerFreshnessTest {
     @Test
     void shouldServeCurrentStatisticsBehindAFastLink() {
         assertThat(isTickerCurrentOrEnded(1, List.of(), 0)).isTrue();
+        assertThat(listMessages(tickerSubscriber, "refused")).isEmpty();
     }
 
     /** For 40 s, the delay from each of senderHosts to the feeds grows as it does behind a backlog, so the links are never silent. */
     private boolean isTickerCurrentOrEnded(int feedIndex, List<String> senderHosts, int addedDelayMillisPerSecond) {
-        JsonClient subscriber = venue.connectClient(Role.FEED, feedIndex);
-        subscriber.sendText("{'type':'subscribe','symbol':'BTC-USD','channel':'ticker'}");
+        tickerSubscriber = venue.connectClient(Role.FEED, feedIndex);
+        tickerSubscriber.sendText("{'type':'subscribe','symbol':'BTC-USD','channel':'ticker'}");
         for (int step = 1; step <= 400; step++) {
             long delayNanos = TimeUnit.MILLISECONDS.toNanos(addedDelayMillisPerSecond) * step / 10;
             for (String sender : senderHosts) {
@@ -117,8 +119,8 @@ class TickerFreshnessTest {
         venue.logIn(2).sendOrder("BTC-USD", "buy", 1, "100", "1");
         seller.expectMessage("{'type':'fill'}");
         venue.runForMillis(8000);
-        return getLastMessage(subscriber, "ticker").has("last_trade")
-                || !listMessages(subscriber, "refused").isEmpty();
+        return getLastMessage(tickerSubscriber, "ticker").has("last_trade")
+                || !listMessages(tickerSubscriber, "refused").isEmpty();
     }
 
     private JsonClient subscribe(String fields) {

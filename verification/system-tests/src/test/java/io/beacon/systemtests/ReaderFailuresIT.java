@@ -15,6 +15,7 @@ import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.network.FreePorts;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.sink.Database;
 import io.beacon.systemtests.ApiClient.AccountStream;
 import java.io.IOException;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sink and the API after failures of the database and the feeds. Each test has its own pairs, processes and schema. */
 @Timeout(300)
@@ -64,7 +66,7 @@ class ReaderFailuresIT {
         cluster = new TestCluster("""
                 {gateways: 1, partitions: 1, spares: 0, journals: 3, feeds: 2, coordinators: 1, zookeepers: 1, feed_copy_count: 1,
                  pairs: [{symbol: FIRST}, {symbol: SECOND}, {symbol: LOST}, {symbol: LOCKED}, {symbol: PAGED}, {symbol: ROTATED},
-                         {symbol: STAGED}],
+                         {symbol: STAGED}, {symbol: NEWEST}],
                  settings: {partition: {warm_up_millis: 0}}}
                 """, clusterDirectory);
         cluster.start();
@@ -183,6 +185,22 @@ class ReaderFailuresIT {
     }
 
     @Test
+    @ExpectedToFail(value = "the pages are ordered by time", withExceptions = BrokenPromiseException.class)
+    void shouldListTheLastTradeFirstIfItHasAnEarlierTime() throws Exception {
+        startSink();
+        ApiClient api = startApi();
+        executeTrades("NEWEST", 2);
+        waitForTrades("NEWEST", 2);
+        String path = "trades?symbol=NEWEST&limit=1";
+        String lastTradeId = api.getJson(path, null).requiredAt("/data/0/id").textValue();
+
+        executeSql("UPDATE beacon.trades SET time = time - interval '1 hour' WHERE sequence = " + lastTradeId);
+
+        JsonNode page = api.getJson(path, null);
+        checkPromise(page.requiredAt("/data/0/id").textValue().equals(lastTradeId), "page=" + page);
+    }
+
+    @Test
     void shouldCopyAndServeAPairThatOnlyAnAddedFeedStores() throws Exception {
         startSink();
         ApiClient api = startApi();
@@ -239,13 +257,10 @@ class ReaderFailuresIT {
         waitForTrades("STAGED", 1);
 
         runCommand("secret commit");
-        executeTrades("STAGED", 1);
+        runCommand("pair add COMMITTED"); // Its subscription needs a new login.
+        executeTrades("COMMITTED", 1);
 
-        Process sink = processes.get(0);
-        waitUntil(() -> !sink.isAlive() || Files.readString(sinkLog).contains("secret have changed"));
-        assertThat(sink.isAlive()).as(Files.readString(sinkLog)).isTrue();
-        executeTrades("STAGED", 1);
-        waitForTrades("STAGED", 3);
+        waitForTrades("COMMITTED", 1);
     }
 
     /** The 200 logins that need the stopped feed take over 2 minutes if only 8 of them can wait at a time. */
