@@ -37,6 +37,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -199,6 +200,65 @@ class StateAfterRestoreTest {
         assertThat(countOrdersInGroup1(run)).as("the seller's resting orders").isOne();
     }
 
+    @Test
+    void shouldNotFillTheOrderOfALostKeyAtAResumeBeforeTheConfirmation() throws IOException {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
+        loseKeyDuringAuction(run, null);
+
+        completeRequest(run, admin -> admin.setTradingStatus(2, TradingStatus.OPEN, null));
+
+        assertOpenedWithoutTrade(run);
+    }
+
+    @Test
+    void shouldNotFillTheOrderOfALostKeyAtAResumeThatArrivesWithTheConfirmation() throws IOException {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
+        loseKeyDuringAuction(run, null);
+        pausePartitions(run, 300 * MILLISECOND);
+
+        run.confirmRestore();
+        completeRequest(run, admin -> admin.setTradingStatus(2, TradingStatus.OPEN, null));
+
+        assertOpenedWithoutTrade(run);
+    }
+
+    @Test
+    void shouldNotFillTheOrderOfALostKeyAtATimedEndAfterTheConfirmation() throws IOException {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
+        long endNanos = run.world.getHost(run.source.host()).getEpochNanos() + 60 * SECOND;
+        loseKeyDuringAuction(run, endNanos);
+        run.world.runFor(endNanos - run.world.getHost(run.source.host()).getEpochNanos() - 4 * SECOND);
+
+        run.confirmRestore();
+        run.world.runFor(4 * SECOND);
+
+        assertOpenedWithoutTrade(run);
+    }
+
+    private static void pausePartitions(ScriptedRun run, long durationNanos) {
+        run.cluster
+                .catalog
+                .getMembers(Role.PARTITION)
+                .forEach(partition -> run.injectFault(partition, NodeFault.PAUSE, durationNanos));
+    }
+
+    /** Afterwards the buy order of a lost key crosses the sell order of a valid key in the auction of group 1's pair. */
+    private static void loseKeyDuringAuction(ScriptedRun run, @Nullable Long endNanos) throws IOException {
+        completeRequest(run, admin -> admin.setTradingStatus(2, TradingStatus.AUCTION, endNanos));
+        Trader seller = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(78, 78, false));
+        run.simulation.waitUntil("a login", () -> seller.canSend() ? null : "it is pending");
+        seller.sendCommand(createOrderInGroup1(Side.SELL));
+        loseKeyWithAnOrderInGroup1(run);
+        assertThat(countOrdersInGroup1(run)).isEqualTo(2);
+    }
+
+    private static void assertOpenedWithoutTrade(ScriptedRun run) {
+        run.world.runFor(3 * SECOND);
+        assertThat(run.cluster.callAdmin(AdminService::getStatus).findPair(2).tradingStatus())
+                .isEqualTo("OPEN");
+        assertThat(countOrdersInGroup1(run)).as("the seller's resting orders").isOne();
+    }
+
     private static Trader.Command createOrderInGroup1(Side side) {
         return new Trader.Command(
                 2,
@@ -216,13 +276,14 @@ class StateAfterRestoreTest {
 
     private static LostKey loseKeyWithAnOrderInGroup1(ScriptedRun run) throws IOException {
         List<SimulatedDisk.Image> backup = copyDisks(run);
+        long previousOrderCount = countOrdersInGroup1(run);
         int sessionId =
                 completeRequest(run, admin -> admin.createKey(77, false)).sessionId();
         Trader trader = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(sessionId, 77, false));
         run.simulation.waitUntil("a login", () -> trader.canSend() ? null : "it is pending");
         trader.sendCommand(createOrderInGroup1(Side.BUY));
         run.world.runFor(3 * SECOND);
-        assertThat(countOrdersInGroup1(run)).isOne();
+        assertThat(countOrdersInGroup1(run)).isEqualTo(previousOrderCount + 1);
         List<SimulatedDisk.Image> newerDisks = copyDisks(run);
 
         // Group 1 returns only after the leader has recorded the restore.

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * the pair's sessions, journals an entry for each that differs, and then journals ACCESS_REVISION. A session that the
  * pair has not seen gets its entry directly before its command. That needs the revision, so an owner with a lower one
  * than its log admits nothing. No entry lifts a revocation, so a provisional one waits for the confirmation of the restore, or for
- * the pair's next command.
+ * the pair's next entry that can trade.
  */
 final class AccessReconciler {
     private record Correction(EntryType entryType, int sessionId, int accountId) {}
@@ -54,7 +54,6 @@ final class AccessReconciler {
     private long lastUncheckedSequence;
 
     private int sessionCursor;
-    private boolean awaitingConfirmation;
     private @Nullable Runnable onReady;
 
     AccessReconciler(PartitionContext context, PairReplica replica, Sequencer sequencer, SettingsReconciler settings) {
@@ -100,12 +99,9 @@ final class AccessReconciler {
 
     /** Queues the entries that make the matcher reject each denied command. Call it before queuing the commands. */
     void checkCommands(DirectBuffer buffer, int offset, int entryCount) {
-        if (entryCount > 0 && !provisionalRevocations.isEmpty()) {
+        if (entryCount > 0) {
             // A gateway can learn of the confirmation before this owner has applied it.
-            provisionalRevocations.stream()
-                    .filter(revocation -> rules.isSessionRevoked().test(revocation.sessionId()))
-                    .forEach(this::enqueueCorrection);
-            provisionalRevocations.clear();
+            enqueueProvisionalRevocations();
         }
         for (int index = 0; index < entryCount; index++) {
             command.wrap(buffer, offset + index * Records.ENTRY_LENGTH);
@@ -118,9 +114,19 @@ final class AccessReconciler {
         }
     }
 
-    /** Returns true from a suspension of logins until every revocation up to its confirmation is queued. */
-    boolean isAwaitingConfirmation() {
-        return awaitingConfirmation || context.getAccessRules().loginsSuspended();
+    /** Returns whether the scan for the catalog's access revision has yet to queue or record its revocations. */
+    boolean hasPendingRevision() {
+        return journaledRevision < context.getAccessRules().revision();
+    }
+
+    /** Call it before queuing an entry that can trade. */
+    void enqueueProvisionalRevocations() {
+        if (!provisionalRevocations.isEmpty()) {
+            provisionalRevocations.stream()
+                    .filter(revocation -> rules.isSessionRevoked().test(revocation.sessionId()))
+                    .forEach(this::enqueueCorrection);
+            provisionalRevocations.clear();
+        }
     }
 
     void close() {
@@ -128,7 +134,6 @@ final class AccessReconciler {
     }
 
     private void startScan() {
-        awaitingConfirmation |= rules.loginsSuspended();
         if (rules.revision() >= journaledRevision) {
             phase = Phase.SCANNING;
             sessionCursor = 0;
@@ -170,7 +175,6 @@ final class AccessReconciler {
     }
 
     private void finishScan() {
-        awaitingConfirmation = rules.loginsSuspended();
         if (rules.revision() > journaledRevision) {
             // A finalization waits for its revision, which must therefore follow the new matching rules.
             settings.enqueueIfDue(context.getCatalog());

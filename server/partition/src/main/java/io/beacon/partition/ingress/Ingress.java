@@ -7,6 +7,7 @@ import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.publisher.Publisher;
 import io.beacon.partition.publisher.RouteAnnouncer;
 import io.beacon.partition.publisher.Subscription;
+import io.beacon.partition.sequencer.ControlEntries;
 import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.partition.sequencer.SettingsReconciler;
 import io.beacon.protocol.EntryMark;
@@ -100,9 +101,9 @@ public final class Ingress {
     private void submitLostStatus() {
         int pairId = replica.getDefinition().pairId();
         Catalog catalog = context.getCatalog();
+        // The revocations that precede the status overwrite the sequencer's buffer.
         submitEntry(
-                sequencer
-                        .getControlEntries()
+                new ControlEntries()
                         .encodeTradingStatus(catalog.getTradingStatus(pairId), catalog.getStatusRevision(pairId)),
                 0);
     }
@@ -113,7 +114,21 @@ public final class Ingress {
 
     /** After a restore, an uncross waits for the operator, who may have to repeat a lost revocation or halt. */
     public boolean admitsUncross() {
-        return open && (access == null || !access.isAwaitingConfirmation());
+        return open
+                && (access == null
+                        || (!access.hasPendingRevision()
+                                && !context.getAccessRules().loginsSuspended()));
+    }
+
+    /** OPEN starts an uncross, so every revocation must precede it. Returns false, and queues nothing, until they are known. */
+    private boolean tryEnqueueRevocationsBefore(TradingStatus status) {
+        if (status == TradingStatus.OPEN && access != null) {
+            if (access.hasPendingRevision()) {
+                return false;
+            }
+            access.enqueueProvisionalRevocations();
+        }
+        return true;
     }
 
     /** Returns null if the subscription was added. */
@@ -187,6 +202,9 @@ public final class Ingress {
             if (entry.tradingStatus() == TradingStatus.AUCTION && settings.getEnqueuedRulesVersion() < 4) {
                 return;
             }
+            if (!tryEnqueueRevocationsBefore(entry.tradingStatus())) {
+                return;
+            }
             queuedStatusRevision = entry.revision();
             auctionTimer.onStatusQueued();
         } else if (!sequencer.hasCapacity()) {
@@ -255,7 +273,7 @@ public final class Ingress {
                 && revision >= queuedStatusRevision
                 && revision > endedAuctionRevision;
         TradingStatus status = hasLastStatus && endNanos > 0 ? auctionTimer.checkEnd(endNanos) : null;
-        if (status == null) {
+        if (status == null || !tryEnqueueRevocationsBefore(status)) {
             return;
         }
         if (status == TradingStatus.AUCTION) {
