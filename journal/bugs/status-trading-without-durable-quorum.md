@@ -7,4 +7,4 @@
 - **Fix:** a partition reaches a group only while `CommitMonitor.hasDurableQuorum` holds. The status, takeovers and the choice of a successor all use that report.
   A stall does not count against an owner while no partition reaches the group, so the end of a shared stall moves no pair.
 - **Tests:** `HungDiskStatusTest.shouldNotReportTradingWithOneHungAndOneStoppedReplica`, `OwnerReplacementTest.shouldReplaceAnIdleOwnerWhoseQuorumHasAHungDisk`.
-- **Limit:** the status follows the gateways' refusals by about 0.6 s. No message changed, so a partition of release 0.4.0 still reports its read.
+- **Limit:** the status follows the gateways' refusals by about 0.6 s. Before feature level 3, a partition [still reports its read](journal-stall-moves-pairs-to-old-release.md).

@@ -50,6 +50,12 @@ public enum Feature {
     /** A zone's drain that only the catalog records. A leader of release 0.4.0 needs a drain of each partition too. */
     CATALOG_ZONE_DRAINS(3),
 
+    /**
+     * A partition's report that a journal group without a durable quorum is unreachable. The leader compares the partitions'
+     * reports, and one of release 0.4.0 reports every group that answers reads as reachable.
+     */
+    DURABLE_QUORUM_REPORTS(3),
+
     /** Version 2 of a feed's blocks. */
     FEED_BLOCK_2(2),
 

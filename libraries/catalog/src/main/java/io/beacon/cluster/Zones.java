@@ -143,6 +143,18 @@ public record Zones(
         return new Zones(fileZones.count, fileZones.namesByHost, namesByAddedMember, drainingNames);
     }
 
+    /** Adds a HOST:PORT rule with the zone in storedZones for each of members that has no zone. The next file's rules replace it. */
+    public Zones withFallbackRules(Zones storedZones, List<Member> members) {
+        Map<String, String> names = new TreeMap<>(namesByHost);
+        for (Member member : members) {
+            String storedZone = storedZones.getZone(member);
+            if (getZone(member).equals(NO_ZONE) && !storedZone.equals(NO_ZONE)) {
+                names.put(formatKey(member.host(), member.port()), storedZone);
+            }
+        }
+        return new Zones(count, names, namesByAddedMember, drainingNames);
+    }
+
     /** Describes the first member without a zone, or journal group with two replicas in one zone, or returns null. */
     public @Nullable String findViolation(List<Member> members) {
         if (!isConfigured()) {

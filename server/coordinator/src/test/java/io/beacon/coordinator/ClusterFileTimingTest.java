@@ -9,12 +9,14 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.TradingRules;
+import io.beacon.cluster.Zones;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.ClusterFileChanges;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -29,6 +31,28 @@ class ClusterFileTimingTest {
     @Test
     void shouldKeepARunningMemberThatTheNextLeadersFileLacks() {
         assertThat(keepsAddedPartition(false)).isTrue();
+    }
+
+    @Test
+    void shouldApplyTheFilesZonesAfterTheRemovalOfAMemberWithoutAZone() {
+        ScriptedCluster cluster = new ScriptedCluster(1);
+        Catalog original = cluster.fileCatalog;
+        Member omitted = ScriptedCluster.createMember(Role.GATEWAY, 5, false);
+        cluster.fileCatalog = original.changeMembers(List.of(), List.of(omitted));
+        ScriptedCluster.startCluster(cluster);
+        cluster.getProcess(omitted.getName()).kill();
+        Map<String, String> zonesByHost = original.members().stream()
+                .collect(Collectors.toMap(Member::host, member -> "zone-" + member.index() % 3));
+        cluster.fileCatalog = original.withZones(new Zones(0, zonesByHost, Map.of(), List.of()));
+        cluster.restartMembers(Role.COORDINATOR);
+        cluster.runMillis(6_000);
+        assertThat(cluster.getStatus().problems()).anyMatch(problem -> problem.contains("is in no zone"));
+
+        cluster.completeRequest(admin -> admin.removeMember(omitted.getName()));
+        cluster.runMillis(3_000);
+
+        assertThat(cluster.getStatus().problems()).isEmpty();
+        assertThat(cluster.getStatus().zones()).hasSize(3);
     }
 
     @Test

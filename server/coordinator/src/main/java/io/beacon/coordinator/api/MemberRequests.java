@@ -168,6 +168,7 @@ final class MemberRequests {
         List<Member> removed = subtractMembers(previous, changed);
         LOG.info("changing the members: added={}, removed={}", added, removed);
         leader.catalogs.storeCatalog(changed, () -> result.complete(new MemberList(added)));
+        leader.catalogs.retryConflicts();
         return result;
     }
 

@@ -158,7 +158,7 @@ public final class CatalogKeeper {
         storeCatalog(applyClusterFile(getLatest().withKeys(getLatest().keys().withLoginsSuspended(false))), onStored);
     }
 
-    /** Adds the cluster file's pairs that have waited for a higher feature level. */
+    /** Applies the cluster file's changes that have waited for a higher feature level or for a change of members. */
     public void retryConflicts() {
         if (fileApplied && !problems.isEmpty()) {
             Catalog next = applyClusterFile(getLatest());

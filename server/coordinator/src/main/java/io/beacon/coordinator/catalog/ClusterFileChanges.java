@@ -7,6 +7,7 @@ import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.TradingRules;
+import io.beacon.cluster.Zones;
 import io.beacon.coordinator.admin.ClusterStatus;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -42,9 +43,10 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
                 .filter(member -> MemberNumbering.isRemovedOnlyByCommand(member) || isInUse.test(member))
                 .toList();
         Catalog merged = stored.withMembers(retained).withMembersOf(file).withPairs(pairs);
-        String zoneViolation = file.zones().findViolation(merged.members());
+        Zones zones = file.zones().withFallbackRules(stored.zones(), merged.members());
+        String zoneViolation = zones.findViolation(merged.members());
         if (zoneViolation == null) {
-            merged = merged.withZones(file.zones());
+            merged = merged.withZones(zones);
         } else {
             conflicts.add(CONFLICT_PREFIX + "zones: " + zoneViolation);
         }

@@ -38,11 +38,12 @@ import org.slf4j.LoggerFactory;
 /**
  * The store on ZooKeeper. ROOT/election holds the candidates, and each child of ROOT/records is one gzip-compressed
  * record. A new leader increments the version of ROOT/records before it reads, and each write checks that version,
- * which fences the previous leader. After any failed operation the coordinator leaves the election and joins again.
+ * which fences the previous leader. After any failed access to a record the coordinator leaves the election and joins again.
  */
 public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperStore.class);
     private static final long REJOIN_DELAY_MILLIS = 200;
+    private static final long PROBE_INTERVAL_MILLIS = 1_000;
 
     private final Executor environmentThread;
     private final String coordinatorName;
@@ -211,6 +212,7 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
                     announced = this;
                     listener.onLeadershipAcquired(records);
                 });
+                scheduleProbe();
             } catch (Exception e) {
                 leaveElection("cannot read " + recordsPath + ": " + e);
             }
@@ -236,6 +238,28 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
                 environmentThread.execute(onWritten);
             } catch (Exception e) {
                 leaveElection("cannot write " + path + ": " + e);
+            }
+        }
+
+        private void scheduleProbe() {
+            var unused = storeThread.schedule(this::writeProbe, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+
+        /**
+         * A ZooKeeper follower whose disk hangs leaves the quorum only after it has failed to acknowledge a transaction. This
+         * one stores no data, so its failure does not end the term.
+         */
+        private void writeProbe() {
+            if (ended) {
+                return;
+            }
+            try {
+                client.setData()
+                        .inBackground((source, event) -> scheduleProbe())
+                        .forPath(electionPath);
+            } catch (Exception e) {
+                LOG.debug("cannot write the probe: path={}", electionPath, e);
+                scheduleProbe();
             }
         }
 

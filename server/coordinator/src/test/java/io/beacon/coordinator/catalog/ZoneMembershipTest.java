@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogChange;
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.runtime.Address;
@@ -67,6 +68,28 @@ class ZoneMembershipTest {
         assertThat(ClusterFileChanges.applyFile(zoned, withoutZones, member -> true)
                         .catalog())
                 .isEqualTo(zoned);
+    }
+
+    @Test
+    void shouldKeepTheZoneOfAnOmittedMemberUntilAFileAssignsAnother() throws IOException {
+        String gateways = "gateways: [127.0.0.1, 127.0.0.4]\n";
+        Catalog stored = readCatalog(MEMBERS + gateways + ZONES.replace("127.0.0.3]", "127.0.0.3, 127.0.0.4]"));
+        Member omitted = stored.getMembers(Role.GATEWAY).get(1);
+        Catalog file = readCatalog(MEMBERS + "gateways: [127.0.0.1]\n" + ZONES);
+
+        ClusterFileChanges changes = ClusterFileChanges.applyFile(stored, file, member -> false);
+
+        assertThat(changes.conflicts()).isEmpty();
+        Catalog changed = changes.catalog();
+        assertThat(changed.members()).contains(omitted);
+        assertThat(changed.zones().getZone(omitted)).isEqualTo("c");
+        assertThat(ClusterFileChanges.applyFile(changed, file, member -> false)).isEqualTo(changes);
+        Catalog laterFile = readCatalog(MEMBERS + gateways + ZONES.replace("127.0.0.2]", "127.0.0.2, 127.0.0.4]"));
+        assertThat(ClusterFileChanges.applyFile(changed, laterFile, member -> false)
+                        .catalog()
+                        .zones()
+                        .getZone(omitted))
+                .isEqualTo("b");
     }
 
     private static Catalog addJournalGroup(Catalog catalog, String... zones) {

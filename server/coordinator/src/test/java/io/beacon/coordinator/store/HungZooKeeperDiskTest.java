@@ -1,0 +1,141 @@
+package io.beacon.coordinator.store;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
+import io.beacon.runtime.CoordinatorStore;
+import io.beacon.runtime.network.FreePorts;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The transaction log of one of three members blocks, while the leading coordinator writes no record. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HungZooKeeperDiskTest {
+    private static final byte[] SECRET = "the secret of the test cluster".getBytes(UTF_8);
+    private static final int POLL_INTERVAL_MILLIS = 100;
+
+    private final List<Member> members = IntStream.range(0, 3)
+            .mapToObj(index -> new Member(
+                    Role.ZOOKEEPER, index, FreePorts.LOOPBACK_HOST, FreePorts.findRange(Member.PORT_COUNT), false))
+            .toList();
+    private final List<EmbeddedZooKeeper> servers = new ArrayList<>();
+    private ZooKeeperStore store;
+    private long maxPollNanos;
+
+    @BeforeEach
+    void startEnsemble(@TempDir Path directory) throws Exception {
+        Catalog catalog = new Catalog(0, members, List.of(), 1, List.of(), List.of());
+        for (Member member : members) {
+            servers.add(EmbeddedZooKeeper.start(catalog, member, directory.resolve(member.getName()), SECRET, null));
+        }
+        while (!members.stream().allMatch(HungZooKeeperDiskTest::isReady)) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+        store = new ZooKeeperStore(
+                Runnable::run,
+                "coordinator-0",
+                EmbeddedZooKeeper.getConnectString(catalog),
+                new ZooKeeperCredentials(SECRET, false, null),
+                new RootOwnership("/beacon", "0123456789abcdef", () -> true),
+                10_000);
+        CompletableFuture<Map<String, String>> leadership = new CompletableFuture<>();
+        store.start(new CoordinatorStore.Listener() {
+            @Override
+            public String getCandidateName() {
+                return "coordinator-0";
+            }
+
+            @Override
+            public void onLeadershipAcquired(Map<String, String> records) {
+                leadership.complete(records);
+            }
+
+            @Override
+            public void onLeadershipLost() {}
+        });
+        leadership.join();
+        Thread.sleep(500); // The slowest member acknowledges the election's transactions.
+    }
+
+    @AfterEach
+    void stopEnsemble() {
+        store.close();
+        servers.forEach(EmbeddedZooKeeper::close);
+        servers.forEach(
+                server -> server.getTermination().exceptionally(failure -> null).join());
+    }
+
+    @Test
+    void shouldReportAnIdleFollower() throws Exception {
+        checkPromise(isHungMemberReported(ServerState.FOLLOWING, 600), "the follower with a hung disk is ready");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "ZooKeeper's leader commits with its followers' acknowledgements, and does not check its own",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReportTheLeader() throws Exception {
+        boolean reported = isHungMemberReported(ServerState.LEADING, 80);
+
+        assumeTrue(!reported || maxPollNanos < SECONDS.toNanos(1), "a pause of this JVM may have caused an election");
+        checkPromise(reported, "the leader with a hung disk is ready");
+    }
+
+    /** Holds the monitor that each append and sync of the transaction log needs. */
+    private boolean isHungMemberReported(ServerState state, int maxPollCount) throws Exception {
+        QuorumPeer peer = Thread.getAllStackTraces().keySet().stream()
+                .filter(QuorumPeer.class::isInstance)
+                .map(QuorumPeer.class::cast)
+                .filter(candidate -> candidate.getPeerState() == state
+                        && getMember(candidate).port() == getPort(candidate))
+                .findAny()
+                .orElseThrow();
+        Field logField = FileTxnSnapLog.class.getDeclaredField("txnLog");
+        logField.setAccessible(true);
+        Object transactionLog = logField.get(peer.getTxnFactory());
+        synchronized (transactionLog) {
+            for (int pollCount = 0; pollCount < maxPollCount; pollCount++) {
+                long startNanos = System.nanoTime();
+                Thread.sleep(POLL_INTERVAL_MILLIS);
+                boolean ready = isReady(getMember(peer));
+                maxPollNanos = Math.max(maxPollNanos, System.nanoTime() - startNanos);
+                if (!ready) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private Member getMember(QuorumPeer peer) {
+        return members.get((int) peer.getMyId() - 1);
+    }
+
+    private static int getPort(QuorumPeer peer) {
+        return peer.getQuorumAddress().getAllPorts().get(0);
+    }
+
+    private static boolean isReady(Member member) {
+        return ZooKeeperMonitor.findNotReadyReason(member.getClientAddress(), null) == null;
+    }
+}
