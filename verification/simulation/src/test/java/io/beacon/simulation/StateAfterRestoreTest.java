@@ -235,6 +235,43 @@ class StateAfterRestoreTest {
         assertOpenedWithoutTrade(run);
     }
 
+    @Test
+    @ExpectedToFail(value = "the confirmation waits for no owner", withExceptions = BrokenPromiseException.class)
+    void shouldNotFillTheOrderOfALostKeyOnAnOwnerThatIsCutOffThroughTheRestore() throws IOException {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
+        List<SimulatedDisk.Image> backup = copyDisks(run);
+        int sessionId =
+                completeRequest(run, admin -> admin.createKey(77, false)).sessionId();
+        Trader buyer = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(sessionId, 77, false));
+        run.simulation.waitUntil("a login", () -> buyer.canSend() ? null : "it is pending");
+        buyer.sendCommand(createOrderInGroup1(Side.BUY));
+        run.world.runFor(3 * SECOND);
+        assertThat(countOrdersInGroup1(run)).isOne();
+        Set<Member> isolatedMembers = new HashSet<>(run.cluster.catalog.getJournalGroup(1));
+        isolatedMembers.add(run.cluster.findOwner(2));
+        List<Member> unreachableMembers = run.cluster.catalog.members().stream()
+                .filter(member -> member.role() != Role.GATEWAY && !isolatedMembers.contains(member))
+                .toList();
+        run.cluster.catalog.members().stream()
+                .filter(isolatedMembers::contains)
+                .forEach(member -> run.injectFault(member, NodeFault.CUT, 60 * SECOND, unreachableMembers));
+        restoreBackup(run, backup, isolatedMembers::contains);
+        CompletableFuture<?> confirmation = run.cluster.callAdmin(AdminService::confirmAccess);
+        run.world.runFor(SECOND);
+
+        Trader seller = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(78, 78, false));
+        assertThat(run.world.runUntil(seller::canSend, 10 * SECOND)).isTrue();
+        seller.sendCommand(createOrderInGroup1(Side.SELL));
+        run.world.runFor(3 * SECOND);
+        boolean confirmed = confirmation.isDone() && !confirmation.isCompletedExceptionally();
+        run.world.runFor(50 * SECOND);
+
+        assertThat(seller.getAcceptedCount()).isOne();
+        checkPromise(
+                !confirmed || countOrdersInGroup1(run) > 0,
+                "the order of the lost key has traded after the confirmation");
+    }
+
     private static void pausePartitions(ScriptedRun run, long durationNanos) {
         run.cluster
                 .catalog
