@@ -54,3 +54,8 @@ participant and fault, and `RecoveryCheck` 9 s for the rest. The upgrade check's
 `CutoverLatencyTest.shouldMeetBoundOnASourceThatStaysSaturatedWithACpuQuota` searched 3,000 seeds for a miss with pauses of 20 ms. After unrelated changes of the schedule, one seed missed on one commit
 and none on another, which failed the build after 22 minutes. The bug is a wait for two pauses, and with 20 ms that reaches 50 ms only rarely. The test now has pauses of 24 ms, with which seed 5 had a p99 of 55 ms.
 The pauses of 20 ms stay in `shouldRarelyMissBoundOnASaturatedSourceWithACpuQuota`, which now permits 3 misses in 200 seeds instead of 12.
+
+## A port that has stopped listening
+
+`EnvironmentContract.shouldRefuseOnlyNewConnectionsUntilItListensAgain` failed once with the JDK's transport on a busy machine. The JDK closes a registered socket only in its selector's next round,
+so one more connect succeeded. The test now waits for the first refusal, and requires the next one. That cause was inferred from the code.

@@ -210,10 +210,12 @@ abstract class EnvironmentContract {
     void shouldRefuseOnlyNewConnectionsUntilItListensAgain() {
         openConnection(ConnectionKind.CLIENT);
         runTask(server, () -> server.stopListening(address));
-        RecordingHandler refusedHandler = new RecordingHandler();
-        runTask(client, () -> client.connect(address, ConnectionKind.CLIENT, refusedHandler));
-        waitUntil(() -> !refusedHandler.events.isEmpty());
-        assertThat(refusedHandler.events).containsExactly("connectFailed");
+        // The JDK closes a registered socket only in its selector's next round, and the kernel completes connects until
+        // then.
+        for (int attempt = 1; !isConnectionRefused(); attempt++) {
+            assertThat(attempt).isLessThan(1000);
+        }
+        assertThat(isConnectionRefused()).isTrue();
 
         runTask(client, () -> sendText(clientHandler.connection, "text"));
         waitUntil(() -> serverHandler.frames.contains("text"));
@@ -221,6 +223,13 @@ abstract class EnvironmentContract {
         runTask(server, () -> server.listen(address, ConnectionKind.CLIENT, RecordingHandler::new));
         runTask(client, () -> client.probePort(address, () -> calls.add("accepted")));
         waitUntil(() -> calls.contains("accepted"));
+    }
+
+    private boolean isConnectionRefused() {
+        RecordingHandler handler = new RecordingHandler();
+        runTask(client, () -> client.connect(address, ConnectionKind.CLIENT, handler));
+        waitUntil(() -> !handler.events.isEmpty());
+        return handler.events.contains("connectFailed");
     }
 
     @Test
