@@ -151,6 +151,30 @@ class FailoverTest extends VenueTest {
         seller.expectMessage("150=4|14=0");
     }
 
+    /** The paused owner receives the logon's fence and then the taker's order, both from gateway 1. */
+    @Test
+    void shouldNotFillAnOrderBehindTheFenceOfAnAnsweredLogonWithoutAGracePeriod() {
+        RawClient first = sendLogon(0, apiKey, 1, "|8013=Y|9010=60000");
+        first.expectMessage("35=A");
+        placeOrder(first, "bid", BUY.replace("BTC-USD", "ETH-USD") + "|44=99|38=1");
+        String ask = SELL.replace("BTC-USD", "ETH-USD") + "|38=1";
+        placeOrder(seller, "resting", ask + "|44=100");
+        first.disconnect();
+        SimulatedProcess owner = venue.getProcess(venue.catalog.findMember(Role.PARTITION, 1));
+        owner.pause();
+
+        RawClient second = sendLogon(1, apiKey, first.nextNumber, "");
+        second.expectMessage("35=A");
+        venue.runForMillis(20);
+        seller.sendMessage("D", "11=hit|40=2|59=3|44=99|" + ask);
+        venue.runForMillis(5);
+        owner.resume();
+
+        seller.expectMessage("11=hit|150=0");
+        seller.expectMessage("11=hit|150=4|14=0");
+        second.expectMessage("11=bid|150=4|58=DISCONNECTED");
+    }
+
     @Test
     void shouldGiveAnAnsweredLogonAGracePeriodBeforeItsResumeEnds() {
         String graceFields = "|8013=Y|9010=2000";

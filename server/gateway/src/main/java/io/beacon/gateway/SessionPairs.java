@@ -106,7 +106,8 @@ final class SessionPairs {
     /** A fence needs no record. Its SessionPair outlives it only with a chain, which every complete set of pairs includes. */
     void submitFence(PairChannel channel) {
         SessionPair sessionPair = addPair(channel, true);
-        channel.submitEntry(sessionPair, createFence(sessionPair, false), false);
+        boolean accepted = session.getTransport().isLoginAnswered();
+        channel.submitEntry(sessionPair, createFence(sessionPair, accepted), false);
     }
 
     /** Call it with the outcome of {@link #submitFence}. Before matching rules 5, its clientOrderId is always 0. */
