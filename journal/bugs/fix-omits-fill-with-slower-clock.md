@@ -15,6 +15,7 @@
 - **Cost:** The first logon after a loss reads the session's log backward to the last common outcome, once for each pair whose chain does not end with an ack there. A pair with 256 reports in a row without an ack also
   reads the log forward from its start, which bounds the memory.
 - **Limit:** The outcomes before the session's first logon on a pair are not in its log, and are not reported. If a loss reaches back into them, a new outcome among those sequences is recognized only by its timestamp or filled quantity.
+  That [still omits fills](fix-omits-fills-after-lost-login-cursor.md) in two cases.
 - **Options that were examined and not built:** The epoch does not identify a history: a takeover after a restore can reuse a lost term, and an owner that regenerates a chain sends its current epoch.
   The first ambiguous sequence is 1 after an accepted loss. The history generation needs new link, feed and session log formats, and changes too late if a loss is noticed after a takeover.
   Samples of the log with a repeated replay need a second login, whose end triggers cancel-on-disconnect.

@@ -35,6 +35,7 @@ final class PairRebuild {
     private static final int ORDER_BYTES = 288;
 
     final int pairId;
+    final long lostCursor;
 
     /** The open orders of other protocols for which the session has no room. It is complete after {@link #listCorrections}. */
     final UnstoredOrders unstoredOrders = new UnstoredOrders();
@@ -45,13 +46,15 @@ final class PairRebuild {
     /** The transaction of the session's log at which a forward search continues. */
     long matchedTransactionSequence = 1;
 
+    /** The timestamp of lostCursor, once a search has found that a login skipped every outcome up to it. */
+    long maxSkippedTimestampNanos = Long.MAX_VALUE;
+
     // Of the applied outcomes.
     long lastSequence;
     long lastTimestampNanos;
     long lastEntrySequence;
 
     private final TradingState state;
-    private final long lostCursor;
     private final long firstUnresolvedRequestSequence;
     private final long nextRequestSequence;
 
@@ -78,7 +81,7 @@ final class PairRebuild {
     /** Returns false, with no effect, for an outcome that is known to be unreported. It ends the rebuild. */
     boolean tryAddOutcome(ReplayedOutcome replayed) {
         OutcomeDecoder outcome = replayed.fields();
-        if (hasUnreportedOutcome() || isUnreported(outcome)) {
+        if (hasUnreportedOutcome() || isUnreported(outcome) || outcome.timestampNanos() > maxSkippedTimestampNanos) {
             return false;
         }
         undecidedOutcomes.addLast(replayed);

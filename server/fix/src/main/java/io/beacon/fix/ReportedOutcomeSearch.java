@@ -112,8 +112,14 @@ final class ReportedOutcomeSearch {
 
     private void finishSearch() {
         closeReader();
-        rebuild.applySearchResult(
-                Math.max(matchedSequence, backward ? findLastSkippedSequence() : skippedSequence), lastSequence);
+        // Timestamps can decrease. A forward search uses them only if no reported outcome can follow the undecided
+        // ones.
+        boolean loginCursorLost = skippedSequence > 0 && skippedSequence == rebuild.lostCursor;
+        if (loginCursorLost && skippedTimestampNanos != Cursors.NO_TIMESTAMP) {
+            rebuild.maxSkippedTimestampNanos = skippedTimestampNanos;
+        }
+        long lastSkippedSequence = backward || loginCursorLost ? findLastSkippedSequence() : skippedSequence;
+        rebuild.applySearchResult(Math.max(matchedSequence, lastSkippedSequence), lastSequence);
     }
 
     /** The log has none of the outcomes that a login has skipped. If its cursor is lost too, only their timestamps remain. */

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pairs' journal group is restored from an old copy, while the session's log on group 0 is current. */
 class JournalLossTest extends VenueTest {
@@ -182,6 +183,67 @@ class JournalLossTest extends VenueTest {
         client.expectMessage("35=A");
         client.expectMessage("11=1|150=D|14=" + formatLots(2));
         client.expectMessage("11=1|150=F|14=" + formatLots(3));
+        client.expectNoMessage();
+    }
+
+    /** Each count is below or above {@link PairRebuild#BACKLOG_OUTCOME_COUNT}. */
+    @ParameterizedTest
+    @CsvSource({"2, 250", "2, 300", "300, 5", "300, 300"})
+    void shouldReportEveryNewFillIfTheLoginCursorIsLost(int keptFillCount, int newFillCount) {
+        checkFillsAfterLostLoginCursor(keptFillCount, 0, newFillCount, this::restoreMembers);
+    }
+
+    @Test
+    void shouldReportAFewNewFillsIfTheLoginCursorAndALaterReportAreLost() {
+        checkFillsAfterLostLoginCursor(2, 1, 5, this::restoreMembers);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a forward search cannot tell whether a login cursor beyond its undecided outcomes is lost",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReportABacklogOfNewFillsIfTheLoginCursorAndALaterReportAreLost() {
+        checkFillsAfterLostLoginCursor(2, 1, 300, this::restoreMembers);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only timestamps distinguish new outcomes from those that a login has skipped",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReportNewFillsWithASlowerClockIfTheLoginCursorIsLost() {
+        checkFillsAfterLostLoginCursor(2, 0, 5, this::restoreMembersWithSlowerClocks);
+    }
+
+    /** The first logon skips keptFillCount fills and 400 lost ones. The session then reports reportedFillCount lost fills. */
+    private void checkFillsAfterLostLoginCursor(
+            int keptFillCount, int reportedFillCount, int newFillCount, Runnable restoreAction) {
+        String apiKey = venue.createKey(7, 7);
+        CoreClient other = new CoreClient(venue, apiKey);
+        other.placeBid(1, 400, 2000);
+        other.closeSession();
+        RawClient seller = logOn(2);
+        sellLots(seller, "kept", keptFillCount);
+        images = copyImages();
+        sellLots(seller, "lost", 400);
+        RawClient client = logOn(7);
+        client.expectNoMessage();
+        for (int index = 0; index < reportedFillCount; index++) {
+            sellLots(seller, "reported-" + index + "-", 1);
+            client.expectMessage("150=F");
+        }
+        restoreAction.run();
+        sellLots(logOn(3), "new", newFillCount);
+
+        client = sendLogon(0, apiKey, client.nextNumber, "");
+        client.expectMessage("35=A");
+        venue.runForMillis(5000);
+
+        BrokenPromiseException.checkPromise(
+                client.hasMessage("150=F"), "no fill was reported: newFillCount=" + newFillCount);
+        client.expectMessage("11=1|150=D|14=" + formatLots(keptFillCount));
+        for (int count = 1; count <= newFillCount; count++) {
+            client.expectMessage("11=1|150=F|14=" + formatLots(keptFillCount + count));
+        }
         client.expectNoMessage();
     }
 
