@@ -36,4 +36,19 @@ class ImportedPairTest extends LateGroupTest {
 
         checkPromise(!client.hasMessage("911=0"), "the restatement omits the open order on SOL-USD");
     }
+
+    @Test
+    @ExpectedToFail(
+            value = "only MsgSeqNum 1 is exempt from the reset, and the gateway closes that logon",
+            withExceptions = BrokenPromiseException.class)
+    void shouldAcceptTheRetriedFirstLogonOfAnUnusedKey() {
+        String unusedKey = venue.createKey(2, 2);
+        restoreWithoutGroup(1);
+        sendLogon(0, unusedKey, 1, "").expectClose("two running replicas of every journal group");
+        resumeLateReplicas();
+
+        String answer = sendLogon(0, unusedKey, 2, "").expectMessage("49=BEACON");
+
+        checkPromise(!answer.contains("|58=JOURNAL_LOSS"), "the unused key needs a reset: answer=" + answer);
+    }
 }
