@@ -106,8 +106,9 @@ final class MemberCommand {
             if (wait.noWait) {
                 return started;
             }
-            int connectionCount = new UpgradeClient(options.cluster.readFile(), client)
-                    .waitUntilDrained(Membership.requireMember(client.getCatalog(), name), wait.getTimeout());
+            int connectionCount =
+                    WaitOptions.completeOperation(() -> new UpgradeClient(options.cluster.readFile(), client)
+                            .waitUntilDrained(Membership.requireMember(client.getCatalog(), name), wait.getTimeout()));
             return new Acknowledgement(name + " is drained" + describeRemainingConnections(connectionCount));
         });
     }

@@ -29,14 +29,17 @@ final class ZoneCommand {
                         return started;
                     }
                     ZoneStatus drained = client.waitUntilZoneDrained(started.name(), !force, wait.getTimeout());
-                    String leaderName = client.getStatus().coordinator();
-                    if (drained.survivable() && drained.members().contains(leaderName)) {
-                        client.setMemberDraining(leaderName, true);
-                        new UpgradeClient(options.cluster.readFile(), client)
-                                .waitUntilDrained(
-                                        Membership.requireMember(client.getCatalog(), leaderName), wait.getTimeout());
-                    }
-                    return drained;
+                    return WaitOptions.completeOperation(() -> {
+                        String leaderName = client.getStatus().coordinator();
+                        if (drained.survivable() && drained.members().contains(leaderName)) {
+                            client.setMemberDraining(leaderName, true);
+                            new UpgradeClient(options.cluster.readFile(), client)
+                                    .waitUntilDrained(
+                                            Membership.requireMember(client.getCatalog(), leaderName),
+                                            wait.getTimeout());
+                        }
+                        return drained;
+                    });
                 },
                 status -> "zone " + status.name()
                         + (wait.noWait

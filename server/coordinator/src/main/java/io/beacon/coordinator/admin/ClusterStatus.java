@@ -50,7 +50,8 @@ public record ClusterStatus(
 
     public static final String SUSPENDED_LOGINS_PROBLEM =
             "logins are suspended, because a restore can lose revocations:"
-                    + " check `beacon access show`, repeat the missing `key revoke` and `account disable` commands,"
+                    + " check `beacon access show` and `beacon pair list`, repeat the missing revocations, disables,"
+                    + " halts, delistings and pair settings,"
                     + " then run `beacon access confirm`";
 
     /** A coordinator of release 0.3.0 omits the last three components. */
