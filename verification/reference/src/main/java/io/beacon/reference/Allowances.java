@@ -5,6 +5,7 @@ import io.beacon.protocol.codec.FundsRulesEntryDecoder;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.Side;
+import java.math.BigInteger;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** The sections "Settings", "Reservations and trades" and "Market buys" of docs/funds.md. */
@@ -16,11 +17,14 @@ final class Allowances {
     static final class Balance {
         long total;
         long reserved;
+        int feeRemainder;
 
         long getFree() {
             return total - reserved;
         }
     }
+
+    record Fees(long makerFee, long takerFee) {}
 
     private final Int2ObjectHashMap<Balance> baseByAccountId = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Balance> quoteByAccountId = new Int2ObjectHashMap<>();
@@ -102,39 +106,38 @@ final class Allowances {
         return quantity - quantity % Math.max(1, quantityIncrement);
     }
 
-    long computeFee(Side side, boolean isMaker, long price, long quantity) {
-        int feePpm = isMaker ? makerFeePpm : takerFeePpm;
-        if (!checkEnabled || feePpm < 0 || feePpm > MILLION) {
-            return 0;
-        }
-        long amount = side == Side.BUY ? quantity : Math.multiplyExact(price, quantity);
-        return amount / MILLION * feePpm + amount % MILLION * feePpm / MILLION;
-    }
-
-    void settleTrade(Order maker, Order taker, long price, long quantity) {
+    /** Before rules version 5, carriesRemainders is false. */
+    Fees settleTrade(Order maker, Order taker, long price, long quantity, boolean carriesRemainders) {
         if (taker.orderType == OrderType.QUOTE_MARKET) {
             taker.remainingQuoteAmount -= Math.multiplyExact(price, quantity);
         }
-        if (checkEnabled) {
-            payCounterparty(
-                    maker,
-                    taker,
-                    computeCost(maker.side, price, quantity),
-                    computeFee(taker.side, false, price, quantity));
-            payCounterparty(
-                    taker,
-                    maker,
-                    computeCost(taker.side, price, quantity),
-                    computeFee(maker.side, true, price, quantity));
-            updateReservation(maker);
-            updateReservation(taker);
+        if (!checkEnabled) {
+            return new Fees(0, 0);
         }
+        long takerFee =
+                payCounterparty(maker, taker, computeCost(maker.side, price, quantity), takerFeePpm, carriesRemainders);
+        long makerFee =
+                payCounterparty(taker, maker, computeCost(taker.side, price, quantity), makerFeePpm, carriesRemainders);
+        updateReservation(maker);
+        updateReservation(taker);
+        return new Fees(makerFee, takerFee);
     }
 
-    private void payCounterparty(Order payer, Order payee, long amount, long fee) {
+    /** Returns the fee that payee pays at the rate feePpm. */
+    private long payCounterparty(Order payer, Order payee, long amount, int feePpm, boolean carriesRemainder) {
+        Balance received = getSpentBalance(payee.session.accountId, payer.side);
+        BigInteger[] feeAndRemainder = BigInteger.valueOf(amount)
+                .multiply(BigInteger.valueOf(feePpm < 0 || feePpm > MILLION ? 0 : feePpm))
+                .add(BigInteger.valueOf(carriesRemainder ? received.feeRemainder : 0))
+                .divideAndRemainder(BigInteger.valueOf(MILLION));
+        long fee = feeAndRemainder[0].longValueExact();
+        if (carriesRemainder) {
+            received.feeRemainder = feeAndRemainder[1].intValueExact();
+        }
         getSpentBalance(payer).total -= amount;
-        getSpentBalance(payee.session.accountId, payer.side).total += amount - fee;
+        received.total += amount - fee;
         getSpentBalance(FEE_ACCOUNT_ID, payer.side).total += fee;
+        return fee;
     }
 
     private Balance getSpentBalance(Order order) {

@@ -111,13 +111,13 @@ final class OrderExecutor {
         book.recordTrade(price);
         maker.filledQuantity += quantity;
         taker.filledQuantity += quantity;
-        allowances.settleTrade(maker, taker, price, quantity);
-        finishFill(maker, true, taker, price, quantity, reason);
-        finishFill(taker, false, maker, price, quantity, reason);
+        Allowances.Fees fees = allowances.settleTrade(maker, taker, price, quantity, scans.getRulesVersion() >= 5);
+        finishFill(maker, true, taker, price, quantity, fees.makerFee(), reason);
+        finishFill(taker, false, maker, price, quantity, fees.takerFee(), reason);
     }
 
     private void finishFill(
-            Order order, boolean isMaker, Order otherOrder, long price, long quantity, OutcomeReason reason) {
+            Order order, boolean isMaker, Order otherOrder, long price, long quantity, long fee, OutcomeReason reason) {
         if (order.level != null && order.getRemainingQuantity() == 0) {
             book.removeOrder(order);
         }
@@ -126,7 +126,7 @@ final class OrderExecutor {
                 .reason(reason)
                 .price(price)
                 .quantity(quantity)
-                .requestSequence(allowances.computeFee(order.side, isMaker, price, quantity))
+                .requestSequence(fee)
                 .relatedId(otherOrder.orderId);
         publisher.publishInChain(order.session);
     }
