@@ -35,6 +35,7 @@ class Funds:
         self.maker_fee_ppm = self.taker_fee_ppm = self.min_notional = self.history_generation = 0
         self.totals: Counter[tuple[int, int]] = Counter()  # By accountId and asset.
         self.reserved: Counter[tuple[int, int]] = Counter()
+        self.fee_remainders: Counter[tuple[int, int]] = Counter()
         self.reserved_by_order_id: dict[int, int] = {}
         self.unfunded_order_ids: set[int] = set()
         # The list of accounts. Each has the request and the ack's fields of the transfers that it has issued.
@@ -93,7 +94,7 @@ class Funds:
             return math.inf
         return budget // price // quantity_increment * quantity_increment
 
-    def settle_trade(self, maker: Order, taker: Order, price: int, quantity: int) -> Counter[int]:
+    def settle_trade(self, maker: Order, taker: Order, price: int, quantity: int, rules_version: int) -> Counter[int]:
         """Returns the fees by orderId."""
         taker.quote_amount -= price * quantity
         fees: Counter[int] = Counter()
@@ -102,7 +103,11 @@ class Funds:
         self.update_reservation(maker, maker.remaining_quantity)
         for payer, payee, fee_ppm in ((maker, taker, self.taker_fee_ppm), (taker, maker, self.maker_fee_ppm)):
             amount = compute_cost(payer.side, price, quantity)
-            fee = fees[payee.order_id] = amount * fee_ppm // MILLION if 0 <= fee_ppm <= MILLION else 0
+            millionths = amount * fee_ppm if 0 <= fee_ppm <= MILLION else 0
+            if rules_version >= 5:
+                millionths += self.fee_remainders[payee.account_id, payer.side]
+                self.fee_remainders[payee.account_id, payer.side] = millionths % MILLION
+            fee = fees[payee.order_id] = millionths // MILLION
             self.totals[payer.account_id, payer.side] -= amount
             self.totals[payee.account_id, payer.side] += amount - fee
             self.totals[FEE_ACCOUNT_ID, payer.side] += fee

@@ -519,7 +519,7 @@ class Matcher:
         self.last_trade_price = price
         maker.filled_quantity += quantity
         taker.filled_quantity += quantity
-        fees = self.funds.settle_trade(maker, taker, price, quantity)
+        fees = self.funds.settle_trade(maker, taker, price, quantity, self.rules_version)
         for order, other, placement in ((maker, taker, 1), (taker, maker, 0)):
             self.emit_report(p.FILL, order, placement, price=price, quantity=quantity, related_id=other.order_id, reason=reason,
                              request_sequence=fees[order.order_id])

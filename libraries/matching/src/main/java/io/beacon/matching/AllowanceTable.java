@@ -6,6 +6,7 @@ import static io.beacon.matching.NativeMemory.putInt;
 import static io.beacon.matching.NativeMemory.putLong;
 import static io.beacon.matching.PageAllocator.LINES_PER_PAGE;
 
+import io.beacon.protocol.Fees;
 import java.nio.ByteBuffer;
 
 /**
@@ -24,6 +25,10 @@ final class AllowanceTable extends RecordPool {
     private static final long ASSET_LENGTH = 16;
 
     private static final int RESERVED = 8;
+
+    /** An asset's fee remainder is at FEE_REMAINDERS + (asset - QUOTE) * Long.BYTES. It is 0 before rules version 5. */
+    private static final long FEE_REMAINDERS = 48;
+
     private static final int MAX_CACHE_LENGTH = 1 << 16;
 
     private final HashIndex accountsById;
@@ -108,6 +113,14 @@ final class AllowanceTable extends RecordPool {
                     + asset + ", freeAmount=" + getFreeAmount(index, asset) + ", amount=" + amount);
         }
         addToHashedField(index, asset * ASSET_LENGTH, amount);
+    }
+
+    /** Adds fraction, in millionths of a unit, to the fee remainder. Removes and returns the remainder's whole units. */
+    long carryFeeFraction(int index, int asset, long fraction) {
+        long offset = FEE_REMAINDERS + (long) (asset - QUOTE) * Long.BYTES;
+        long unitCount = (getLong(getAddress(index) + offset) + fraction) / Fees.MAX_FEE_PPM;
+        addToHashedField(index, offset, fraction - unitCount * Fees.MAX_FEE_PPM);
+        return unitCount;
     }
 
     void incrementTransferNumber(int index) {

@@ -144,6 +144,9 @@ final class FundsLedger {
         int asset = EntryRecord.getSide(fill);
         long amount = computeCost(asset, EntryRecord.getPrice(fill), EntryRecord.getQuantity(fill));
         long fee = Fees.computeFee(amount, payeeFeePpm);
+        if (controls.getRulesVersion() >= 5) {
+            fee += allowances.carryFeeFraction(payeeIndex, asset, Fees.computeFeeFraction(amount, payeeFeePpm));
+        }
         allowances.addToTotal(payerIndex, asset, -amount);
         allowances.addToTotal(payeeIndex, asset, amount - fee);
         allowances.addToTotal(allowances.findAccount(Records.FEE_ACCOUNT_ID), asset, fee);

@@ -22,6 +22,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Examples of docs/funds.md. Funds are listed as free base, reserved base, free quote and reserved quote. */
@@ -50,6 +51,25 @@ class FundsTest {
         assertThat(queryFunds(BUYER)).containsExactly(997, 0, 900_100, 0);
         assertThat(queryFunds(SELLER)).containsExactly(500, 501, 99_801, 0);
         assertThat(queryFunds(Records.FEE_ACCOUNT_ID)).containsExactly(2, 0, 99, 0);
+    }
+
+    /** Each trade has its own orders, and exact fees of 0.6 lots and 0.9 quote units. */
+    @ParameterizedTest
+    @CsvSource({"4, 0, 0", "5, 1, 2"})
+    void shouldCarryFeeRemaindersAcrossOrdersAndSnapshotsFromRulesVersion5(
+            int rulesVersion, long expectedBaseFee, long expectedQuoteFee) throws SnapshotException {
+        applyEntry(Entries.createUnlimitedConfiguration(rulesVersion));
+        enableCheck(500, 1_000);
+
+        for (int count = 0; count < 3; count++) {
+            assertReason(createOrder(SELLER, SELL, 3, 600), NONE);
+            assertReason(createOrder(BUYER, BUY, 3, 600), NONE);
+            reloadState();
+        }
+
+        assertThat(queryFunds(BUYER)).containsExactly(1_800 - expectedBaseFee, 0, 994_600, 0);
+        assertThat(queryFunds(SELLER)).containsExactly(200, 0, 5_400 - expectedQuoteFee, 0);
+        assertThat(queryFunds(Records.FEE_ACCOUNT_ID)).containsExactly(expectedBaseFee, 0, expectedQuoteFee, 0);
     }
 
     @Test

@@ -14,6 +14,11 @@ public final class Fees {
         return amount / MAX_FEE_PPM * feePpm + amount % MAX_FEE_PPM * feePpm / MAX_FEE_PPM;
     }
 
+    /** Returns the part of the fee that {@link #computeFee} omits, in millionths of a unit. */
+    public static long computeFeeFraction(long amount, int feePpm) {
+        return amount % MAX_FEE_PPM * feePpm % MAX_FEE_PPM;
+    }
+
     /** Returns the fee of a FILL: lots for a buy, and quote units for a sell. */
     public static long getFee(OutcomeDecoder fill) {
         return fill.requestSequence();

@@ -1,27 +1,21 @@
 package io.beacon.websocket;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.math.BigDecimal;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One buy order of 10,000 lots pays a taker fee of 1,000 ppm, which is 10 lots. */
 class SmallFillFeeTest {
     private static final int ORDER_LOT_COUNT = 10_000;
 
     @Test
-    @ExpectedToFail(value = "each fill's fee is rounded down", withExceptions = BrokenPromiseException.class)
     void shouldChargeAnOrderWithManySmallFills() {
-        long feeLotCount = computeFeeLotCount(20);
-
-        checkPromise(feeLotCount >= 9, "feeLotCount=" + feeLotCount);
+        assertThat(computeFeeLotCount(20)).isEqualTo(10);
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.beacon.history;
 
 import io.beacon.protocol.Fees;
 import io.beacon.protocol.codec.BooleanType;
+import io.beacon.protocol.codec.ConfigurationEntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FundsRulesEntryDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -29,6 +30,7 @@ final class FundsChecker {
         final Long2LongHashMap freeByAccountId = new Long2LongHashMap(0);
         final Long2LongHashMap reservedByAccountId = new Long2LongHashMap(0);
         final Long2LongHashMap reservedByOrderId = new Long2LongHashMap(0);
+        final Long2LongHashMap feeRemaindersByAccountId = new Long2LongHashMap(0);
         /** What the fills have paid, less what they have received. It is 0 outside a trade. */
         long unsettledAmount;
 
@@ -44,6 +46,7 @@ final class FundsChecker {
 
     private boolean checkEnabled;
     private boolean hasFailed;
+    private int rulesVersion;
     private int makerFeePpm;
     private int takerFeePpm;
 
@@ -53,6 +56,11 @@ final class FundsChecker {
     }
 
     void checkOutcome(OutcomeDecoder outcome) {
+        if (outcome.entryType() == EntryType.PAIR_CONFIGURATION && outcome.outcomeType() == OutcomeType.CONTROL) {
+            rulesVersion = new ConfigurationEntryDecoder()
+                    .wrap(outcome.buffer(), outcome.offset())
+                    .rulesVersion();
+        }
         if (outcome.entryType() == EntryType.FUNDS_RULES
                 && outcome.outcomeType() == OutcomeType.CONTROL
                 && outcome.reason() == OutcomeReason.NONE) {
@@ -118,7 +126,11 @@ final class FundsChecker {
         Ledger received = fill.side() == Side.BUY ? base : quote;
         long spentAmount = computeAmount(spent, fill.price(), fill.quantity());
         long receivedAmount = computeAmount(received, fill.price(), fill.quantity());
-        long fee = computeFee(receivedAmount, fill.placement() == Placement.RESTING ? makerFeePpm : takerFeePpm);
+        long fee = chargeFee(
+                received,
+                fill.accountId(),
+                receivedAmount,
+                fill.placement() == Placement.RESTING ? makerFeePpm : takerFeePpm);
         addAmount(spent.freeByAccountId, fill.accountId(), -spentAmount, fill);
         if (Fees.getFee(fill) != fee) {
             reportViolation(ViolationKind.FUNDS_IMBALANCE, "expected fee=" + fee, fill);
@@ -199,13 +211,16 @@ final class FundsChecker {
         return ledger == quote ? Math.multiplyExact(price, quantity) : quantity;
     }
 
-    private static long computeFee(long amount, int feePpm) {
-        return feePpm <= 0 || feePpm > MILLION
-                ? 0
-                : BigInteger.valueOf(amount)
-                        .multiply(BigInteger.valueOf(feePpm))
-                        .divide(BigInteger.valueOf(MILLION))
-                        .longValueExact();
+    /** Returns the fee on amount, and updates the account's fee remainder. */
+    private long chargeFee(Ledger ledger, int accountId, long amount, int feePpm) {
+        BigInteger millionths =
+                BigInteger.valueOf(amount).multiply(BigInteger.valueOf(feePpm <= 0 || feePpm > MILLION ? 0 : feePpm));
+        if (rulesVersion >= 5) {
+            millionths = millionths.add(BigInteger.valueOf(ledger.feeRemaindersByAccountId.get(accountId)));
+            ledger.feeRemaindersByAccountId.put(
+                    accountId, millionths.mod(BigInteger.valueOf(MILLION)).longValueExact());
+        }
+        return millionths.divide(BigInteger.valueOf(MILLION)).longValueExact();
     }
 
     private void reportViolation(ViolationKind kind, String problem, OutcomeDecoder outcome) {
