@@ -22,6 +22,13 @@
       <validValue name="FALSE">0</validValue>
       <validValue name="TRUE">1</validValue>
     </enum>
+    <!-- The commands that a gateway must refuse whatever its credits, because they add records that a pair never frees.
+         ALL: grants, recalls that add a transfer record, and a session's first command on the pair. -->
+    <enum name="RefusedGrowth" encodingType="uint8">
+      <validValue name="NONE">0</validValue>
+      <validValue name="GRANTS">1</validValue>
+      <validValue name="ALL">2</validValue>
+    </enum>
     <!-- MISSING: no LEADING status has arrived for the ZooKeeper session timeout. ISOLATED: the same, and the
          sender cannot order takeovers, because it hears no partition or is in its grace period. -->
     <enum name="LeaderContact" encodingType="uint8">
@@ -180,6 +187,8 @@
     <field name="entryIncomplete" id="72" type="int8"/>
     <!-- The first outcome sequence that a discarded history may have used too; see Cursors. -->
     <field name="firstAmbiguousSequence" id="73" type="int64"/>
+    <!-- Like the credits, it is valid only in an owner's batch for a subscription. -->
+    <field name="refusedGrowth" id="150" type="RefusedGrowth" sinceVersion="1"/>
   </sbe:message>
 
   <!-- Partition to consumer: the subscription has ended. partitionId and epoch are the newest route known to the

@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import io.beacon.protocol.codec.RefusedGrowth;
 import static io.beacon.protocol.Records.NEWEST_CURSOR;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
@@ -106,6 +107,7 @@ public final class PairSubscription {
     private int orderCreditLimit = Records.MAX_CREDIT_LIMIT;
     private int cancelCreditLimit = Records.MAX_CREDIT_LIMIT;
     private int expectedDelayMicros;
+    private RefusedGrowth refusedGrowth = RefusedGrowth.NONE;
     private Environment.@Nullable Cancellable retryTimer;
     private long retryNanos = MIN_RETRY_NANOS;
 
@@ -209,6 +211,11 @@ public final class PairSubscription {
 
     public int getExpectedDelayMicros() {
         return expectedDelayMicros;
+    }
+
+    /** While {@link #canSendCommands} is true, a value other than NONE is that of the current owner. */
+    public RefusedGrowth getRefusedGrowth() {
+        return refusedGrowth;
     }
 
     /** Sends entries as one CommandBatch, whose schema defines the counts. Requires {@link #canSendCommands}. */
@@ -325,6 +332,7 @@ public final class PairSubscription {
         orderCreditLimit = batch.creditLimit();
         cancelCreditLimit = batch.cancelCreditLimit();
         expectedDelayMicros = batch.expectedDelayMicros();
+        refusedGrowth = batch.refusedGrowth() == RefusedGrowth.NULL_VAL ? RefusedGrowth.NONE : batch.refusedGrowth();
         deliverOutcomes(batch, buffer, offset, length);
         if (state == State.ACTIVE && !commandStreamOpen) {
             openCommandStream();
@@ -409,7 +417,7 @@ public final class PairSubscription {
         state = State.REQUESTED;
         connection = ownerConnection;
         subscriptionId = links.sendSubscribe(ownerConnection, pairId, epoch, cursor, cursorEntry);
-        if (pipelineCommands && cursor != NEWEST_CURSOR) {
+        if (pipelineCommands && cursor != NEWEST_CURSOR && refusedGrowth == RefusedGrowth.NONE) {
             openCommandStream();
         }
     }

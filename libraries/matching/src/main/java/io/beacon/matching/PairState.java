@@ -176,6 +176,16 @@ public final class PairState implements AutoCloseable {
         return book.getReusableRecordCount();
     }
 
+    /** Returns the size of the pages with the accounts' allowances. */
+    public long getAllowanceBytes() {
+        return funds.allowances.getSizeBytes();
+    }
+
+    /** Returns the size of the pages with the issuers' last transfers. */
+    public long getTransferBytes() {
+        return funds.transfers.getSizeBytes();
+    }
+
     /** Returns the size of the state's pages. Freed records are reused, so it follows the largest size of the book. */
     public long getSizeBytes() {
         return store.getSizeBytes();

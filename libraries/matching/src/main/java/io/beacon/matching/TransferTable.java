@@ -37,6 +37,11 @@ final class TransferTable extends RecordPool {
         return stateHash;
     }
 
+    /** Includes the index. */
+    long getSizeBytes() {
+        return getPageBytes() + transfersByNumber.getPageBytes();
+    }
+
     /** The transfer must be stored. */
     long getTransfer(int issuerId, long number) {
         return getAddress(findIndex(issuerId, number));

@@ -83,6 +83,16 @@ public enum CommandType {
         };
     }
 
+    /** Returns whether the command can add an account or a transfer record. A pair frees neither. */
+    public boolean canAddFundsRecord(long transferNumber) {
+        return switch (this) {
+            case GRANT_FUNDS -> true;
+            case RECALL_FUNDS -> transferNumber <= Records.RETAINED_TRANSFER_COUNT;
+            case NEW_ORDER, CANCEL, REPLACE, MASS_CANCEL, LIST_ORDERS, CANCEL_ALL_AFTER, QUERY_FUNDS, RECONCILE_FUNDS ->
+                false;
+        };
+    }
+
     /** Returns whether it is one of the commands of docs/funds.md, which are the only ones that a transfer key may send. */
     public boolean isFundsCommand() {
         return switch (this) {

@@ -1,5 +1,8 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.CommandType;
+import io.beacon.protocol.codec.RefusedGrowth;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -125,6 +128,7 @@ final class AdmissionQueue {
         if (sessionPair.recordState == RecordState.RECORDED
                 && lane.sessions.isEmpty()
                 && hasCredit(lane)
+                && !exceedsMemory(sessionPair, slot)
                 && !(hasWaitingSessions() && sessionPair.hasQueuedCommands())) {
             forwardCommand(lane, slot);
             return true;
@@ -306,7 +310,10 @@ final class AdmissionQueue {
             }
         }
         if (sessionPair.hasQueuedCommands() && sessionPair.peekOldestCommand().refusable == lane.refusable) {
-            if (sessionPair.recordState == RecordState.RECORDED) {
+            if (exceedsMemory(sessionPair, sessionPair.peekOldestCommand())) {
+                lane.queuedCount--;
+                sessionPair.session.refuseCommand(sessionPair.removeOldestCommand(), RefusalReason.OVERLOADED);
+            } else if (sessionPair.recordState == RecordState.RECORDED) {
                 lane.queuedCount--;
                 forwardCommand(lane, sessionPair.removeOldestCommand());
             } else if (sessionPair.recordState == RecordState.UNRECORDED) {
@@ -318,6 +325,21 @@ final class AdmissionQueue {
         }
         scheduleSession(sessionPair);
         return true;
+    }
+
+    /** Returns whether slot is a command that would add a record for which the owner has no memory. */
+    private boolean exceedsMemory(SessionPair sessionPair, Slot slot) {
+        RefusedGrowth refused = subscription.getRefusedGrowth();
+        if (refused == RefusedGrowth.NONE) {
+            return false;
+        }
+        EntryDecoder entry = new EntryDecoder().wrap(slot.record, 0);
+        CommandType type = CommandType.findForEntry(entry.entryType());
+        if (refused == RefusedGrowth.GRANTS) {
+            return type == CommandType.GRANT_FUNDS;
+        }
+        return type != null
+                && (sessionPair.recordState == RecordState.UNRECORDED || type.canAddFundsRecord(entry.clientOrderId()));
     }
 
     private static SessionPair removeFirstSession(Lane lane) {

@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.codec.RefusedGrowth;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.OutcomeCodec;
@@ -76,6 +77,7 @@ final class OutcomeBatches {
                 .cursor(cursor)
                 .creditLimit(pair.creditLimit)
                 .cancelCreditLimit(pair.creditLimit + pair.extraCancelCreditCount)
+                .refusedGrowth(RefusedGrowth.NONE)
                 .expectedDelayMicros(pair.expectedDelayMicros);
         connection.send(message.getBuffer(), message.getLength(), payload.getBuffer(), 0, payload.getLength());
     }

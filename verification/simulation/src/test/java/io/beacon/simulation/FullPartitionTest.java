@@ -18,7 +18,6 @@ import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bursts fill the books of one partition in turn. */
 class FullPartitionTest {
@@ -53,7 +52,6 @@ class FullPartitionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each key adds a session to each pair", withExceptions = BrokenPromiseException.class)
     void shouldKeepEveryPairWhenManyNewKeysUseThem() {
         checkCancelsOfNewKeys(2_000);
     }

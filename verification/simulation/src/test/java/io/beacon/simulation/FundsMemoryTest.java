@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An issuer's commands must respect the memory limits that orders respect. */
 class FundsMemoryTest {
@@ -39,9 +38,6 @@ class FundsMemoryTest {
     private final long[] transferNumbers = new long[PAIR_COUNT + 1];
 
     @Test
-    @ExpectedToFail(
-            value = "the unused order records of a small book admit grants above its limit",
-            withExceptions = BrokenPromiseException.class)
     void shouldStopGrantsToNewAccountsAtThePairsLimit() {
         enableFundsCheck(EMPTY_PAIR_ID);
 
@@ -66,9 +62,6 @@ class FundsMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a recall is admitted like a cancel, but allocates a transfer record",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepEveryPairWhenAnIssuerRecallsOnAFullPartition() {
         checkOwnersAfterBursts(EntryType.RECALL_FUNDS);
     }

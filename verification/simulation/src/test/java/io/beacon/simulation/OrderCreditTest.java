@@ -13,7 +13,6 @@ import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order credits and the restart of a partition without free pages. */
 class OrderCreditTest {
@@ -112,9 +111,6 @@ class OrderCreditTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the allowance for the other books' next growth uses half of the reserve",
-            withExceptions = BrokenPromiseException.class)
     void shouldAcceptTheFirstOrderOfABookAfterTheOthersHaveReachedTheirLimits() {
         checkPromise(
                 trySendFirstOrderAfterFullBooks(PAIR_COUNT - 1), "the first order was refused: pairId=" + PAIR_COUNT);

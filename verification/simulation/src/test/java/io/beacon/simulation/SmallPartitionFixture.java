@@ -37,7 +37,7 @@ final class SmallPartitionFixture {
         run.cluster.callAdmin(admin -> admin.setPolicyEnabled(false));
     }
 
-    /** Orders stop at the reserve. The cancels of new sessions cannot be refused, and enlarge the session tables. */
+    /** Orders stop at the reserve. The cancels of new sessions pass until a quarter of it is left, and enlarge the session tables. */
     void useHalfOfTheReserve() {
         MemoryBudget budget = MemoryBudget.divideLimit(MEMORY_BYTES);
         for (int sessionId = 10_000; budget.computeMaxOrderCredits(sumPairBytes()) > 0; sessionId++) {

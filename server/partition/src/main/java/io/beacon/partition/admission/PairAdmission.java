@@ -1,5 +1,6 @@
 package io.beacon.partition.admission;
 
+import io.beacon.protocol.codec.RefusedGrowth;
 import static io.beacon.protocol.Records.MAX_CREDIT_LIMIT;
 
 import java.util.ArrayList;
@@ -42,6 +43,8 @@ public final class PairAdmission {
     private int cancelCreditLimit = MAX_CREDIT_LIMIT;
     private long expectedDelayNanos;
     private boolean refusingOrders;
+    private boolean growthStepAvailable = true;
+    private RefusedGrowth refusedGrowth = RefusedGrowth.NONE;
     private int maxOrderCredits = MAX_CREDIT_LIMIT;
     private boolean maxOrderCreditsChanged;
 
@@ -63,6 +66,7 @@ public final class PairAdmission {
     public void endEpoch() {
         commitLatencyNanos = 0;
         refusingOrders = false;
+        growthStepAvailable = true;
         workMeter.setUnpublishedOutcomeCount(0);
         setLimitPerSecond(0, false);
     }
@@ -116,6 +120,29 @@ public final class PairAdmission {
         boolean changed = refusing != refusingOrders;
         refusingOrders = refusing;
         return changed;
+    }
+
+    public boolean isRefusingOrders() {
+        return refusingOrders;
+    }
+
+    /** Records whether the partition has the memory for the pair's next growth. Returns true if it is a change. */
+    public boolean setGrowthStepAvailable(boolean available) {
+        boolean changed = available != growthStepAvailable;
+        growthStepAvailable = available;
+        return changed;
+    }
+
+    /** Returns true if {@link #getRefusedGrowth} has changed. */
+    public boolean updateRefusedGrowth(boolean refusingGrants) {
+        RefusedGrowth previous = refusedGrowth;
+        RefusedGrowth ownRefusal = refusingGrants ? RefusedGrowth.GRANTS : RefusedGrowth.NONE;
+        refusedGrowth = growthStepAvailable ? ownRefusal : RefusedGrowth.ALL;
+        return refusedGrowth != previous;
+    }
+
+    public RefusedGrowth getRefusedGrowth() {
+        return refusedGrowth;
     }
 
     /**

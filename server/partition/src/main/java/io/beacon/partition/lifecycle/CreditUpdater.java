@@ -1,5 +1,6 @@
 package io.beacon.partition.lifecycle;
 
+import io.beacon.protocol.codec.RefusedGrowth;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
@@ -29,7 +30,12 @@ final class CreditUpdater {
     }
 
     boolean isOutOfMemory() {
-        return growthLimit.isReached() || admission.getOrderCreditLimit() == 0;
+        return growthLimit.isReached() || admission.getOrderCreditLimit() == 0 || admission.getRefusedGrowth() == RefusedGrowth.ALL;
+    }
+
+    /** No event of this pair reports that memory has become free. */
+    boolean needsTick() {
+        return isOutOfMemory() || admission.getRefusedGrowth() != RefusedGrowth.NONE;
     }
 
     /** Call in each round. Returns true if the gateways must be sent their credits without waiting for an outcome. */
@@ -38,14 +44,23 @@ final class CreditUpdater {
         long servingBytes = sizes.getExpectedServingBytes();
         long sizeLimitBytes = MemoryBudget.computeConsumerLimit(
                 budget.pageBytes(), sizes.getLoadedServingBytes(), replica.getSizeBytes());
+        long feedLimitBytes = feedLimits.getLimitBytes(replica.getPairId());
+        long limitBytes = Math.min(sizeLimitBytes, feedLimitBytes);
         growthLimit.setReserveLimitBytes(budget.computeReserveLimitBytes(servingBytes, replica.getSizeBytes()));
         growthLimit.recordSize(
                 replica.getSizeBytes(),
                 replica.getLevelPageBytes(),
                 replica.getUnusedOrderBytes(),
                 replica.getUnusedLevelBytes(),
-                Math.min(sizeLimitBytes, feedLimits.getLimitBytes(replica.getPairId())));
+                limitBytes);
         boolean changed = admission.takeMaxOrderCreditsChanged();
+        changed |= admission.updateRefusedGrowth(replica.hasFundsCheck() && checkGrantLimits(limitBytes, feedLimitBytes));
         return admission.setRefusingOrders(growthLimit.isReached()) || changed;
+    }
+
+    /** Returns true if grants must be refused. Without free pages, the order credits stand for records that a grant cannot reuse. */
+    private boolean checkGrantLimits(long limitBytes, long feedLimitBytes) {
+        growthLimit.recordFundsSize(replica.getSizeBytes(), replica.getFundsBytes(), limitBytes, feedLimitBytes);
+        return growthLimit.isFundsLimitReached() || budget.computeMaxOrderCredits(sizes.getCreditedServingBytes()) == 0;
     }
 }

@@ -279,7 +279,7 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
                 || ingress.needsTick()
                 || replica.isUncrossing()
                 || publisherSchedule.needsTick()
-                || credits.isOutOfMemory()
+                || credits.needsTick()
                 || checkpoints.isOwnerStorePending(replica);
     }
 

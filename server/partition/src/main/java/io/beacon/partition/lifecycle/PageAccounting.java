@@ -16,6 +16,7 @@ public final class PageAccounting {
     private final PairSizes sizes;
 
     private long checkedUsedBytes;
+    private boolean growthStepsLimited;
 
     public PageAccounting(MemoryBudget budget, PageAllocator allocator, PairTable pairs) {
         this.budget = budget;
@@ -92,6 +93,20 @@ public final class PageAccounting {
     private void limitGrowth(long servingBytes) {
         boolean usesReserve = budget.computeReserveLimitBytes(servingBytes, 0) == 0;
         sizes.owned.forEachPairAbove(usesReserve ? -1 : budgetBytes - servingBytes, PairLifecycle::scheduleRound);
-        pairs.divideOrderCredits(budget.computeMaxOrderCredits(servingBytes));
+        pairs.divideOrderCredits(budget.computeMaxOrderCredits(sizes.getCreditedServingBytes()));
+        assignGrowthSteps();
+    }
+
+    /** All pairs can grow in one round, so one takes new sessions and transfer records only while a whole step is free for it. */
+    private void assignGrowthSteps() {
+        long freeBytes = budget.computeRefusableBytes(sizes.getServingBytes());
+        boolean wasLimited = growthStepsLimited;
+        growthStepsLimited = freeBytes < sizes.owned.getGrowthStepBytes();
+        if (growthStepsLimited || wasLimited) {
+            for (PairSizes.Size size : sizes.owned.listSmallestFirst()) {
+                freeBytes -= size.getGrowthStepBytes();
+                size.pair().setGrowthStepAvailable(freeBytes >= 0);
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 package io.beacon.partition.lifecycle;
 
+import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.partition.admission.OrderCreditShare;
 import io.beacon.partition.admission.PairAdmission;
@@ -200,6 +201,25 @@ public final class PairLifecycle {
 
     long getChargedBytes() {
         return state.getChargedBytes();
+    }
+
+    /** Returns what recalls can add to an owned pair. */
+    long getRecallBytes() {
+        return state instanceof OwnedPair owner
+                ? MemoryBudget.computeRecallBytes(owner.getReplica().getTransferBytes())
+                : 0;
+    }
+
+    /** Returns whether the book is at its own limit. */
+    boolean isRefusingOrders() {
+        return admission.isRefusingOrders();
+    }
+
+    /** The session registry has no command to refuse. */
+    void setGrowthStepAvailable(boolean available) {
+        if (isOwnedBook() && admission.setGrowthStepAvailable(available)) {
+            scheduleRound();
+        }
     }
 
     void recordWork() {

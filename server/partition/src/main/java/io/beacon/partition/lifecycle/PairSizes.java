@@ -1,5 +1,6 @@
 package io.beacon.partition.lifecycle;
 
+import io.beacon.partition.memory.MemoryBudget;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -12,10 +13,14 @@ final class PairSizes {
     private static final long MAX_GROWTH_STEP_BYTES = 48 << 10;
 
     /** The state of one pair at its last update. See {@link HostedPair} for the first two sizes. */
-    record Size(PairLifecycle pair, Group group, long chargedBytes, long reserveBytes, long unloadedBytes) {
+    record Size(PairLifecycle pair, Group group, long chargedBytes, long reserveBytes, long unloadedBytes, long recallBytes, boolean refusingOrders) {
         /** Returns what one order can add. A small book doubles its blocks and can quadruple its index, and a larger one adds pages. */
         long getGrowthStepBytes() {
             return Math.min(chargedBytes * 3 / 2, MAX_GROWTH_STEP_BYTES);
+        }
+
+        long getRefusedStepBytes() {
+            return refusingOrders ? getGrowthStepBytes() : 0;
         }
     }
 
@@ -46,6 +51,10 @@ final class PairSizes {
             return sizes.isEmpty() ? null : sizes.first().pair();
         }
 
+        Iterable<Size> listSmallestFirst() {
+            return sizes.descendingSet();
+        }
+
         /** consumer must not update a size. */
         void forEachPairAbove(long limitBytes, Consumer<PairLifecycle> consumer) {
             for (Size size : sizes) {
@@ -57,7 +66,10 @@ final class PairSizes {
         }
     }
 
+    private final long maxRecallReserveBytes;
     private long unloadedBytes;
+    private long recallBytes;
+    private long refusedStepBytes;
 
     final Group standbys = new Group();
     final Group owned = new Group();
@@ -67,6 +79,10 @@ final class PairSizes {
 
     private final NavigableSet<Size> reserves = new TreeSet<>(Comparator.comparingLong(Size::reserveBytes)
             .thenComparingInt(size -> size.pair().getPairId()));
+
+    PairSizes(MemoryBudget budget) {
+        maxRecallReserveBytes = budget.computeMaxRecallReserveBytes();
+    }
 
     /** Returns the pair's current record, which replaces previous. */
     Size updateSize(PairLifecycle pair, @Nullable Size previous) {
@@ -79,11 +95,15 @@ final class PairSizes {
                 && previous.group() == group
                 && previous.chargedBytes() == chargedBytes
                 && previous.reserveBytes() == reserveBytes
-                && previous.unloadedBytes() == pair.getUnloadedBytes()) {
+                && previous.unloadedBytes() == pair.getUnloadedBytes()
+                && previous.recallBytes() == pair.getRecallBytes()
+                && previous.refusingOrders() == pair.isRefusingOrders()) {
             return previous;
         }
         removeSize(previous);
-        Size size = new Size(pair, group, chargedBytes, reserveBytes, pair.getUnloadedBytes());
+        Size size = new Size(pair, group, chargedBytes, reserveBytes, pair.getUnloadedBytes(), pair.getRecallBytes(), pair.isRefusingOrders());
+        recallBytes += size.recallBytes();
+        refusedStepBytes += size.getRefusedStepBytes();
         unloadedBytes += size.unloadedBytes();
         group.sizes.add(size);
         group.totalBytes += chargedBytes;
@@ -99,6 +119,8 @@ final class PairSizes {
             size.group().growthStepBytes -= size.getGrowthStepBytes();
             reserves.remove(size);
             unloadedBytes -= size.unloadedBytes();
+            recallBytes -= size.recallBytes();
+            refusedStepBytes -= size.getRefusedStepBytes();
         }
     }
 
@@ -112,9 +134,17 @@ final class PairSizes {
         return getServingBytes() + unloadedBytes;
     }
 
-    /** Returns the same once each book has also grown by one step. It limits the growth of books, and never drops one. */
+    /** Returns the same once each book has also grown by one step and stored its recalls. It limits the growth of books, and never drops one. */
     long getExpectedServingBytes() {
-        return getLoadedServingBytes() + owned.getGrowthStepBytes() + incoming.getGrowthStepBytes();
+        return getLoadedServingBytes() + owned.getGrowthStepBytes() + incoming.getGrowthStepBytes() + Math.min(recallBytes, maxRecallReserveBytes);
+    }
+
+    /**
+     * Returns the same without the steps of the books that refuse orders. It limits the order credits. The books' own limits
+     * must include those steps, or a refusal would raise the limit that has caused it.
+     */
+    long getCreditedServingBytes() {
+        return getExpectedServingBytes() - refusedStepBytes;
     }
 
     boolean hasOnlyStandbys() {

@@ -34,7 +34,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
     private final Int2ObjectHashMap<PairLifecycle> pairsById = new Int2ObjectHashMap<>();
 
     private final ActivePairs activePairs = new ActivePairs();
-    private final PairSizes sizes = new PairSizes();
+    private final PairSizes sizes;
     private final FeedHeartbeats feedHeartbeats;
 
     /** The books whose credit share may have to differ from equalCreditCount. */
@@ -48,6 +48,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
     private boolean changed;
 
     public PairTable(PartitionContext context, MatcherStage matcher, RouteAnnouncer routes, boolean spare) {
+        sizes = new PairSizes(context.getBudget());
         MemoryReserve memory = new MemoryReserve(
                 context.getEnvironment(),
                 context.getAllocator(),

@@ -25,6 +25,8 @@ final class PairProgress {
     long levelPageBytes;
     long unusedLevelBytes;
     long reusableRecordCount;
+    long allowanceBytes;
+    long transferBytes;
     long sizeBytes;
     boolean hasQueuedScans;
     boolean uncrossing;
@@ -58,6 +60,8 @@ final class PairProgress {
         unreconciled = state.isUnreconciled();
         auctionEndNanos = state.getAuctionEndNanos();
         nextSessionDeadline = state.findNextSessionDeadline();
+        allowanceBytes = state.getAllowanceBytes();
+        transferBytes = state.getTransferBytes();
         sizeBytes = state.getSizeBytes();
         cancelOnDisconnectGatewayIds.clear();
         state.forEachCancelOnDisconnectGateway(gatewayCollector);

@@ -290,6 +290,14 @@ public final class PairReplica {
         return progress.reusableRecordCount;
     }
 
+    public long getFundsBytes() {
+        return progress.allowanceBytes + progress.transferBytes;
+    }
+
+    public long getTransferBytes() {
+        return progress.transferBytes;
+    }
+
     public long getSizeBytes() {
         return progress.sizeBytes;
     }

@@ -4,7 +4,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whether a pair's new orders are refused for lack of memory. A book reuses records but returns no page, so above
+ * Decides whether a pair's new orders and grants are refused for lack of memory. A book reuses records but returns no page, so above
  * its limit it takes orders only while its unused records of each kind cover the excess. The decision depends only on the
  * book, so it is the same in every epoch.
  */
@@ -24,6 +24,7 @@ public final class GrowthLimit {
     private long reserveLimitBytes = Long.MAX_VALUE;
     private boolean reached;
     private boolean logged;
+    private boolean fundsLimitReached;
 
     public GrowthLimit(int pairId) {
         this.pairId = pairId;
@@ -49,6 +50,29 @@ public final class GrowthLimit {
                     Math.min(limitBytes, reserveLimitBytes));
         }
         logged = reached || (logged && orderExcessBytes > 0);
+    }
+
+    /**
+     * A grant reuses no record. Accounts and transfers leave a quarter of limitBytes to orders, and may take an eighth of it
+     * in a book that orders have filled, as far as the feeds can replay that.
+     */
+    public void recordFundsSize(long sizeBytes, long fundsBytes, long limitBytes, long feedLimitBytes) {
+        boolean wasReached = fundsLimitReached;
+        long maxFundsBytes = sizeBytes > limitBytes ? limitBytes / LEVEL_ALLOWANCE_DIVISOR : limitBytes - limitBytes / 4;
+        fundsLimitReached =
+                fundsBytes > maxFundsBytes || sizeBytes - feedLimitBytes > feedLimitBytes / LEVEL_ALLOWANCE_DIVISOR;
+        if (fundsLimitReached && !wasReached) {
+            LOG.warn(
+                    "the pair has reached its share of direct_memory_mebibytes, so grants are refused: pairId={}, sizeBytes={}, fundsBytes={}, limitBytes={}",
+                    pairId,
+                    sizeBytes,
+                    fundsBytes,
+                    limitBytes);
+        }
+    }
+
+    public boolean isFundsLimitReached() {
+        return fundsLimitReached;
     }
 
     public boolean isReached() {

@@ -17,8 +17,17 @@ import io.beacon.protocol.Records;
 public record MemoryBudget(long pageBytes, long entryCount, long outcomeCount, long sendQueueBytes) {
     private static final int COPY_ON_WRITE_DIVISOR = 4;
 
-    /** This part of pageBytes is left for growth that cannot be refused, such as new sessions. */
+    /** This part of pageBytes is left for new sessions and recalls. */
     private static final int RESERVE_DIVISOR = 16;
+
+    /** This part of the reserve is left for growth that cannot be refused, such as forwarded commands and fences. */
+    private static final int FINAL_RESERVE_DIVISOR = 4;
+
+    /** The 17 pages of one issuer's last transfers, and the 2 pages of their index. */
+    private static final long ISSUER_BYTES = 19 * (16 << 10);
+
+    /** Orders leave at most this part of pageBytes to the transfer records of future recalls. */
+    private static final int MAX_RECALL_RESERVE_DIVISOR = 4;
 
     /** An order with its own price level. */
     private static final int MAX_ORDER_BYTES = 256;
@@ -67,6 +76,20 @@ public record MemoryBudget(long pageBytes, long entryCount, long outcomeCount, l
     public long computeMaxOrderCredits(long totalBytes) {
         long freeBytes = pageBytes - totalBytes;
         return freeBytes < pageBytes / RESERVE_DIVISOR / 2 ? 0 : freeBytes / MAX_ORDER_BYTES;
+    }
+
+    /** Returns what new sessions and recalls may add to books of totalBytes. */
+    public long computeRefusableBytes(long totalBytes) {
+        return pageBytes - pageBytes / RESERVE_DIVISOR / FINAL_RESERVE_DIVISOR - totalBytes;
+    }
+
+    /** Returns what one issuer's recalls can add to a pair whose transfers take transferBytes. A pair without a transfer has no funds. */
+    public static long computeRecallBytes(long transferBytes) {
+        return transferBytes == 0 ? 0 : Math.max(0, ISSUER_BYTES - transferBytes);
+    }
+
+    public long computeMaxRecallReserveBytes() {
+        return pageBytes / MAX_RECALL_RESERVE_DIVISOR;
     }
 
     /** Returns how large one consumer of a share may become. totalUsage includes its ownUsage. */

@@ -111,6 +111,7 @@ final class BatchWriter {
                 .entryTimestampNanos(entry.timestampNanos())
                 .creditLimit(admission.getOrderCreditLimit())
                 .cancelCreditLimit(admission.getCancelCreditLimit())
+                .refusedGrowth(admission.getRefusedGrowth())
                 .expectedDelayMicros(admission.getExpectedDelayMicros())
                 .entryIncomplete((byte)
                         (subscription.gatewayId == Records.NO_GATEWAY_ID
