@@ -23,7 +23,7 @@ It still needs 200 with one, and counts the refusals of all, so it is as strict.
 **A first order on a full partition** (`OrderCreditTest`). Fifteen books are filled on a partition with 6 MiB, and the sixteenth refuses its first order.
 The books take 3,953,664 of 4,325,376 bytes. The [allowance for each book's next growth](../docs/memory.md#partition) takes 290,304 more, which leaves less than
 the 1/32 that orders need. The test passes without that allowance, but the allowance keeps books that grow together within the memory. Omitting it only for the
-three largest books did not suffice. A second test requires the first order after eleven books.
+three largest books did not suffice. A second test requires the first order after eleven books. It has since been [fixed](bugs/growth-allowance-refuses-first-order.md).
 
 **A step of the owner's clock before the finalization** (`DropCopyClockStepTest`). The [fix](bugs/drop-copy-skips-reports-after-clock-step.md) needs matching rules 5.
 

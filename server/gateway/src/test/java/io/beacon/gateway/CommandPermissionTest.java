@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.codec.RefusedGrowth;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ApiKeys;
@@ -38,6 +39,7 @@ class CommandPermissionTest {
 
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final TestClient client = new TestClient(cluster, 1);
+    private long transferNumber;
 
     @ParameterizedTest
     @CsvSource({
@@ -66,6 +68,30 @@ class CommandPermissionTest {
         cluster.publishCatalog();
 
         assertThat(listForwardedTypes()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "TRADING, GRANTS, false, 0, NEW_ORDER CANCEL REPLACE MASS_CANCEL LIST_ORDERS CANCEL_ALL_AFTER QUERY_FUNDS",
+        "TRADING, ALL, true, 0, NEW_ORDER CANCEL REPLACE MASS_CANCEL LIST_ORDERS CANCEL_ALL_AFTER QUERY_FUNDS",
+        "TRADING, ALL, false, 0, ''",
+        "TRANSFER, GRANTS, false, 4096, RECALL_FUNDS QUERY_FUNDS RECONCILE_FUNDS",
+        "TRANSFER, ALL, true, 4096, QUERY_FUNDS RECONCILE_FUNDS",
+        "TRANSFER, ALL, true, 4097, RECALL_FUNDS QUERY_FUNDS RECONCILE_FUNDS"
+    })
+    void shouldForwardNoCommandForWhichTheOwnerLacksMemory(
+            KeyKind kind, RefusedGrowth refused, boolean pairUsed, long number, String expectedTypes) {
+        logIn(kind);
+        if (pairUsed) {
+            sendCommand(CommandType.QUERY_FUNDS);
+            client.waitForResults();
+        }
+        cluster.getPair(PAIR_ID).refusedGrowth = refused;
+        cluster.getPair(PAIR_ID).creditLimit--; // The owner sends a batch when the credits change.
+        cluster.runForMillis(2);
+        transferNumber = number;
+
+        assertThat(String.join(" ", listForwardedTypes())).isEqualTo(expectedTypes);
     }
 
     @Test
@@ -130,7 +156,7 @@ class CommandPermissionTest {
                         .requestSequence(client.addCommand(PAIR_ID))
                         .pairId(PAIR_ID)
                         .entryType(EntryType.valueOf(type.name()))
-                        .number(0)
+                        .number(transferNumber)
                         .targetId(ACCOUNT_ID)
                         .baseAmount(0)
                         .quoteAmount(0);

@@ -1,6 +1,5 @@
 package io.beacon.gateway;
 
-import io.beacon.protocol.codec.RefusedGrowth;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.OutcomeCodec;
@@ -77,7 +76,7 @@ final class OutcomeBatches {
                 .cursor(cursor)
                 .creditLimit(pair.creditLimit)
                 .cancelCreditLimit(pair.creditLimit + pair.extraCancelCreditCount)
-                .refusedGrowth(RefusedGrowth.NONE)
+                .refusedGrowth(pair.refusedGrowth)
                 .expectedDelayMicros(pair.expectedDelayMicros);
         connection.send(message.getBuffer(), message.getLength(), payload.getBuffer(), 0, payload.getLength());
     }

@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.codec.RefusedGrowth;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
@@ -30,6 +31,7 @@ final class ScriptedPair {
 
     boolean committing = true;
     boolean publishing = true;
+    RefusedGrowth refusedGrowth = RefusedGrowth.NONE;
     int creditLimit = Records.MAX_CREDIT_LIMIT;
     int extraCancelCreditCount;
     int expectedDelayMicros;

@@ -31,8 +31,7 @@ final class CatalogFile {
 
     static void writeFile(Disk disk, Catalog catalog) throws IOException {
         String json = Json.formatJson(catalog);
-        DataLayout.replaceFile(
-                disk, FILE_NAME, formatHeader(catalog.isEnabled(Feature.STORED_CATALOG_4) ? 4 : 3, json) + json);
+        disk.replaceFile(FILE_NAME, formatHeader(catalog.isEnabled(Feature.STORED_CATALOG_4) ? 4 : 3, json) + json);
     }
 
     static Catalog readFile(Path file) throws IOException {

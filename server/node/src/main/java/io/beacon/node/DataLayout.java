@@ -34,7 +34,7 @@ final class DataLayout {
         String actual = "member=" + member.getName();
         List<String> lines = readLines(directory);
         if (lines.isEmpty()) {
-            replaceFile(disk, FILE_NAME, actual + "\n");
+            disk.replaceFile(FILE_NAME, actual + "\n");
         } else if (!lines.get(0).equals(actual)) {
             throw new IllegalStateException(
                     "the cluster file contradicts the stored data: " + directory.resolve(FILE_NAME)
@@ -58,18 +58,6 @@ final class DataLayout {
             pairs.add(createPair(fields, fileCatalog));
         }
         return fileCatalog.withPairs(pairs).withVersion(Catalog.LAYOUT_VERSION);
-    }
-
-    /** Atomically and durably replaces a file in the root of disk. */
-    static void replaceFile(Disk disk, String fileName, String content) throws IOException {
-        String temporaryName = fileName + ".tmp";
-        try (DiskFile temporary = disk.openFile(temporaryName)) {
-            temporary.truncate(0);
-            temporary.write(ByteBuffer.wrap(content.getBytes(UTF_8)), 0);
-            temporary.sync();
-        }
-        disk.renameFile(temporaryName, fileName);
-        disk.syncDirectory("");
     }
 
     /** The line has no limits, so they come from the cluster file. */

@@ -33,8 +33,7 @@ public final class HeapBudgets {
             // Group 0 has a log for every FIX session.
             case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 768 : 256;
             case COORDINATOR -> 256;
-            // A copy of a pair has about 32 KiB of live objects, and the collector needs free space for twice as much.
-            case PARTITION -> 256 + file.getCatalog().getTradingPairs().size() / 1000 * 96L;
+            case PARTITION -> computePartitionHeapMebibytes(file.getCatalog().getTradingPairs().size());
             case FEED -> 1024;
             case GATEWAY ->
                 256 + 192L * GatewayShards.chooseShardCount(file, member, machine) + computeFixHeapMebibytes(file);
@@ -44,6 +43,11 @@ public final class HeapBudgets {
         } else if (member.role() == Role.FEED) {
             addFeedBudgets(file);
         }
+    }
+
+    /** A copy of a pair has about 32 KiB of live objects, and the collector needs free space for twice as much. */
+    public static long computePartitionHeapMebibytes(int pairCount) {
+        return 256 + pairCount / 1000 * 96L;
     }
 
     /** Returns the default heap without {@link #computeAddedMebibytes}. */

@@ -1,5 +1,9 @@
 package io.beacon.node;
 
+import java.util.function.Consumer;
+import io.beacon.cluster.Catalog;
+import java.lang.management.ManagementFactory;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
 import io.beacon.node.warmup.PartitionWarmUp;
@@ -10,6 +14,8 @@ import java.util.List;
 
 /** Warms the process up, then runs the partition on one event loop. */
 final class PartitionRole implements NodeRole {
+    private static final String HEAP_TARGET_OPTION = "SoftMaxHeapSize";
+
     private final ClusterFile file;
     private final PartitionSettings settings;
 
@@ -20,6 +26,7 @@ final class PartitionRole implements NodeRole {
 
     @Override
     public void start(NodeContext context) throws IOException {
+        Consumer<Catalog> heapTarget = createHeapTargetUpdater();
         WarmUpSchedule.awaitTurn(file, context.getMember(), settings.warmUpMillis());
         PartitionWarmUp.runWarmUp(context.getMember(), context.getSecurity(), context.getDataDirectory(), settings);
         context.startEnvironment("partition", environment -> {
@@ -30,9 +37,22 @@ final class PartitionRole implements NodeRole {
                     context.getMember(),
                     settings,
                     context.getMigrationObserver());
-            node.setStoredCatalog(context.getCatalog(), context.getLiveCatalog().createWriter(environment));
+            node.setStoredCatalog(context.getCatalog(), context.getLiveCatalog().createWriter(environment).andThen(heapTarget));
+            node.restoreFeedLimits((long) file.getProcessSettings(Role.FEED).directMemoryMebibytes() << 20);
             node.start();
             context.startEnvironment("probe", probe -> node.startProbeResponder(probe, context.getFileCatalog()));
         });
+    }
+
+    /** Raises the heap size at which the collector aims as pairs are added. Below the live size, it would run continuously. */
+    private static Consumer<Catalog> createHeapTargetUpdater() {
+        HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+        long maxBytes = Long.parseLong(jvm.getVMOption("MaxHeapSize").getValue());
+        return catalog -> {
+            long targetBytes = Math.min(maxBytes, HeapBudgets.computePartitionHeapMebibytes(catalog.pairs().size()) << 20);
+            if (targetBytes > Long.parseLong(jvm.getVMOption(HEAP_TARGET_OPTION).getValue())) {
+                jvm.setVMOption(HEAP_TARGET_OPTION, Long.toString(targetBytes));
+            }
+        };
     }
 }

@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import io.beacon.partition.lifecycle.PageAccounting;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
@@ -33,10 +34,12 @@ import org.jspecify.annotations.Nullable;
 final class CoordinatorRequests {
     private final PartitionContext context;
     private final PairTable pairs;
+    private final PageAccounting pages;
     private final MigrationObserver observer;
     private final List<MigrationReport> migrations = new ArrayList<>();
 
-    CoordinatorRequests(PartitionContext context, PairTable pairs, MigrationObserver observer) {
+    CoordinatorRequests(PartitionContext context, PairTable pairs, PageAccounting pages, MigrationObserver observer) {
+        this.pages = pages;
         this.context = context;
         this.pairs = pairs;
         this.observer = observer;
@@ -103,7 +106,9 @@ final class CoordinatorRequests {
             return; // A leader that still needs the takeover repeats its order.
         }
         PairLifecycle pair = pairs.findOrAddPair(request.pairId());
-        if (pair != null) {
+        if (pair != null && !pages.hasHeapForOwner(request.pairId())) {
+            pages.refuseTakeover(pair);
+        } else if (pair != null) {
             JournalClient journal = findJournal(request.pairId());
             if (journal != null) {
                 // EPOCH_START names the disks' history, so they must have applied the acceptance.
@@ -137,7 +142,7 @@ final class CoordinatorRequests {
     }
 
     private void followPair(FollowPairDecoder request) {
-        PairLifecycle pair = pairs.findOrAddPair(request.pairId());
+        PairLifecycle pair = pages.hasHeapForStandby() ? pairs.findOrAddPair(request.pairId()) : pairs.findPair(request.pairId());
         if (pair != null) {
             pair.requestStandby();
         }

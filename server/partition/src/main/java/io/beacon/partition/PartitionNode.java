@@ -1,5 +1,6 @@
 package io.beacon.partition;
 
+import io.beacon.partition.memory.FeedMemoryFile;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
@@ -70,8 +71,8 @@ public final class PartitionNode {
             routes.announceAccessLists(AccessLists.copyFromCatalog(catalog));
         }
         pairs = new PairTable(context, matcher, routes, member.spare());
-        pages = new PageAccounting(context.getBudget(), context.getAllocator(), pairs);
-        requests = new CoordinatorRequests(context, pairs, observer);
+        pages = new PageAccounting(context.getBudget(), environment.getHeapLimitBytes(), context.getAllocator(), pairs);
+        requests = new CoordinatorRequests(context, pairs, pages, observer);
         loadReporter = new LoadReporter(context, pairs, pages, matcher);
     }
 
@@ -79,6 +80,15 @@ public final class PartitionNode {
     public void setStoredCatalog(Catalog stored, Consumer<Catalog> listener) {
         context.setStoredCatalog(stored);
         catalogListener = listener;
+    }
+
+    /**
+     * Limits books to what their feeds can replay before those connect. Call it before {@link #start}.
+     *
+     * @param configuredBytes the feeds' direct memory in the cluster file, or 0 if it sets none
+     */
+    public void restoreFeedLimits(long configuredBytes) {
+        context.getFeedLimits().restoreLimits(new FeedMemoryFile(context.getEnvironment()), configuredBytes);
     }
 
     public void start() {

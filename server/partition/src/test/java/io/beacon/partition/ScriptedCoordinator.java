@@ -316,7 +316,7 @@ final class ScriptedCoordinator implements ConnectionHandler {
         return new Member(role, index, role.getLabel() + "-" + index, 7000, false);
     }
 
-    private static void addMembers(List<Member> members, Role role, int memberCount) {
+    static void addMembers(List<Member> members, Role role, int memberCount) {
         for (int index = 0; index < memberCount; index++) {
             members.add(createMember(role, index));
         }

@@ -1,5 +1,6 @@
 package io.beacon.launcher;
 
+import io.beacon.cluster.Catalog;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
@@ -25,6 +26,8 @@ public final class JvmOptions {
 
     private static final Pattern COLLECTOR_OPTION =
             Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC");
+    private static final Pattern HEAP_OPTION = Pattern.compile("^-Xmx|^-XX:MaxHeapSize=");
+
     /** Live heaps are small and many processes share the cores, so the collector runs rarely and on few threads. */
     private static final List<String> CONCURRENT_COLLECTOR_OPTIONS =
             List.of("-XX:+UseZGC", "-XX:-ZProactive", "-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=1");
@@ -63,11 +66,14 @@ public final class JvmOptions {
     public static List<String> createOptions(ClusterFile file, Member member, Machine machine) {
         ProcessSettings settings = file.getProcessSettings(member.role());
         long heapMebibytes = getHeapMebibytes(file, member, machine);
+        long maxHeapMebibytes = hasGrowingHeap(file, member)
+                ? Math.max(heapMebibytes, HeapBudgets.computePartitionHeapMebibytes(Catalog.MAX_PAIR_COUNT))
+                : heapMebibytes;
         long directMebibytes =
                 settings.directMemoryMebibytes() > 0 ? settings.directMemoryMebibytes() : machine.memoryMebibytes() / 2;
         List<String> options = new ArrayList<>(List.of(
                 "-Xms" + heapMebibytes + "m",
-                "-Xmx" + heapMebibytes + "m",
+                "-Xmx" + maxHeapMebibytes + "m",
                 "-XX:MaxDirectMemorySize=" + directMebibytes + "m",
                 // With the default of 21 MiB, loading classes triggers a full collection.
                 "-XX:MetaspaceSize=128m",
@@ -82,6 +88,10 @@ public final class JvmOptions {
                 "-Xlog:async",
                 "-Xlog:gc:stdout:utctime",
                 "--enable-native-access=ALL-UNNAMED"));
+        if (hasGrowingHeap(file, member)) {
+            // The collector would otherwise fill the maximum with garbage. The partition raises it for added pairs.
+            options.add("-XX:SoftMaxHeapSize=" + heapMebibytes + "m");
+        }
         if (machine.javaVersion() >= FIRST_VERSION_WITH_UNSAFE_WARNING) {
             options.add("--sun-misc-unsafe-memory-access=allow");
         }
@@ -168,6 +178,13 @@ public final class JvmOptions {
             options.add("-XX:+AlwaysPreTouch");
         }
         return options;
+    }
+
+    /** Pairs can be added while a partition runs, and it may have to own all of them. */
+    private static boolean hasGrowingHeap(ClusterFile file, Member member) {
+        return member.role() == Role.PARTITION
+                && file.getProcessSettings(Role.PARTITION).heapMebibytes() == 0
+                && file.getProcessSettings(Role.PARTITION).jvmOptions().stream().noneMatch(HEAP_OPTION.asPredicate());
     }
 
     /** Books, journal entries and outcomes are off the heap. A feed's cache and a gateway's buffers are on it. */

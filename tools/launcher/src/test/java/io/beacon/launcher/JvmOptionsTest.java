@@ -39,6 +39,13 @@ class JvmOptionsTest {
     }
 
     @Test
+    void shouldLetAPartitionsDefaultHeapGrowForAddedPairs() {
+        assertThat(createOptions("", MACHINE)).contains("-Xms256m", "-XX:SoftMaxHeapSize=256m", "-Xmx1216m");
+        assertThat(createOptions("processes: {partition: {jvm_options: ['-Xmx256m']}}", MACHINE))
+                .noneMatch(option -> option.startsWith("-XX:SoftMaxHeapSize"));
+    }
+
+    @Test
     void shouldGiveAGatewayHugePagesWhereTheyAreAvailable() {
         ClusterFile file = ClusterFile.createTemporary("", directory);
 

@@ -276,6 +276,7 @@ final class SimulatedCluster {
                 PartitionNode node = new PartitionNode(
                         environment, catalog, member, plan.partition(), plan.journalClient(), this::notifyPhase);
                 partitions.put(member, node);
+                node.restoreFeedLimits(0);
                 node.start();
             }
             case COORDINATOR -> {

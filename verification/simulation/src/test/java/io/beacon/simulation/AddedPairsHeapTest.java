@@ -12,7 +12,6 @@ import io.beacon.coordinator.api.AdminService;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A simulated heap limit ends no process, so the test compares it with the documented heap usage of the owned pairs. */
 class AddedPairsHeapTest {
@@ -25,9 +24,6 @@ class AddedPairsHeapTest {
     private final ScriptedRun run = new ScriptedRun(1);
 
     @Test
-    @ExpectedToFail(
-            value = "neither an addition nor a placement considers the partition's heap",
-            withExceptions = BrokenPromiseException.class)
     void shouldOwnNoMorePairsThanTheHeapHolds() {
         List<Member> partitions = run.cluster.catalog.getMembers(Role.PARTITION);
         for (Member partition : partitions) {

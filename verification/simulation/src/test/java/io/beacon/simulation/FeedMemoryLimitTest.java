@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pair's two feeds have different amounts of direct memory. */
 class FeedMemoryLimitTest {
@@ -51,7 +50,6 @@ class FeedMemoryLimitTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a partition learns the limit from the feed", withExceptions = BrokenPromiseException.class)
     void shouldKeepAStoppedFeedsLimitAfterThePartitionsRestart() {
         restartFeed(0, SMALL_LIMIT_BYTES);
         stopFeeds();

@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -56,7 +57,17 @@ class FullPartitionTest {
         checkCancelsOfNewKeys(2_000);
     }
 
-    private void checkCancelsOfNewKeys(int keyCount) {
+    @Test
+    @ExpectedToFail(value = "a key's first login cannot be refused", withExceptions = BrokenPromiseException.class)
+    void shouldKeepEveryPairWhenNewKeysFillTheRegistry() {
+        Member owner = checkCancelsOfNewKeys(2_000);
+        nextSessionId += 2_000;
+
+        logInNewKeys(4_000, owner);
+    }
+
+    /** Returns the owner of all pairs. */
+    private Member checkCancelsOfNewKeys(int keyCount) {
         Member owner = restartPartitionsWithLimit();
         fillBooks();
 
@@ -73,6 +84,7 @@ class FullPartitionTest {
             assertThat(resolved).as("sessionId=%d", sessionId).isTrue();
             trader.stopProcess(false);
         }
+        return owner;
     }
 
     private void checkLoginsOnFullPartition(int keyCount) {

@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import io.beacon.protocol.Records;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
@@ -49,6 +50,7 @@ class FundsMemoryTest {
         }
 
         checkSizeLimit();
+        assertThat(fixture.trySendCommands(EMPTY_PAIR_ID, EntryType.NEW_ORDER, BURST_ORDER_COUNT)).isTrue();
     }
 
     @Test
@@ -64,6 +66,21 @@ class FundsMemoryTest {
     @Test
     void shouldKeepEveryPairWhenAnIssuerRecallsOnAFullPartition() {
         checkOwnersAfterBursts(EntryType.RECALL_FUNDS);
+    }
+
+    @Test
+    void shouldAcceptEveryRecallOfOneIssuerAfterOrdersHaveFilledThePartition() {
+        int fundedPairCount = 3;
+        IntStream.rangeClosed(1, fundedPairCount).forEach(this::enableFundsCheck);
+        IntStream.rangeClosed(1, PAIR_COUNT).forEach(fixture::fillBook);
+
+        for (int pairId = 1; pairId <= fundedPairCount; pairId++) {
+            while (transferNumbers[pairId] <= Records.RETAINED_TRANSFER_COUNT) {
+                assertThat(trySendCommands(pairId, EntryType.RECALL_FUNDS, 250, index -> run.trader.identity.accountId()))
+                        .as("pairId=%d, transferNumber=%d", pairId, transferNumbers[pairId])
+                        .isTrue();
+            }
+        }
     }
 
     @Test
@@ -131,9 +148,13 @@ class FundsMemoryTest {
 
     /** Returns whether every command of the burst was accepted. */
     private boolean trySendBurst(int pairId, EntryType type, IntUnaryOperator computeAccountId) {
-        long expectedCount = issuer.getAcceptedCount() + BURST_ORDER_COUNT;
+        return trySendCommands(pairId, type, BURST_ORDER_COUNT, computeAccountId);
+    }
+
+    private boolean trySendCommands(int pairId, EntryType type, int commandCount, IntUnaryOperator computeAccountId) {
+        long expectedCount = issuer.getAcceptedCount() + commandCount;
         boolean query = type == EntryType.QUERY_FUNDS;
-        for (int index = 0; index < BURST_ORDER_COUNT; index++) {
+        for (int index = 0; index < commandCount; index++) {
             issuer.sendCommand(FundsWorkload.createCommand(
                     pairId,
                     type,

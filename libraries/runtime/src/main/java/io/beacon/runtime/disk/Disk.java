@@ -1,5 +1,7 @@
 package io.beacon.runtime.disk;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.util.List;
 
@@ -23,4 +25,16 @@ public interface Disk {
     void syncDirectory(String directory) throws IOException;
 
     long getFreeBytes() throws IOException;
+
+    /** Atomically and durably replaces a file of the root directory. */
+    default void replaceFile(String fileName, String content) throws IOException {
+        String temporaryName = fileName + ".tmp";
+        try (DiskFile temporary = openFile(temporaryName)) {
+            temporary.truncate(0);
+            temporary.write(ByteBuffer.wrap(content.getBytes(StandardCharsets.UTF_8)), 0);
+            temporary.sync();
+        }
+        renameFile(temporaryName, fileName);
+        syncDirectory("");
+    }
 }

@@ -1,16 +1,18 @@
 package io.beacon.partition.lifecycle;
 
+import io.beacon.protocol.Records;
 import io.beacon.matching.PageAllocator;
 import io.beacon.partition.memory.MemoryBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Charges the copies of pairs to the page budget, and frees memory when they exceed it. */
+/** Charges the copies of pairs to the budgets of pages and heap, and frees memory when they exceed one. */
 public final class PageAccounting {
     private static final Logger LOG = LoggerFactory.getLogger(PageAccounting.class);
 
     private final MemoryBudget budget;
     private final long budgetBytes;
+    private final long maxCopyCount;
     private final PageAllocator allocator;
     private final PairTable pairs;
     private final PairSizes sizes;
@@ -18,7 +20,8 @@ public final class PageAccounting {
     private long checkedUsedBytes;
     private boolean growthStepsLimited;
 
-    public PageAccounting(MemoryBudget budget, PageAllocator allocator, PairTable pairs) {
+    public PageAccounting(MemoryBudget budget, long heapBytes, PageAllocator allocator, PairTable pairs) {
+        maxCopyCount = MemoryBudget.computeMaxCopyCount(heapBytes);
         this.budget = budget;
         budgetBytes = budget.pageBytes();
         this.allocator = allocator;
@@ -28,12 +31,31 @@ public final class PageAccounting {
 
     /** Returns what remains after all copies and the headroom of the largest. It is negative during a shortage. */
     public long getAvailableBytes() {
-        return computeAvailableBytes(true) - pairs.getRegenerationBytes();
+        long availableBytes = computeAvailableBytes(true) - pairs.getRegenerationBytes();
+        return hasHeapForStandby() ? availableBytes : Math.min(0, availableBytes);
     }
 
     /** Returns what an incoming owner may use. Standbys and regenerations yield to it. */
     public long getOwnerAvailableBytes() {
-        return computeAvailableBytes(false);
+        long availableBytes = computeAvailableBytes(false);
+        return sizes.getServingPairCount() < maxCopyCount ? availableBytes : Math.min(0, availableBytes);
+    }
+
+    public boolean hasHeapForStandby() {
+        return pairs.getPairCount() < maxCopyCount;
+    }
+
+    /** Standbys yield to an incoming owner. Every login needs the session registry, so it is exempt. */
+    public boolean hasHeapForOwner(int pairId) {
+        PairLifecycle pair = pairs.findPair(pairId);
+        return sizes.getServingPairCount() < maxCopyCount
+                || (pair != null && !pair.isStandby())
+                || pairId == Records.SESSION_REGISTRY_PAIR_ID;
+    }
+
+    /** Call it for a pair without {@link #hasHeapForOwner}. */
+    public void refuseTakeover(PairLifecycle pair) {
+        pair.failPair("the pair does not fit in heap_mebibytes: maxCopyCount=" + maxCopyCount);
     }
 
     private long computeAvailableBytes(boolean chargesStandbys) {
@@ -54,7 +76,7 @@ public final class PageAccounting {
         long addedBytes = sizeBytes - (pair == null ? 0 : pair.getChargedBytes());
         long standbyBytes = pair != null && pair.isStandby() ? pair.getChargedBytes() : 0;
         long servingBytes = sizes.getServingBytes();
-        return standbyBytes + MemoryBudget.computeRequiredBytes(addedBytes) <= getOwnerAvailableBytes()
+        return hasHeapForOwner(pairId) && standbyBytes + MemoryBudget.computeRequiredBytes(addedBytes) <= getOwnerAvailableBytes()
                 && standbyBytes + addedBytes <= budget.computeReserveLimitBytes(servingBytes, 0);
     }
 
@@ -72,9 +94,9 @@ public final class PageAccounting {
         PairLifecycle incoming = sizes.incoming.findLargestPair();
         limitGrowth(sizes.getExpectedServingBytes());
         PairLifecycle excess = incoming != null ? incoming : sizes.owned.findLargestPair();
-        if (standby != null && getAvailableBytes() < 0) {
+        if (standby != null && exceedsStandbyBudget()) {
             // Thousands of small books can grow in one round.
-            for (; standby != null && getAvailableBytes() < 0; standby = sizes.standbys.findLargestPair()) {
+            for (; standby != null && exceedsStandbyBudget(); standby = sizes.standbys.findLargestPair()) {
                 LOG.warn(
                         "dropped a standby for lack of memory: pairId={}, sizeBytes={}",
                         standby.getState().getPairId(),
@@ -87,6 +109,10 @@ public final class PageAccounting {
         } else if (checkedUsedBytes > budgetBytes) {
             pairs.releaseTransientMemory();
         }
+    }
+
+    private boolean exceedsStandbyBudget() {
+        return getAvailableBytes() < 0 || sizes.getCopyCount() > maxCopyCount;
     }
 
     /** The growth of other books can take an idle one to its limit, which its gateways must then learn. */

@@ -151,6 +151,14 @@ final class PairSizes {
         return owned.sizes.isEmpty() && incoming.sizes.isEmpty();
     }
 
+    int getServingPairCount() {
+        return owned.sizes.size() + incoming.sizes.size();
+    }
+
+    int getCopyCount() {
+        return getServingPairCount() + standbys.sizes.size();
+    }
+
     int getOwnedPairCount() {
         return owned.sizes.size();
     }

@@ -123,6 +123,10 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
         services.admission().recordGatewayRoundTrip(roundTripNanos);
     }
 
+    int getPairCount() {
+        return pairsById.size();
+    }
+
     PairSizes getSizes() {
         return sizes;
     }

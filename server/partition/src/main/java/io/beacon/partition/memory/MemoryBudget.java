@@ -29,6 +29,9 @@ public record MemoryBudget(long pageBytes, long entryCount, long outcomeCount, l
     /** Orders leave at most this part of pageBytes to the transfer records of future recalls. */
     private static final int MAX_RECALL_RESERVE_DIVISOR = 4;
 
+    /** A busy copy has about 32 KiB of live objects, and the collector needs a fifth of the heap free. */
+    private static final long COPY_HEAP_BYTES = 40 << 10;
+
     /** An order with its own price level. */
     private static final int MAX_ORDER_BYTES = 256;
 
@@ -52,6 +55,11 @@ public record MemoryBudget(long pageBytes, long entryCount, long outcomeCount, l
      */
     public long computeMaxPendingOutcomeCount() {
         return Math.max(1, outcomeCount / 8);
+    }
+
+    /** Returns how many copies of pairs fit in a heap of heapBytes. */
+    public static long computeMaxCopyCount(long heapBytes) {
+        return heapBytes / COPY_HEAP_BYTES;
     }
 
     /** Returns the pages that a copy keeps free for the copy-on-write of its snapshots. */
