@@ -8,4 +8,4 @@
 - **Test:** `FullPartitionTest.shouldKeepEveryPairWhenManyNewKeysUseThem`, and `CommandPermissionTest` for the gateway.
 - **Cost:** With under 1/64 free, a new key cannot cancel the orders of its account's other keys. Those keys and an operator can.
 - **Open:** A first login grows the session registry, and a fence or a deadline grows a pair. A gateway cannot tell a first login from another, and refusing all would
-  lock out the keys that could cancel. Only the registry's matcher can tell, so a refusal needs a new matching rule. `FullPartitionTest.shouldKeepEveryPairWhenNewKeysFillTheRegistry` shows it.
+  lock out the keys that could cancel. Only the registry's matcher can tell, so a refusal needs a new matching rule. `RegistryGrowthTest` shows it.

@@ -1,6 +1,5 @@
 package io.beacon.cluster;
 
-import io.beacon.protocol.codec.RefusedGrowth;
 import static io.beacon.protocol.Records.NEWEST_CURSOR;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
@@ -11,6 +10,7 @@ import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.RefusedGrowth;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.runtime.Connection;

@@ -176,6 +176,11 @@ public final class PairState implements AutoCloseable {
         return book.getReusableRecordCount();
     }
 
+    /** Returns the size of the pages with the sessions. */
+    public long getSessionBytes() {
+        return sessions.getSizeBytes();
+    }
+
     /** Returns the size of the pages with the accounts' allowances. */
     public long getAllowanceBytes() {
         return funds.allowances.getSizeBytes();

@@ -1,14 +1,14 @@
 package io.beacon.gateway;
 
-import io.beacon.protocol.codec.EntryDecoder;
-import io.beacon.protocol.CommandType;
-import io.beacon.protocol.codec.RefusedGrowth;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.PairSubscription;
 import io.beacon.gateway.SessionPair.RecordState;
+import io.beacon.protocol.CommandType;
+import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.RefusalReason;
+import io.beacon.protocol.codec.RefusedGrowth;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package io.beacon.gateway;
 
-import io.beacon.protocol.codec.RefusedGrowth;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.ApiKeys;
@@ -9,6 +8,7 @@ import io.beacon.protocol.codec.CancelAllAfterEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.FundsCommandEncoder;
 import io.beacon.protocol.codec.MassCancelEncoder;
+import io.beacon.protocol.codec.RefusedGrowth;
 import io.beacon.protocol.codec.ReplaceOrderEncoder;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;

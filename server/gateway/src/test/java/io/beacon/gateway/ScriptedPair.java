@@ -1,6 +1,5 @@
 package io.beacon.gateway;
 
-import io.beacon.protocol.codec.RefusedGrowth;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.ConfigurationEntryEncoder;
@@ -8,6 +7,7 @@ import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.RefusedGrowth;
 import io.beacon.reference.ReferenceMatcher;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

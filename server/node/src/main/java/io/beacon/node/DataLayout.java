@@ -1,15 +1,11 @@
 package io.beacon.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.runtime.disk.Disk;
-import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -33,7 +33,9 @@ public final class HeapBudgets {
             // Group 0 has a log for every FIX session.
             case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 768 : 256;
             case COORDINATOR -> 256;
-            case PARTITION -> computePartitionHeapMebibytes(file.getCatalog().getTradingPairs().size());
+            case PARTITION ->
+                computePartitionHeapMebibytes(
+                        file.getCatalog().getTradingPairs().size());
             case FEED -> 1024;
             case GATEWAY ->
                 256 + 192L * GatewayShards.chooseShardCount(file, member, machine) + computeFixHeapMebibytes(file);

@@ -1,16 +1,16 @@
 package io.beacon.node;
 
-import java.util.function.Consumer;
-import io.beacon.cluster.Catalog;
-import java.lang.management.ManagementFactory;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Role;
 import io.beacon.node.warmup.PartitionWarmUp;
 import io.beacon.partition.PartitionNode;
 import io.beacon.partition.PartitionSettings;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Warms the process up, then runs the partition on one event loop. */
 final class PartitionRole implements NodeRole {
@@ -37,7 +37,9 @@ final class PartitionRole implements NodeRole {
                     context.getMember(),
                     settings,
                     context.getMigrationObserver());
-            node.setStoredCatalog(context.getCatalog(), context.getLiveCatalog().createWriter(environment).andThen(heapTarget));
+            node.setStoredCatalog(
+                    context.getCatalog(),
+                    context.getLiveCatalog().createWriter(environment).andThen(heapTarget));
             node.restoreFeedLimits((long) file.getProcessSettings(Role.FEED).directMemoryMebibytes() << 20);
             node.start();
             context.startEnvironment("probe", probe -> node.startProbeResponder(probe, context.getFileCatalog()));
@@ -49,7 +51,9 @@ final class PartitionRole implements NodeRole {
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         long maxBytes = Long.parseLong(jvm.getVMOption("MaxHeapSize").getValue());
         return catalog -> {
-            long targetBytes = Math.min(maxBytes, HeapBudgets.computePartitionHeapMebibytes(catalog.pairs().size()) << 20);
+            long targetBytes = Math.min(
+                    maxBytes,
+                    HeapBudgets.computePartitionHeapMebibytes(catalog.pairs().size()) << 20);
             if (targetBytes > Long.parseLong(jvm.getVMOption(HEAP_TARGET_OPTION).getValue())) {
                 jvm.setVMOption(HEAP_TARGET_OPTION, Long.toString(targetBytes));
             }

@@ -1,6 +1,5 @@
 package io.beacon.partition;
 
-import io.beacon.partition.lifecycle.PageAccounting;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
@@ -8,6 +7,7 @@ import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.client.RequiredEntry;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.OwnedPair;
+import io.beacon.partition.lifecycle.PageAccounting;
 import io.beacon.partition.lifecycle.PairLifecycle;
 import io.beacon.partition.lifecycle.PairTable;
 import io.beacon.partition.migration.MigrationReport;
@@ -142,7 +142,8 @@ final class CoordinatorRequests {
     }
 
     private void followPair(FollowPairDecoder request) {
-        PairLifecycle pair = pages.hasHeapForStandby() ? pairs.findOrAddPair(request.pairId()) : pairs.findPair(request.pairId());
+        PairLifecycle pair =
+                pages.hasHeapForStandby() ? pairs.findOrAddPair(request.pairId()) : pairs.findPair(request.pairId());
         if (pair != null) {
             pair.requestStandby();
         }

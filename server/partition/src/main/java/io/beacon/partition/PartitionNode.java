@@ -1,6 +1,5 @@
 package io.beacon.partition;
 
-import io.beacon.partition.memory.FeedMemoryFile;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
@@ -14,6 +13,7 @@ import io.beacon.partition.lifecycle.PairLifecycle;
 import io.beacon.partition.lifecycle.PairTable;
 import io.beacon.partition.matcher.MatcherStage;
 import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.memory.FeedMemoryFile;
 import io.beacon.partition.publisher.RouteAnnouncer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CompleteLoadRequestDecoder;

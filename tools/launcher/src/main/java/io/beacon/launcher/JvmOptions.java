@@ -1,7 +1,7 @@
 package io.beacon.launcher;
 
-import io.beacon.cluster.Catalog;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.ProcessSettings;

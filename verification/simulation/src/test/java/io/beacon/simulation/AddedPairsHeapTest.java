@@ -9,7 +9,6 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.api.AdminService;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

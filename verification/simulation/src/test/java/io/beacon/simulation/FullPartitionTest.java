@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -57,17 +56,7 @@ class FullPartitionTest {
         checkCancelsOfNewKeys(2_000);
     }
 
-    @Test
-    @ExpectedToFail(value = "a key's first login cannot be refused", withExceptions = BrokenPromiseException.class)
-    void shouldKeepEveryPairWhenNewKeysFillTheRegistry() {
-        Member owner = checkCancelsOfNewKeys(2_000);
-        nextSessionId += 2_000;
-
-        logInNewKeys(4_000, owner);
-    }
-
-    /** Returns the owner of all pairs. */
-    private Member checkCancelsOfNewKeys(int keyCount) {
+    private void checkCancelsOfNewKeys(int keyCount) {
         Member owner = restartPartitionsWithLimit();
         fillBooks();
 
@@ -84,7 +73,6 @@ class FullPartitionTest {
             assertThat(resolved).as("sessionId=%d", sessionId).isTrue();
             trader.stopProcess(false);
         }
-        return owner;
     }
 
     private void checkLoginsOnFullPartition(int keyCount) {

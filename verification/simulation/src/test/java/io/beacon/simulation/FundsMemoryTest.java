@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import io.beacon.protocol.Records;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
@@ -15,9 +14,9 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PairSettings;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.partition.memory.MemoryBudget;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +49,8 @@ class FundsMemoryTest {
         }
 
         checkSizeLimit();
-        assertThat(fixture.trySendCommands(EMPTY_PAIR_ID, EntryType.NEW_ORDER, BURST_ORDER_COUNT)).isTrue();
+        assertThat(fixture.trySendCommands(EMPTY_PAIR_ID, EntryType.NEW_ORDER, BURST_ORDER_COUNT))
+                .isTrue();
     }
 
     @Test
@@ -76,7 +76,8 @@ class FundsMemoryTest {
 
         for (int pairId = 1; pairId <= fundedPairCount; pairId++) {
             while (transferNumbers[pairId] <= Records.RETAINED_TRANSFER_COUNT) {
-                assertThat(trySendCommands(pairId, EntryType.RECALL_FUNDS, 250, index -> run.trader.identity.accountId()))
+                assertThat(trySendCommands(
+                                pairId, EntryType.RECALL_FUNDS, 250, index -> run.trader.identity.accountId()))
                         .as("pairId=%d, transferNumber=%d", pairId, transferNumbers[pairId])
                         .isTrue();
             }

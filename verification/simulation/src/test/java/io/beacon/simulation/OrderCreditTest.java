@@ -11,7 +11,6 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.protocol.codec.EntryType;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
 
 /** The order credits and the restart of a partition without free pages. */

@@ -1,8 +1,8 @@
 package io.beacon.runtime.disk;
 
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /**

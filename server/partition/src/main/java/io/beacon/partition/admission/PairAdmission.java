@@ -1,8 +1,8 @@
 package io.beacon.partition.admission;
 
-import io.beacon.protocol.codec.RefusedGrowth;
 import static io.beacon.protocol.Records.MAX_CREDIT_LIMIT;
 
+import io.beacon.protocol.codec.RefusedGrowth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToDoubleFunction;

@@ -1,12 +1,12 @@
 package io.beacon.partition.lifecycle;
 
-import io.beacon.protocol.codec.RefusedGrowth;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.memory.FeedLimits;
 import io.beacon.partition.memory.GrowthLimit;
 import io.beacon.partition.memory.MemoryBudget;
+import io.beacon.protocol.codec.RefusedGrowth;
 
 /** Feeds an owned pair's commit latency and size to its admission controller, which derives the gateways' credits. */
 final class CreditUpdater {
@@ -30,7 +30,9 @@ final class CreditUpdater {
     }
 
     boolean isOutOfMemory() {
-        return growthLimit.isReached() || admission.getOrderCreditLimit() == 0 || admission.getRefusedGrowth() == RefusedGrowth.ALL;
+        return growthLimit.isReached()
+                || admission.getOrderCreditLimit() == 0
+                || admission.getRefusedGrowth() == RefusedGrowth.ALL;
     }
 
     /** No event of this pair reports that memory has become free. */
@@ -54,7 +56,8 @@ final class CreditUpdater {
                 replica.getUnusedLevelBytes(),
                 limitBytes);
         boolean changed = admission.takeMaxOrderCreditsChanged();
-        changed |= admission.updateRefusedGrowth(replica.hasFundsCheck() && checkGrantLimits(limitBytes, feedLimitBytes));
+        changed |=
+                admission.updateRefusedGrowth(replica.hasFundsCheck() && checkGrantLimits(limitBytes, feedLimitBytes));
         return admission.setRefusingOrders(growthLimit.isReached()) || changed;
     }
 

@@ -1,8 +1,8 @@
 package io.beacon.partition.lifecycle;
 
-import io.beacon.protocol.Records;
 import io.beacon.matching.PageAllocator;
 import io.beacon.partition.memory.MemoryBudget;
+import io.beacon.protocol.Records;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,7 +76,8 @@ public final class PageAccounting {
         long addedBytes = sizeBytes - (pair == null ? 0 : pair.getChargedBytes());
         long standbyBytes = pair != null && pair.isStandby() ? pair.getChargedBytes() : 0;
         long servingBytes = sizes.getServingBytes();
-        return hasHeapForOwner(pairId) && standbyBytes + MemoryBudget.computeRequiredBytes(addedBytes) <= getOwnerAvailableBytes()
+        return hasHeapForOwner(pairId)
+                && standbyBytes + MemoryBudget.computeRequiredBytes(addedBytes) <= getOwnerAvailableBytes()
                 && standbyBytes + addedBytes <= budget.computeReserveLimitBytes(servingBytes, 0);
     }
 
@@ -127,10 +128,10 @@ public final class PageAccounting {
     private void assignGrowthSteps() {
         long freeBytes = budget.computeRefusableBytes(sizes.getServingBytes());
         boolean wasLimited = growthStepsLimited;
-        growthStepsLimited = freeBytes < sizes.owned.getGrowthStepBytes();
+        growthStepsLimited = freeBytes < sizes.getTableStepBytes();
         if (growthStepsLimited || wasLimited) {
             for (PairSizes.Size size : sizes.owned.listSmallestFirst()) {
-                freeBytes -= size.getGrowthStepBytes();
+                freeBytes -= size.getTableStepBytes();
                 size.pair().setGrowthStepAvailable(freeBytes >= 0);
             }
         }

@@ -1,11 +1,11 @@
 package io.beacon.partition.lifecycle;
 
-import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.partition.admission.OrderCreditShare;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.checkpoint.CheckpointSchedule;
 import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.memory.MemoryBudget;
 import io.beacon.partition.migration.MigrationReport;
 import io.beacon.partition.migration.TargetMigration;
 import io.beacon.protocol.EntryMark;
@@ -207,6 +207,13 @@ public final class PairLifecycle {
     long getRecallBytes() {
         return state instanceof OwnedPair owner
                 ? MemoryBudget.computeRecallBytes(owner.getReplica().getTransferBytes())
+                : 0;
+    }
+
+    /** Returns the size of an owned pair's tables that new sessions and recalls enlarge. */
+    long getTableBytes() {
+        return state instanceof OwnedPair owner
+                ? owner.getReplica().getSessionBytes() + owner.getReplica().getTransferBytes()
                 : 0;
     }
 

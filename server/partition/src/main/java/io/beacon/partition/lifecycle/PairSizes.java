@@ -13,10 +13,27 @@ final class PairSizes {
     private static final long MAX_GROWTH_STEP_BYTES = 48 << 10;
 
     /** The state of one pair at its last update. See {@link HostedPair} for the first two sizes. */
-    record Size(PairLifecycle pair, Group group, long chargedBytes, long reserveBytes, long unloadedBytes, long recallBytes, boolean refusingOrders) {
+    record Size(
+            PairLifecycle pair,
+            Group group,
+            long chargedBytes,
+            long reserveBytes,
+            long unloadedBytes,
+            long tableBytes,
+            long recallBytes,
+            boolean refusingOrders) {
         /** Returns what one order can add. A small book doubles its blocks and can quadruple its index, and a larger one adds pages. */
         long getGrowthStepBytes() {
-            return Math.min(chargedBytes * 3 / 2, MAX_GROWTH_STEP_BYTES);
+            return computeStepBytes(chargedBytes);
+        }
+
+        /** Returns what one new session or recall can add. */
+        long getTableStepBytes() {
+            return computeStepBytes(tableBytes);
+        }
+
+        private static long computeStepBytes(long sizeBytes) {
+            return Math.min(sizeBytes * 3 / 2, MAX_GROWTH_STEP_BYTES);
         }
 
         long getRefusedStepBytes() {
@@ -70,6 +87,7 @@ final class PairSizes {
     private long unloadedBytes;
     private long recallBytes;
     private long refusedStepBytes;
+    private long tableStepBytes;
 
     final Group standbys = new Group();
     final Group owned = new Group();
@@ -96,12 +114,22 @@ final class PairSizes {
                 && previous.chargedBytes() == chargedBytes
                 && previous.reserveBytes() == reserveBytes
                 && previous.unloadedBytes() == pair.getUnloadedBytes()
+                && previous.tableBytes() == pair.getTableBytes()
                 && previous.recallBytes() == pair.getRecallBytes()
                 && previous.refusingOrders() == pair.isRefusingOrders()) {
             return previous;
         }
         removeSize(previous);
-        Size size = new Size(pair, group, chargedBytes, reserveBytes, pair.getUnloadedBytes(), pair.getRecallBytes(), pair.isRefusingOrders());
+        Size size = new Size(
+                pair,
+                group,
+                chargedBytes,
+                reserveBytes,
+                pair.getUnloadedBytes(),
+                pair.getTableBytes(),
+                pair.getRecallBytes(),
+                pair.isRefusingOrders());
+        tableStepBytes += size.getTableStepBytes();
         recallBytes += size.recallBytes();
         refusedStepBytes += size.getRefusedStepBytes();
         unloadedBytes += size.unloadedBytes();
@@ -119,6 +147,7 @@ final class PairSizes {
             size.group().growthStepBytes -= size.getGrowthStepBytes();
             reserves.remove(size);
             unloadedBytes -= size.unloadedBytes();
+            tableStepBytes -= size.getTableStepBytes();
             recallBytes -= size.recallBytes();
             refusedStepBytes -= size.getRefusedStepBytes();
         }
@@ -136,7 +165,10 @@ final class PairSizes {
 
     /** Returns the same once each book has also grown by one step and stored its recalls. It limits the growth of books, and never drops one. */
     long getExpectedServingBytes() {
-        return getLoadedServingBytes() + owned.getGrowthStepBytes() + incoming.getGrowthStepBytes() + Math.min(recallBytes, maxRecallReserveBytes);
+        return getLoadedServingBytes()
+                + owned.getGrowthStepBytes()
+                + incoming.getGrowthStepBytes()
+                + Math.min(recallBytes, maxRecallReserveBytes);
     }
 
     /**
@@ -145,6 +177,11 @@ final class PairSizes {
      */
     long getCreditedServingBytes() {
         return getExpectedServingBytes() - refusedStepBytes;
+    }
+
+    /** Returns what one new session or recall on each owned pair can add. */
+    long getTableStepBytes() {
+        return tableStepBytes;
     }
 
     boolean hasOnlyStandbys() {

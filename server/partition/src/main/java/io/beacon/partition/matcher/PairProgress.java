@@ -25,6 +25,7 @@ final class PairProgress {
     long levelPageBytes;
     long unusedLevelBytes;
     long reusableRecordCount;
+    long sessionBytes;
     long allowanceBytes;
     long transferBytes;
     long sizeBytes;
@@ -60,6 +61,7 @@ final class PairProgress {
         unreconciled = state.isUnreconciled();
         auctionEndNanos = state.getAuctionEndNanos();
         nextSessionDeadline = state.findNextSessionDeadline();
+        sessionBytes = state.getSessionBytes();
         allowanceBytes = state.getAllowanceBytes();
         transferBytes = state.getTransferBytes();
         sizeBytes = state.getSizeBytes();

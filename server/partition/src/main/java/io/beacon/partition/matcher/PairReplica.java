@@ -290,6 +290,10 @@ public final class PairReplica {
         return progress.reusableRecordCount;
     }
 
+    public long getSessionBytes() {
+        return progress.sessionBytes;
+    }
+
     public long getFundsBytes() {
         return progress.allowanceBytes + progress.transferBytes;
     }

@@ -1,8 +1,8 @@
 package io.beacon.partition.memory;
 
-import org.jspecify.annotations.Nullable;
 import io.beacon.cluster.Catalog;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The largest book that all feeds of a pair can replay, to regenerate outcomes that they have missed. A feed's limit
@@ -24,8 +24,10 @@ public final class FeedLimits {
     public void restoreLimits(FeedMemoryFile storedFile, long configuredBytes) {
         file = storedFile;
         defaultLimitBytes = configuredBytes > 0 ? computeLimitBytes(configuredBytes) : Long.MAX_VALUE;
-        storedFile.getBytesByFeedIndex().forEach((feedIndex, storedBytes) ->
-                limitBytesByFeedIndex.put(feedIndex.longValue(), Math.min(defaultLimitBytes, computeLimitBytes(storedBytes))));
+        storedFile
+                .getBytesByFeedIndex()
+                .forEach((feedIndex, storedBytes) -> limitBytesByFeedIndex.put(
+                        feedIndex.longValue(), Math.min(defaultLimitBytes, computeLimitBytes(storedBytes))));
         limitBytesByPairId.clear();
     }
 
@@ -56,6 +58,7 @@ public final class FeedLimits {
     }
 
     private static long computeLimitBytes(long directMemoryBytes) {
-        return MemoryBudget.computeConsumerLimit(MemoryBudget.divideLimit(directMemoryBytes).pageBytes(), 0, 0);
+        return MemoryBudget.computeConsumerLimit(
+                MemoryBudget.divideLimit(directMemoryBytes).pageBytes(), 0, 0);
     }
 }

@@ -58,7 +58,8 @@ public final class GrowthLimit {
      */
     public void recordFundsSize(long sizeBytes, long fundsBytes, long limitBytes, long feedLimitBytes) {
         boolean wasReached = fundsLimitReached;
-        long maxFundsBytes = sizeBytes > limitBytes ? limitBytes / LEVEL_ALLOWANCE_DIVISOR : limitBytes - limitBytes / 4;
+        long maxFundsBytes =
+                sizeBytes > limitBytes ? limitBytes / LEVEL_ALLOWANCE_DIVISOR : limitBytes - limitBytes / 4;
         fundsLimitReached =
                 fundsBytes > maxFundsBytes || sizeBytes - feedLimitBytes > feedLimitBytes / LEVEL_ALLOWANCE_DIVISOR;
         if (fundsLimitReached && !wasReached) {
