@@ -9,9 +9,17 @@
   The session has then reported no outcome of that history, so no fill can be repeated. No format changes, and no further read is needed.
 - **Test:** `JournalLossTest.shouldReportEveryNewFillIfTheLoginCursorIsLost`.
 
-Two cases remain, each with a test in `JournalLossTest` that is expected to fail:
+- **Second fix:** If the session had reported an outcome after that login, the forward search still omitted the fills. Timestamps can decrease, so the login's cursor might have been intact beyond the undecided outcomes.
+  The fence's outcome has the largest decrease of the current history. An outcome up to the cursor's sequence whose timestamp exceeds the cursor's by more than that proves the cursor lost, and is reported.
+- **Its tests:** `shouldReportABacklogOfNewFillsIfTheLoginCursorAndALaterReportAreLost`. `shouldNotReportSkippedFillsIfTheClockHadSteppedBackBeforeTheLogin` checks the opposite error.
 
-| Case | Why it remains | Test |
-|---|---|---|
-| The session has reported an outcome after that login, and the search reads forward | Timestamps can decrease within a history. The login's cursor may thus be intact beyond the undecided outcomes, and a decision by timestamps would repeat the fills that follow it. Keeping the outcomes until that cursor would decide it, but has no memory bound. That was not built. | `shouldReportABacklogOfNewFillsIfTheLoginCursorAndALaterReportAreLost` |
-| The pair's clock is slower after the loss | The log has no record of a skipped outcome, so only timestamps distinguish it from a new one. | `shouldReportNewFillsWithASlowerClockIfTheLoginCursorIsLost` |
+## What remains
+
+A new outcome is still omitted if the pair's clock has gone back by more than the time since the lost cursor. The log has no record of a skipped outcome, so only timestamps distinguish it from a new one.
+`shouldReportNewFillsWithASlowerClockIfTheLoginCursorIsLost` is expected to fail.
+
+| Attempt | Result |
+|---|---|
+| Store the pair's first ambiguous sequence with the login, and report everything from a lower one on | Built and removed. In the simulator, a restore of the pair's group alone also gave the bound 1, as an accepted loss does. That says nothing about where the histories diverge. |
+| Report every outcome of a higher epoch than the login's | Not built. A new owner sends adopted outcomes with its own epoch, so it would report skipped fills as new ones. |
+| Report the whole chain if the login's cursor is lost | Not built. The client would count each fill again that it had received over another protocol. |

@@ -16,3 +16,6 @@ None of these was built:
 | No suffix on a repeated report | The same replay has the new history's outcomes, whose identifiers would equal lost ones. A client would drop a real fill. |
 | A suffix from the first `EPOCH_START` that records a loss | It is stable, but needs a second bound in the snapshot and in `OutcomeBatch`. The outcomes between an exchange of disks and its detection would then reuse lost identifiers. |
 | A suffix on every identifier | It is stable and unique, and so the only complete fix. It changes the documented form for every client, also on clusters that never lose anything. |
+
+No rule that keeps the documented form can be right in both of these runs, which give the gateway the same log, catalog and outcomes. In one, the pair's group was intact, and the client has the first copy of `1-3`, so
+the repeat must have no suffix. In the other, the pair's group came back on old disks and traded before that was noticed. The client has a lost `1-3`, so the new one needs a suffix.

@@ -54,10 +54,11 @@ final class CursorCheck {
         return loginInvalid;
     }
 
-    long selectReplayCursor(PairCursor cursor, PairCursor chainEnd, long firstAmbiguousSequence) {
+    long selectReplayCursor(
+            PairCursor cursor, PairCursor chainEnd, long firstAmbiguousSequence, long maxTimestampDecreaseNanos) {
         int pairId = cursor.pairId();
         if (cursor.findError(chainEnd, firstAmbiguousSequence) != null || divergedPairIds.contains(pairId)) {
-            rebuildsByPairId.put(pairId, new PairRebuild(state, pairId, cursor.sequence()));
+            rebuildsByPairId.put(pairId, new PairRebuild(state, pairId, cursor.sequence(), maxTimestampDecreaseNanos));
             return 0;
         } else if (cursor.sequence() > 0 && cursor.sequence() < chainEnd.sequence()) {
             unverifiedCursors.put(pairId, cursor);

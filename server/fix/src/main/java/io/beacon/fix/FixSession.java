@@ -390,7 +390,7 @@ final class FixSession {
     private void pollHistoryCheck() {
         try {
             LogHistory history = historyCheck.pollResult(keyConfirmed);
-            if (history != null) {
+            if (history != null && tryPassGroupCheck(history)) {
                 answerLogon(history);
                 if (stored.isLoaded()) {
                     onStateLoad();
@@ -398,6 +398,28 @@ final class FixSession {
             }
         } catch (LogonHandler.LogonException e) {
             connection.refuseLogon(sessionId, e);
+        }
+    }
+
+    /**
+     * Refuses the Logon while its restatement could omit a pair. The client's retry has a higher MsgSeqNum, so the log first
+     * stores that a new numbering has begun without ResetSeqNumFlag.
+     */
+    private boolean tryPassGroupCheck(LogHistory history) throws LogonHandler.LogonException {
+        try {
+            if (history.restatementDue()) {
+                logonHandler.requireReportedGroups();
+            }
+            return true;
+        } catch (LogonHandler.LogonException e) {
+            if (!historyCheck.isImplicitReset()) {
+                throw e;
+            }
+            store.setHistory(history);
+            store.reset();
+            log.runWhenDurable(() -> connection.refuseLogon(sessionId, e));
+            store.commitChanges();
+            return false;
         }
     }
 

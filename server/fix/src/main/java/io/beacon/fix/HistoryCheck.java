@@ -23,6 +23,8 @@ final class HistoryCheck {
     /** The end of the log, from its read until the check has a result. */
     private @Nullable LogTail tail;
 
+    private boolean implicitReset;
+
     HistoryCheck(StoredSession stored, LogonHandler logonHandler, InboundMessage logon, long logonNanos) {
         this.logonNanos = logonNanos;
         this.stored = stored;
@@ -32,6 +34,11 @@ final class HistoryCheck {
 
     void startCheck(LogTail logTail) {
         tail = logTail;
+    }
+
+    /** Returns whether the result is a rollback that the Logon has passed without ResetSeqNumFlag. */
+    boolean isImplicitReset() {
+        return implicitReset;
     }
 
     /** Returns the history in which the Logon continues the log, once. Returns null until that is known. */
@@ -71,9 +78,9 @@ final class HistoryCheck {
                             LogHistory.UNKNOWN_PAIR_COUNT);
         }
         // A client's first message also starts a new numbering if the log has no earlier one.
-        if (logon.getValue(ResetSeqNumFlag.FIELD).equals("Y")
-                || (!checked.isComplete() && logon.getSequenceNumber() == 1)) {
-            logonHandler.requireReportedGroups();
+        boolean explicitReset = logon.getValue(ResetSeqNumFlag.FIELD).equals("Y");
+        implicitReset = !explicitReset && !checked.isComplete() && logon.getSequenceNumber() == 1;
+        if (explicitReset || implicitReset) {
             return current.withRollback();
         }
         throw new LogonException(REFUSAL_TEXT, true);

@@ -37,6 +37,9 @@ final class PairRebuild {
     final int pairId;
     final long lostCursor;
 
+    /** How far a timestamp of the pair's current history can be below an earlier one. */
+    final long maxTimestampDecreaseNanos;
+
     /** The open orders of other protocols for which the session has no room. It is complete after {@link #listCorrections}. */
     final UnstoredOrders unstoredOrders = new UnstoredOrders();
 
@@ -46,7 +49,9 @@ final class PairRebuild {
     /** The transaction of the session's log at which a forward search continues. */
     long matchedTransactionSequence = 1;
 
-    /** The timestamp of lostCursor, once a search has found that a login skipped every outcome up to it. */
+    /** The cursor of a login that a search has found. An outcome up to it is new if its timestamp exceeds maxSkippedTimestampNanos. */
+    long loginCursor;
+
     long maxSkippedTimestampNanos = Long.MAX_VALUE;
 
     // Of the applied outcomes.
@@ -70,10 +75,11 @@ final class PairRebuild {
     /** The open orders of other protocols that state lacks. */
     private final Map<Long, Order> foreignOrdersById = new TreeMap<>();
 
-    PairRebuild(TradingState state, int pairId, long lostCursor) {
+    PairRebuild(TradingState state, int pairId, long lostCursor, long maxTimestampDecreaseNanos) {
         this.state = state;
         this.pairId = pairId;
         this.lostCursor = lostCursor;
+        this.maxTimestampDecreaseNanos = maxTimestampDecreaseNanos;
         firstUnresolvedRequestSequence = state.getFirstUnresolvedRequestSequence();
         nextRequestSequence = state.getNextRequestSequence();
     }
@@ -81,7 +87,7 @@ final class PairRebuild {
     /** Returns false, with no effect, for an outcome that is known to be unreported. It ends the rebuild. */
     boolean tryAddOutcome(ReplayedOutcome replayed) {
         OutcomeDecoder outcome = replayed.fields();
-        if (hasUnreportedOutcome() || isUnreported(outcome) || outcome.timestampNanos() > maxSkippedTimestampNanos) {
+        if (hasUnreportedOutcome() || isUnreported(outcome) || isNewerThanLoginCursor(outcome)) {
             return false;
         }
         undecidedOutcomes.addLast(replayed);
@@ -91,6 +97,10 @@ final class PairRebuild {
                 && outcome.requestSequence() < firstUnresolvedRequestSequence;
         applyOutcomesUpTo(resolvedAck ? outcome.sequence() : reportedSequence);
         return true;
+    }
+
+    boolean isNewerThanLoginCursor(OutcomeDecoder outcome) {
+        return outcome.sequence() <= loginCursor && outcome.timestampNanos() > maxSkippedTimestampNanos;
     }
 
     boolean needsSearch() {

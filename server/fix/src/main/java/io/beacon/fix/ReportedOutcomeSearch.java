@@ -112,22 +112,22 @@ final class ReportedOutcomeSearch {
 
     private void finishSearch() {
         closeReader();
-        // Timestamps can decrease. A forward search uses them only if no reported outcome can follow the undecided
-        // ones.
-        boolean loginCursorLost = skippedSequence > 0 && skippedSequence == rebuild.lostCursor;
-        if (loginCursorLost && skippedTimestampNanos != Cursors.NO_TIMESTAMP) {
-            rebuild.maxSkippedTimestampNanos = skippedTimestampNanos;
+        if (skippedTimestampNanos != Cursors.NO_TIMESTAMP) {
+            // Timestamps can decrease. If a reported outcome can follow the undecided ones, a timestamp counts only if
+            // it proves that the current history lacks the login's cursor.
+            boolean loginCursorDecided = backward || skippedSequence == rebuild.lostCursor;
+            rebuild.loginCursor = skippedSequence;
+            rebuild.maxSkippedTimestampNanos =
+                    skippedTimestampNanos + (loginCursorDecided ? 0 : rebuild.maxTimestampDecreaseNanos);
         }
-        long lastSkippedSequence = backward || loginCursorLost ? findLastSkippedSequence() : skippedSequence;
-        rebuild.applySearchResult(Math.max(matchedSequence, lastSkippedSequence), lastSequence);
+        rebuild.applySearchResult(Math.max(matchedSequence, findLastSkippedSequence()), lastSequence);
     }
 
     /** The log has none of the outcomes that a login has skipped. If its cursor is lost too, only their timestamps remain. */
     private long findLastSkippedSequence() {
         return rebuild.undecidedOutcomes.stream()
-                .filter(undecided -> undecided.sequence() > matchedSequence
-                        && skippedTimestampNanos != Cursors.NO_TIMESTAMP
-                        && undecided.timestampNanos() > skippedTimestampNanos)
+                .filter(undecided ->
+                        undecided.sequence() > matchedSequence && rebuild.isNewerThanLoginCursor(undecided.fields()))
                 .mapToLong(undecided -> undecided.sequence() - 1)
                 .reduce(skippedSequence, Math::min);
     }

@@ -274,9 +274,11 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
-    public OptionalLong selectReplayCursor(PairCursor requested, PairCursor chainEnd, long firstAmbiguousSequence) {
+    public OptionalLong selectReplayCursor(
+            PairCursor requested, PairCursor chainEnd, long firstAmbiguousSequence, long maxTimestampDecreaseNanos) {
         unloggedPairs.recordChainEnd(chainEnd);
-        return OptionalLong.of(cursorCheck.selectReplayCursor(requested, chainEnd, firstAmbiguousSequence));
+        return OptionalLong.of(
+                cursorCheck.selectReplayCursor(requested, chainEnd, firstAmbiguousSequence, maxTimestampDecreaseNanos));
     }
 
     @Override

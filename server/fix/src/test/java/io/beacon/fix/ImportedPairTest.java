@@ -38,17 +38,26 @@ class ImportedPairTest extends LateGroupTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only MsgSeqNum 1 is exempt from the reset, and the gateway closes that logon",
-            withExceptions = BrokenPromiseException.class)
     void shouldAcceptTheRetriedFirstLogonOfAnUnusedKey() {
         String unusedKey = venue.createKey(2, 2);
         restoreWithoutGroup(1);
         sendLogon(0, unusedKey, 1, "").expectClose("two running replicas of every journal group");
+        sendLogon(1, unusedKey, 2, "").expectClose("two running replicas of every journal group");
         resumeLateReplicas();
 
-        String answer = sendLogon(0, unusedKey, 2, "").expectMessage("49=BEACON");
+        RawClient client = sendLogon(0, unusedKey, 3, "");
 
-        checkPromise(!answer.contains("|58=JOURNAL_LOSS"), "the unused key needs a reset: answer=" + answer);
+        client.expectMessage("35=A|34=1");
+        client.expectMessage("35=2|7=1");
+        client.expectMessage("150=I|911=0");
+    }
+
+    @Test
+    void shouldStillRequireTheResetOfAUsedKeyAfterARefusedOne() {
+        restoreWithoutGroup(1);
+        sendLogon(0, apiKey, 1, "|141=Y").expectClose("two running replicas of every journal group");
+        resumeLateReplicas();
+
+        sendLogon(0, apiKey, 9, "").expectMessage("35=5|34=0|58=JOURNAL_LOSS retryable=false...");
     }
 }

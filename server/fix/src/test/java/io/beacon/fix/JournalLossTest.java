@@ -198,12 +198,10 @@ class JournalLossTest extends VenueTest {
         checkFillsAfterLostLoginCursor(2, 1, 5, this::restoreMembers);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a forward search cannot tell whether a login cursor beyond its undecided outcomes is lost",
-            withExceptions = BrokenPromiseException.class)
-    void shouldReportABacklogOfNewFillsIfTheLoginCursorAndALaterReportAreLost() {
-        checkFillsAfterLostLoginCursor(2, 1, 300, this::restoreMembers);
+    @ParameterizedTest
+    @ValueSource(ints = {2, 300})
+    void shouldReportABacklogOfNewFillsIfTheLoginCursorAndALaterReportAreLost(int keptFillCount) {
+        checkFillsAfterLostLoginCursor(keptFillCount, 1, 300, this::restoreMembers);
     }
 
     @Test
@@ -212,6 +210,33 @@ class JournalLossTest extends VenueTest {
             withExceptions = BrokenPromiseException.class)
     void shouldReportNewFillsWithASlowerClockIfTheLoginCursorIsLost() {
         checkFillsAfterLostLoginCursor(2, 0, 5, this::restoreMembersWithSlowerClocks);
+    }
+
+    /** The early fills have higher timestamps than the login's cursor, which is intact and precedes a reported fill. */
+    @Test
+    void shouldNotReportSkippedFillsIfTheClockHadSteppedBackBeforeTheLogin() {
+        String apiKey = venue.createKey(7, 7);
+        CoreClient other = new CoreClient(venue, apiKey);
+        other.placeBid(1, 400, 2000);
+        other.closeSession();
+        RawClient seller = logOn(2);
+        sellLots(seller, "early", 300);
+        slowPartitionClocks();
+        sellLots(seller, "late", 1);
+        RawClient client = logOn(7);
+        client.expectNoMessage();
+        sellLots(seller, "reported", 1);
+        client.expectMessage("150=F");
+        images = copyImages();
+        sellLots(seller, "lost", 1);
+        client.expectMessage("150=F");
+        restoreMembers();
+
+        client = sendLogon(0, apiKey, client.nextNumber, "");
+
+        client.expectMessage("35=A");
+        client.expectMessage("11=1|150=D|14=" + formatLots(302));
+        client.expectNoMessage();
     }
 
     /** The first logon skips keptFillCount fills and 400 lost ones. The session then reports reportedFillCount lost fills. */
@@ -272,11 +297,15 @@ class JournalLossTest extends VenueTest {
     }
 
     private void restoreMembersWithSlowerClocks() {
+        slowPartitionClocks();
+        restoreMembers();
+    }
+
+    private void slowPartitionClocks() {
         clockSkewNanos -= TimeUnit.SECONDS.toNanos(300);
         venue.catalog
                 .getMembers(Role.PARTITION)
                 .forEach(member -> venue.world.getHost(member.host()).setClockSkewNanos(clockSkewNanos));
-        restoreMembers();
     }
 
     private void checkFillAfterLossWithSlowerClock() {

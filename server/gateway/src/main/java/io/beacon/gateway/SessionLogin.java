@@ -209,7 +209,9 @@ final class SessionLogin {
         int pairId = sessionPair.channel.getPairId();
         PairCursor chainEnd = new PairCursor(pairId, fence.previousSessionSequence(), fence.orderId());
         PairCursor cursor = cursorsByPairId.get(pairId);
-        if (cursor != null && !tryAddMissedRange(cursor, chainEnd, sessionPair.channel.getFirstAmbiguousSequence())) {
+        if (cursor != null
+                && !tryAddMissedRange(
+                        cursor, chainEnd, sessionPair.channel.getFirstAmbiguousSequence(), fence.remainingQuantity())) {
             return;
         }
         sessionPair.recordFence(fence);
@@ -234,8 +236,10 @@ final class SessionLogin {
     }
 
     /** Disconnects and returns false if cursor is not a position in the session's chain, as far as the fence shows. */
-    private boolean tryAddMissedRange(PairCursor cursor, PairCursor chainEnd, long firstAmbiguousSequence) {
-        OptionalLong selected = session.getTransport().selectReplayCursor(cursor, chainEnd, firstAmbiguousSequence);
+    private boolean tryAddMissedRange(
+            PairCursor cursor, PairCursor chainEnd, long firstAmbiguousSequence, long maxTimestampDecreaseNanos) {
+        OptionalLong selected = session.getTransport()
+                .selectReplayCursor(cursor, chainEnd, firstAmbiguousSequence, maxTimestampDecreaseNanos);
         String error = selected.isPresent() ? null : cursor.findError(chainEnd, firstAmbiguousSequence);
         if (error != null) {
             session.disconnect(DisconnectReason.PROTOCOL_ERROR, error);

@@ -45,8 +45,10 @@ public interface SessionTransport {
      * starts. By default, a cursor that may be from a discarded history ends the login.
      *
      * @param chainEnd the session's last outcome on the pair
+     * @param maxTimestampDecreaseNanos how far a timestamp of the pair's history can be below an earlier one
      */
-    default OptionalLong selectReplayCursor(PairCursor requested, PairCursor chainEnd, long firstAmbiguousSequence) {
+    default OptionalLong selectReplayCursor(
+            PairCursor requested, PairCursor chainEnd, long firstAmbiguousSequence, long maxTimestampDecreaseNanos) {
         return OptionalLong.empty();
     }
 
