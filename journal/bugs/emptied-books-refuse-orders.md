@@ -11,3 +11,15 @@
 - **Limits:** With under 1/32 free, a book that lacks records of any kind refuses until a pair migrates or the memory is raised.
   Empty levels can use up a small book's level records. Both are the documented refusal of a full partition, and
   `shouldAcceptAnOrderOnABookWithoutPagesOnceThePolicyHasMovedAPair` shows that the policy ends it if another partition has room.
+
+## A failed attempt: an empty book returns its pages
+
+A prototype released the pools of orders, level segments and tree nodes, and the order index, whenever a slice ended with no resting order and no open snapshot.
+`EmptiedPartitionTest.shouldAcceptAnOrderAfterAllBooksOfAFullPartitionAreEmptied` then passed.
+
+It caused a worse bug. With the default `checkpoint_entry_count` of 30,000, pairs 13 to 15 were filled and emptied in turn, pairs 1 to 5 then took the memory, and the only running
+partition was restarted. Pair 13 had no owner there after 20 s. Without the prototype, every pair had one. A replay passes through the book's largest size since its checkpoint, and
+other books had that memory now. With a checkpoint every 100 entries the same run passed.
+
+So pages may be given to other books only after a checkpoint of the emptied book is stored, and a takeover must be placed by the peak since the last checkpoint. That is not built.
+It would also help only books without a single resting order. The refusal stays, with its expected-to-fail test.
