@@ -111,14 +111,11 @@ public final class ClusterTls {
         } catch (IllegalArgumentException e) {
             throw new ConfigurationException(sourceName, "tls", String.valueOf(e.getMessage()));
         } catch (SSLException e) {
-            // The JDK has no exception type for a key of another certificate, or of another algorithm.
-            String cause = String.valueOf(e.getMessage()).matches(".*(CertificateVerify|authentication scheme).*")
-                    ? getKeyFile() + " is not the certificate's key"
-                    : TlsProtocol.describeFailure(e);
             throw new ConfigurationException(
                     sourceName,
                     "tls.certificate_file",
-                    "clients of " + member.getName() + " would reject " + getCertificateFile() + ": " + cause);
+                    "clients of " + member.getName() + " would reject " + getCertificateFile() + ": "
+                            + TlsProtocol.describeFailure(e));
         }
     }
 

@@ -9,6 +9,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
@@ -97,6 +99,16 @@ public final class ClientTls {
     /** Like {@link #verifyServer}, with the implementation of the links between nodes, which supports fewer key types. */
     public void verifyLinkServer(ServerTls server, Address address) throws SSLException {
         runHandshake(getContexts().channelContext(), server.createChannelEngine(), address);
+    }
+
+    /** Runs a handshake in memory that accepts any certificate, and so fails only if the server cannot sign for its own. */
+    public static void verifyServerKey(ServerTls server) throws SSLException {
+        SslContext client = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                .endpointIdentificationAlgorithm(null)
+                .build();
+        runHandshake(client, server.createJdkEngine(), new Address("localhost", 1));
     }
 
     private static void runHandshake(SslContext client, SSLEngine serverEngine, Address address) throws SSLException {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.beacon.client.Pair;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The responses about one account. Every query has its accountId, which comes from a checked key. */
@@ -53,8 +54,14 @@ final class AccountEndpoints {
                 .append(ORDERS, accountId)
                 .append("AND pair_id = ?", pair.pairId())
                 .appendIfPresent("AND order_id = ?", orderId)
-                .appendIfPresent("AND client_order_id = ?", clientOrderId)
-                .append("ORDER BY sequence DESC LIMIT 1");
+                .appendIfPresent("AND client_order_id = ?", clientOrderId);
+        if (orderId == null) {
+            query.append("""
+                    AND sequence > ALL (
+                        SELECT sequence FROM beacon.released_ids WHERE (account_id, client_order_id, pair_id) = (?, ?, ?)
+                    )""", accountId, Objects.requireNonNull(clientOrderId), pair.pairId());
+        }
+        query.append("ORDER BY sequence DESC LIMIT 1");
         ObjectNode response = JsonNodeFactory.instance.objectNode();
         ObjectNode sequences =
                 database.readRows(query, pair, accountId, row -> Rows.writeOrder(row, response.putObject("data")));
@@ -63,7 +70,7 @@ final class AccountEndpoints {
                     404,
                     "unknown_order",
                     "the account has no such order up to sequence " + sequences.get(pair.symbol())
-                            + ", or it was a requote that ended without a fill");
+                            + ", or it was a requote that ended without a fill, or a replace has renamed it");
         }
         return response.set("sequences", sequences);
     }

@@ -44,7 +44,9 @@ final class HistoryDatabase implements AutoCloseable {
                 "options",
                 "-c plan_cache_mode=force_custom_plan -c jit=off -c statement_timeout=" + ApiException.TIMEOUT_SECONDS
                         + "s");
-        properties.setProperty("socketTimeout", String.valueOf(2 * ApiException.TIMEOUT_SECONDS));
+        properties.setProperty("socketTimeout", String.valueOf(ApiException.TIMEOUT_SECONDS + 1));
+        // A lost host must leave time for the URL's next one within the pool's connection timeout.
+        properties.setProperty("connectTimeout", "1");
         properties.setProperty("ApplicationName", "beacon api");
         pool.setJdbcUrl(database.getJdbcUrl());
         pool.setDataSourceProperties(properties);
@@ -54,6 +56,8 @@ final class HistoryDatabase implements AutoCloseable {
         pool.setReadOnly(true);
         pool.setTransactionIsolation("TRANSACTION_REPEATABLE_READ");
         pool.setConnectionTimeout(TimeUnit.SECONDS.toMillis(2));
+        // A request discards each connection to a lost host that it tries.
+        pool.setValidationTimeout(250);
     }
 
     /** Runs query, and returns the sequence of pair in the same snapshot. If pair is null, it returns that of each pair that accountId has used. */

@@ -33,6 +33,26 @@ class TlsCommandTest {
     }
 
     @Test
+    void shouldRefuseToServeTheApiWithTheKeyOfAnotherCertificate(@TempDir Path directory) throws IOException {
+        Path path = Files.writeString(directory.resolve("cluster.yaml"), "gateways: 1");
+        assertThat(Main.createCommandLine().execute("tls", "create", "--cluster", path.toString()))
+                .isZero();
+        StringWriter errors = new StringWriter();
+
+        int exitCode = Main.createCommandLine()
+                .setErr(new PrintWriter(errors))
+                .execute(
+                        "api",
+                        "--url=invalid",
+                        "--cluster=" + path,
+                        "--certificate-file=" + directory.resolve("tls/certificate.pem"),
+                        "--key-file=" + directory.resolve("tls/ca-key.pem"));
+
+        assertThat(exitCode).isNotZero();
+        assertThat(errors.toString()).contains("ca-key.pem is not the certificate's key");
+    }
+
+    @Test
     void shouldCoverTheHostOfAnAddedMember(@TempDir Path directory) throws IOException {
         Path path = Files.writeString(directory.resolve("cluster.yaml"), "gateways: 1");
         ClusterFile file = ClusterFile.readFile(path);

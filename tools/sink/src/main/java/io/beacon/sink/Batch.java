@@ -7,6 +7,7 @@ import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -17,6 +18,8 @@ final class Batch {
     record Trade(Report maker, Report taker) {}
 
     record OrderKey(int pairId, long orderId) {}
+
+    record ClientOrderKey(int accountId, long clientOrderId, int pairId) {}
 
     /**
      * @param price 0 for a market order, and if the batch has only fills, which do not carry the order's price
@@ -72,6 +75,7 @@ final class Batch {
     final List<Report> transfers = new ArrayList<>();
     final Map<OrderKey, OrderChange> orders = new HashMap<>();
     final List<OrderKey> deletedOrders = new ArrayList<>();
+    final Map<ClientOrderKey, Long> releaseSequences = new LinkedHashMap<>();
     final Int2ObjectHashMap<CursorChange> cursorsByPairId = new Int2ObjectHashMap<>();
 
     static boolean isCancellation(Report outcome) {
@@ -85,7 +89,12 @@ final class Batch {
     }
 
     int getRowCount() {
-        return trades.size() + transfers.size() + orders.size() + deletedOrders.size() + accounts.size();
+        return trades.size()
+                + transfers.size()
+                + orders.size()
+                + deletedOrders.size()
+                + releaseSequences.size()
+                + accounts.size();
     }
 
     void addTrade(Cursor cursor, Report maker, Report taker) {
@@ -115,6 +124,7 @@ final class Batch {
     /** Leaves no row for the order that outcome has ended. */
     void removeOrder(Report outcome) {
         OrderKey key = new OrderKey(outcome.pairId(), outcome.orderId());
+        releaseClientOrderId(outcome);
         OrderChange previous = orders.remove(key);
         if (previous == null || !previous.inserted()) {
             deletedOrders.add(key);
@@ -128,7 +138,13 @@ final class Batch {
         } else if (outcome.outcomeType() == OutcomeType.ACCEPTED) {
             switch (outcome.entryType()) {
                 case NEW_ORDER -> changeOrder(outcome, true);
-                case CANCEL, REPLACE -> changeOrder(outcome, false);
+                case CANCEL -> changeOrder(outcome, false);
+                case REPLACE -> {
+                    changeOrder(outcome, false);
+                    if (outcome.relatedId() != 0 && outcome.relatedId() != outcome.clientOrderId()) {
+                        releaseClientOrderId(outcome);
+                    }
+                }
                 case GRANT_FUNDS, RECALL_FUNDS -> {
                     // The ack of a repeated transfer names the entry of the first one.
                     if (outcome.orderId() == outcome.entrySequence()) {
@@ -147,6 +163,12 @@ final class Batch {
         CursorChange change = cursorsByPairId.get(pairId);
         long storedSequence = change == null ? previous.sequence() : change.storedSequence();
         cursorsByPairId.put(pairId, new CursorChange(pairId, storedSequence, next));
+    }
+
+    /** Records that the last order with the clientOrderId of outcome has no row under that identifier. */
+    private void releaseClientOrderId(Report outcome) {
+        releaseSequences.put(
+                new ClientOrderKey(outcome.accountId(), outcome.clientOrderId(), outcome.pairId()), outcome.sequence());
     }
 
     private void changeOrder(Report outcome, boolean placed) {

@@ -9,6 +9,7 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.sink.Batch.AccountChange;
+import io.beacon.sink.Batch.ClientOrderKey;
 import io.beacon.sink.Batch.CursorChange;
 import io.beacon.sink.Batch.OrderChange;
 import io.beacon.sink.Batch.OrderKey;
@@ -19,6 +20,7 @@ import java.sql.SQLTransactionRollbackException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Stores a batch and its cursors in one transaction. */
@@ -76,6 +78,21 @@ final class BatchWriter {
                     """)
             .addColumn("pair_id", OrderKey::pairId)
             .addColumn("order_id", OrderKey::orderId);
+
+    /** Only an identifier that a stored order has gets a row, so this table is never larger than that of the orders. */
+    private static final BulkStatement<Map.Entry<ClientOrderKey, Long>> UPSERT_RELEASED_IDS = new BulkStatement<
+                    Map.Entry<ClientOrderKey, Long>>("""
+                    INSERT INTO beacon.released_ids
+                    SELECT input.* FROM input, LATERAL (
+                        SELECT FROM beacon.orders
+                        WHERE (account_id, client_order_id, pair_id) = (input.account_id, input.client_order_id, input.pair_id) LIMIT 1
+                    ) stored_order
+                    ON CONFLICT (account_id, client_order_id, pair_id) DO UPDATE SET sequence = excluded.sequence
+                    """)
+            .addColumn("account_id", release -> release.getKey().accountId())
+            .addColumn("client_order_id", release -> release.getKey().clientOrderId())
+            .addColumn("pair_id", release -> release.getKey().pairId())
+            .addColumn("sequence", Map.Entry::getValue);
 
     private static final BulkStatement<Report> INSERT_TRANSFERS = new BulkStatement<Report>("""
                     INSERT INTO beacon.transfers
@@ -149,6 +166,7 @@ final class BatchWriter {
         UPSERT_ORDERS.executeUpdate(
                 connection, orders.stream().filter(order -> !order.inserted()).toList());
         DELETE_ORDERS.executeUpdate(connection, batch.deletedOrders);
+        UPSERT_RELEASED_IDS.executeUpdate(connection, List.copyOf(batch.releaseSequences.entrySet()));
         INSERT_TRANSFERS.executeUpdate(connection, batch.transfers);
         connection.commit();
     }

@@ -114,7 +114,8 @@ final class SinkWorker {
 
     private void prepareSession(Connection connection) throws SQLException {
         try (Statement statement = connection.createStatement()) {
-            statement.execute("SET lock_timeout = '5s'");
+            // A plan from when a table was small would scan the whole table for each input row.
+            statement.execute("SET lock_timeout = '5s'; SET plan_cache_mode = force_custom_plan");
         }
         if (lockTimedOut) {
             Database.terminateStalledSinks(connection);

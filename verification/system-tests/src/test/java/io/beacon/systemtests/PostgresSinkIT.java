@@ -176,15 +176,19 @@ class PostgresSinkIT {
         try (var connection = new Database(database.url, Map.of()).openConnection();
                 var statement = connection.createStatement()) {
             statement.execute("""
-        DROP TABLE beacon.candles, beacon.account_pairs;
+        DROP TABLE beacon.candles, beacon.account_pairs, beacon.released_ids;
+        CREATE ROLE "api reader";
+        GRANT SELECT ON beacon.orders TO "api reader";
         DROP INDEX beacon.orders_account_id_created_time_idx;
         CREATE INDEX ON beacon.orders (account_id) WHERE status = 'OPEN';
-        DELETE FROM beacon.schema_versions WHERE version = 2""");
+        DELETE FROM beacon.schema_versions WHERE version >= 2""");
             connection.commit();
         }
         startSink();
         waitUntilStored("BTC-USD");
         assertThat(database.queryRows(query)).hasSizeGreaterThanOrEqualTo(8).isEqualTo(expected);
+        assertThat(database.queryRows("SELECT has_table_privilege('api reader', 'beacon.released_ids', 'SELECT')"))
+                .containsExactly("t");
     }
 
     /** A cursor of another history has another timestamp. */

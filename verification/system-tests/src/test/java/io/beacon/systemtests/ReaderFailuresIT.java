@@ -157,6 +157,26 @@ class ReaderFailuresIT {
         }
     }
 
+    /** Paused backends are as silent as a lost machine, and the server's new connections stand for the promoted standby. */
+    @Test
+    void shouldNotFailOneRequestForEachConnectionToALostDatabase() throws Exception {
+        startSink();
+        ApiClient api = startApi();
+        api.getJson("trades?symbol=FIRST", null);
+        String selectBackends = "SELECT pid FROM pg_stat_activity WHERE application_name = 'beacon api'";
+        waitUntil(() -> database.queryRows(selectBackends).size() == 10);
+        String backendIds = String.join(" ", database.queryRows(selectBackends));
+        try {
+            sendSignal("STOP", backendIds);
+            int failureCount = 0;
+            while (api.sendRequest("trades?symbol=FIRST", null).statusCode() != 200) {
+                assertThat(++failureCount).isLessThan(5);
+            }
+        } finally {
+            sendSignal("CONT", backendIds);
+        }
+    }
+
     /** The last three trades get the time that an owner with a slower clock would have given them. */
     @Test
     void shouldPageTradesThatHaveAnEarlierTimeThanTheCursor() throws Exception {
@@ -315,6 +335,13 @@ class ReaderFailuresIT {
                 .thenApply(Report::isAccepted)
                 .exceptionally(refusal -> false)
                 .join());
+    }
+
+    private static void sendSignal(String name, String processIds) throws Exception {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + processIds)
+                        .start()
+                        .waitFor())
+                .isZero();
     }
 
     private BeaconClient connectClient() {

@@ -215,6 +215,7 @@ class RestApiIT {
 
     @Test
     void shouldFindACancelledOrderUnlessItWasARequote() throws Exception {
+        long replacedOrderId;
         try (BeaconClient client = connectClient(4)) {
             Pair pair = client.getPair("ETH/USD");
             for (int clientOrderId = 1; clientOrderId <= 11; clientOrderId++) {
@@ -222,6 +223,18 @@ class RestApiIT {
                         .join();
                 client.cancelOrder(pair, clientOrderId).join();
             }
+            replacedOrderId = client.placeOrder(pair, Order.createLimitOrder(12, Side.BUY, 100, 5))
+                    .join()
+                    .orderId();
+            client.replaceOrder(pair, 12, 8, 100, 5).join();
+            for (int clientOrderId : List.of(7, 9)) {
+                client.placeOrder(pair, Order.createLimitOrder(clientOrderId, Side.BUY, 200, 5))
+                        .join();
+                client.cancelOrder(pair, clientOrderId).join();
+            }
+            client.placeOrder(pair, Order.createLimitOrder(7, Side.BUY, 300, 5)).join();
+            client.placeOrder(pair, Order.createLimitOrder(6, Side.BUY, 300, 5)).join();
+            client.replaceOrder(pair, 6, 13, 300, 5).join();
         }
         waitUntilStored("ETH/USD");
         String key = createReadOnlyKey(4);
@@ -234,6 +247,20 @@ class RestApiIT {
                         "amount"))
                 .containsExactly("canceled,requested,1.00,0.00000005");
         assertThat(getErrorCode("order?symbol=ETH/USD&clientOrderId=11", key)).isEqualTo("unknown_order");
+        assertThat(getErrorCode("order?symbol=ETH/USD&clientOrderId=9", key))
+                .as("the last order with a reused identifier is a requote")
+                .isEqualTo("unknown_order");
+        assertThat(getErrorCode("order?symbol=ETH/USD&clientOrderId=6", key))
+                .as("the last order with a reused identifier has another one now")
+                .isEqualTo("unknown_order");
+        assertThat(api.getJson("order?symbol=ETH/USD&clientOrderId=7", key)
+                        .requiredAt("/data/price")
+                        .textValue())
+                .isEqualTo("3.00");
+        assertThat(api.getJson("order?symbol=ETH/USD&clientOrderId=8", key)
+                        .requiredAt("/data/id")
+                        .asLong())
+                .isEqualTo(replacedOrderId);
     }
 
     @Test

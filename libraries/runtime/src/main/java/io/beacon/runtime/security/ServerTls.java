@@ -2,6 +2,7 @@ package io.beacon.runtime.security;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.beacon.runtime.ClientTls;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -35,7 +36,7 @@ public final class ServerTls {
         this.expiry = expiry;
     }
 
-    /** Reads PEM files. Throws IllegalArgumentException if one is missing or malformed. */
+    /** Reads PEM files. Throws IllegalArgumentException if one is missing or malformed, or if they do not match. */
     public static ServerTls readFiles(Path certificateFile, Path keyFile) {
         Instant expiry = TlsProtocol.readCertificates(certificateFile).stream()
                 .map(certificate -> certificate.getNotAfter().toInstant())
@@ -44,9 +45,18 @@ public final class ServerTls {
         if (!Files.isReadable(keyFile)) {
             throw new IllegalArgumentException("the private key file is missing or not readable: path=" + keyFile);
         }
-        return new ServerTls(
+        ServerTls server = new ServerTls(
                 TlsContexts.buildContexts(SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())),
                 expiry);
+        try {
+            ClientTls.verifyServerKey(server);
+        } catch (SSLException e) {
+            throw new IllegalArgumentException(
+                    keyFile + " is not the certificate's key, or has an unsupported type: certificateFile="
+                            + certificateFile + ", cause=" + e.getMessage(),
+                    e);
+        }
+        return server;
     }
 
     /** Returns the earliest expiry in the chain. */

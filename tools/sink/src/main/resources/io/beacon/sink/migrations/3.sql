@@ -1,0 +1,21 @@
+-- docs/postgres.md describes this table. It already exists after a return to schema 2.
+CREATE TABLE IF NOT EXISTS beacon.released_ids (
+    account_id integer NOT NULL,
+    client_order_id bigint NOT NULL,
+    pair_id integer NOT NULL,
+    sequence bigint NOT NULL,
+    PRIMARY KEY (account_id, client_order_id, pair_id)
+) WITH (fillfactor = 70);
+
+-- The REST API's user reads it together with the orders.
+DO $$
+DECLARE
+    reader text;
+BEGIN
+    FOR reader IN
+        SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
+        FROM pg_class, aclexplode(relacl) WHERE oid = 'beacon.orders'::regclass AND privilege_type = 'SELECT'
+    LOOP
+        EXECUTE 'GRANT SELECT ON beacon.released_ids TO ' || reader;
+    END LOOP;
+END $$;
