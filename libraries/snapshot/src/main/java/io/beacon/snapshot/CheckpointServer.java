@@ -43,23 +43,28 @@ public final class CheckpointServer {
             Worker reader,
             RateLimiter writeLimiter) {}
 
+    /** A hung volume completes no lookup. Beyond this count, a list omits the archive, as it does after a failed lookup. */
+    private static final int MAX_PENDING_LOOKUP_COUNT = 16_384;
+
     private final Member member;
     private final Resources resources;
     private final TransferScheduler stores;
     private final TransferScheduler loads;
     private final MessageBuffer message = new MessageBuffer();
+    private int pendingLookupCount;
 
     public CheckpointServer(Environment environment, Member member, CheckpointSettings settings) {
         this.member = member;
-        stores = new TransferScheduler(environment.getRandom());
-        loads = new TransferScheduler(environment.getRandom());
         Worker writer = environment.createWorker("checkpoint-writer");
+        Worker reader = environment.createWorker("checkpoint-reader");
+        stores = new TransferScheduler(environment.getRandom(), writer);
+        loads = new TransferScheduler(environment.getRandom(), reader);
         resources = new Resources(
                 environment,
                 settings,
                 new CheckpointDirectory(environment.getDisk(), writer, settings.retainedCount()),
                 writer,
-                environment.createWorker("checkpoint-reader"),
+                reader,
                 new RateLimiter(environment, settings.maxWriteBytesPerSecond()));
     }
 
@@ -104,9 +109,9 @@ public final class CheckpointServer {
         @Override
         public void onClose(Connection connection) {
             if (transfer != null) {
+                transfer.close();
                 stores.removeTransfer(transfer);
                 loads.removeTransfer(transfer);
-                transfer.close();
             }
         }
 
@@ -116,10 +121,11 @@ public final class CheckpointServer {
             long maxOutcomeSequence = request.maxOutcomeSequence();
             List<CheckpointId> checkpoints =
                     new ArrayList<>(resources.directory().getCheckpoints(pairId));
-            if (maxOutcomeSequence == Long.MAX_VALUE) {
+            if (maxOutcomeSequence == Long.MAX_VALUE || pendingLookupCount >= MAX_PENDING_LOOKUP_COUNT) {
                 sendList(connection, requestId, checkpoints);
                 return;
             }
+            pendingLookupCount++;
             resources
                     .reader()
                     .submit(
@@ -130,7 +136,10 @@ public final class CheckpointServer {
                                     checkpoints.add(archived);
                                 }
                             },
-                            failure -> sendList(connection, requestId, checkpoints));
+                            failure -> {
+                                pendingLookupCount--;
+                                sendList(connection, requestId, checkpoints);
+                            });
         }
 
         private void sendList(Connection connection, int requestId, List<CheckpointId> checkpoints) {

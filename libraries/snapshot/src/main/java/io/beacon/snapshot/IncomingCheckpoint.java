@@ -20,6 +20,9 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
     private static final Logger LOG = LoggerFactory.getLogger(IncomingCheckpoint.class);
     private static final int MAX_ACKNOWLEDGED_STEP_COUNT = 2;
 
+    /** The charge for a transfer's objects and its connection, which bounds the number of small transfers. */
+    private static final long FIXED_BYTES = 16 << 10;
+
     /** The bytes of one write and sync. */
     private static final class WriteStep {
         private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
@@ -37,6 +40,7 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
     private WriteStep openStep = new WriteStep();
     private int remainingChunkCount;
     private boolean writing;
+    private boolean writeSubmitted;
     private boolean closed;
 
     IncomingCheckpoint(
@@ -60,7 +64,7 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
         long stepBytes = (MAX_ACKNOWLEDGED_STEP_COUNT + 2L) * server.settings().syncIntervalBytes();
         return Math.min(
                 TransferScheduler.MAX_BUFFER_BYTES,
-                Math.min(sizeBytes, CongestionWindow.MAX_WINDOW_BYTES + stepBytes) * 3 / 2);
+                FIXED_BYTES + Math.min(sizeBytes, CongestionWindow.MAX_WINDOW_BYTES + stepBytes) * 3 / 2);
     }
 
     @Override
@@ -88,14 +92,15 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
 
     @Override
     public void close() {
-        if (!closed) {
-            closed = true;
+        // A queued task would hold the buffers of a transfer that has never had a budget.
+        if (!closed && writeSubmitted) {
             server.writer().submit(file::discardFile, failure -> {
                 if (failure != null) {
                     LOG.warn("cannot delete unfinished checkpoint: {}: {}", id, failure.toString());
                 }
             });
         }
+        closed = true;
     }
 
     private void addChunk(DirectBuffer buffer, int offset, int length) throws SnapshotException {
@@ -112,6 +117,7 @@ final class IncomingCheckpoint implements CheckpointServer.Transfer {
     private void writeStep(WriteStep step) {
         boolean last = remainingChunkCount == 0 && fullSteps.isEmpty();
         writing = true;
+        writeSubmitted = true;
         server.writer()
                 .submit(
                         () -> {

@@ -1,6 +1,7 @@
 package io.beacon.snapshot;
 
 import io.beacon.runtime.Environment;
+import io.beacon.runtime.Worker;
 import io.beacon.snapshot.CheckpointServer.Transfer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,22 +13,27 @@ final class TransferScheduler implements Environment.Poller {
     static final long MAX_BUFFER_BYTES = 64 << 20;
 
     private final RandomGenerator random;
+    private final Worker worker;
     private final List<Transfer> activeTransfers = new ArrayList<>();
     private final List<Transfer> waitingTransfers = new ArrayList<>();
     private long bufferBytes;
 
-    TransferScheduler(RandomGenerator random) {
+    /** worker runs the disk operations of the transfers. */
+    TransferScheduler(RandomGenerator random, Worker worker) {
         this.random = random;
+        this.worker = worker;
     }
 
     void addTransfer(Transfer transfer) {
         waitingTransfers.add(transfer);
     }
 
+    /** The transfer's queued tasks hold its buffers, so its budget returns only once the worker has completed them. */
     void removeTransfer(Transfer transfer) {
         waitingTransfers.remove(transfer);
         if (activeTransfers.remove(transfer)) {
-            bufferBytes -= transfer.getMaxBufferBytes();
+            long releasedBytes = transfer.getMaxBufferBytes();
+            worker.submit(() -> {}, failure -> bufferBytes -= releasedBytes);
         }
     }
 

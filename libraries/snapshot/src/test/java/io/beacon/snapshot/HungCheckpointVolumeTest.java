@@ -11,7 +11,6 @@ import io.beacon.cluster.Role;
 import io.beacon.matching.PageAllocator;
 import io.beacon.matching.PairState;
 import io.beacon.matching.Snapshot;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client repeats a store while the checkpoint volume of the only running server hangs. Times are simulated. */
 class HungCheckpointVolumeTest {
@@ -39,9 +37,6 @@ class HungCheckpointVolumeTest {
     private CheckpointClient client;
 
     @Test
-    @ExpectedToFail(
-            value = "a closed transfer returns its budget while its write still waits",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepTheBuffersOfAbandonedStoresWithinTheTransferBudget() {
         for (Member server : SERVERS.subList(0, 2)) {
             world.startProcess(

@@ -2,10 +2,13 @@ package io.beacon.journal;
 
 import static io.beacon.journal.SimulatedGroup.SECOND;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** journal-0 and journal-1 run with intact disks and reach each other, so the group should commit. RestartMarkTest has the controls. */
@@ -17,16 +20,35 @@ class TwoReplicaAvailabilityTest {
         group.waitUntilRedundant();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a peer that sends requests never counts as down",
-            withExceptions = BrokenPromiseException.class)
-    void shouldCommitAfterARestartWhileAPeersDiskHangs() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCommitAfterARestartWhileAPeersDiskHangs(boolean idle) {
         group.getDisk(2).setSyncLatencyNanos(1_000 * SECOND, 1_001 * SECOND);
-        writer.commitEntries(1);
+        writer.commitEntries(idle ? 0 : 1);
         group.world.runFor(40 * SECOND);
 
-        group.restartReplica(1);
+        checkCommitsAfterRestarts();
+    }
+
+    @Test
+    void shouldCommitAfterARestartWhileAPeersDiskIsFull() {
+        group.getDisk(2).setCapacityBytes(group.getDisk(2).getUsedBytes());
+        writer.commitEntries(20_000);
+        group.world.runFor(40 * SECOND);
+        assertThat(group.getNotReadyReason(2)).contains("cannot write the journal");
+
+        checkCommitsAfterRestarts();
+    }
+
+    @Test
+    void shouldCommitWithAPeerWhoseDiskHasResumedAfterTheSponsorFails() {
+        group.getDisk(2).setSyncLatencyNanos(40 * SECOND, 41 * SECOND);
+        writer.commitEntries(1);
+        group.world.runFor(35 * SECOND);
+        group.getDisk(2).setSyncLatencyNanos(100_000, 600_000);
+        group.waitUntilRedundant();
+
+        group.killReplica(0);
 
         checkCommit();
     }
@@ -71,6 +93,15 @@ class TwoReplicaAvailabilityTest {
         group.world.getNetwork().healAll();
 
         checkCommit();
+    }
+
+    /** The last restart needs the mark of a process that has recovered without journal-2. */
+    private void checkCommitsAfterRestarts() {
+        for (int replicaIndex : new int[] {1, 0, 1}) {
+            group.restartReplica(replicaIndex);
+            checkCommit();
+            group.world.runFor(SECOND);
+        }
     }
 
     private void checkCommit() {

@@ -66,6 +66,8 @@ public final class PeerComparison {
         private boolean respondedOnLink;
         /** Whether its last request came from a voter. A response of release 0.4.0 does not say so. */
         private boolean requestedAsVoter;
+        /** Whether its last request showed no new batch while its response was overdue, as with a hung or full disk. */
+        private boolean requestedWhileStalled;
         /** When the peer counts as down, unless it responds first. */
         private long outageStartNanos = SILENT_OUTAGE_NANOS;
 
@@ -85,6 +87,7 @@ public final class PeerComparison {
             }
             respondedOnLink = false;
             requestedAsVoter = false;
+            requestedWhileStalled = false;
             ends.clearEnds();
         }
 
@@ -97,6 +100,10 @@ public final class PeerComparison {
 
         boolean isResponding() {
             return respondedOnLink && outgoing.getWaitNanos() < RESPONSE_TIMEOUT_NANOS;
+        }
+
+        boolean isStalled() {
+            return requestedWhileStalled && !isSilent();
         }
 
         boolean isSilent() {
@@ -238,9 +245,13 @@ public final class PeerComparison {
         for (int index = 0; index < peers.size(); index++) {
             Peer peer = peers.get(index);
             boolean down = clock.getNanos() >= peer.outageStartNanos
-                    || (mark.wasOmitted(index) && !peer.outgoing.hasResponded() && !peer.incoming.hasResponded());
+                    || (mark.wasOmitted(index)
+                            && !peer.outgoing.hasResponded()
+                            && (!peer.incoming.hasResponded() || peer.isStalled()));
             int peerMask = 1 << (peer.member.index() % Catalog.JOURNAL_GROUP_SIZE);
+            // A writer's voterMask shows a connection, and no durable write.
             if (down
+                    && !peer.isStalled()
                     && writersByConnection.values().stream().anyMatch(writer -> (writer.voterMask() & peerMask) != 0)) {
                 withdrawMark(index);
             } else if (down && peers.get(1 - index).isResponding()) {
@@ -283,8 +294,13 @@ public final class PeerComparison {
         for (Peer peer : peers) {
             if (peer.member.index() == request.memberIndex()) {
                 peer.incoming.recordResponse();
-                peer.recordRequestTime(clock.getNanos());
-                withdrawMark(peers.indexOf(peer));
+                peer.requestedWhileStalled = peer.outgoing.getWaitNanos() >= RESPONSE_TIMEOUT_NANOS
+                        && request.writeNumber()
+                                <= mark.getPeerWriteNumber(request.memberIndex() % Catalog.JOURNAL_GROUP_SIZE);
+                if (!peer.requestedWhileStalled) {
+                    peer.recordRequestTime(clock.getNanos());
+                    withdrawMark(peers.indexOf(peer));
+                }
                 mark.recordPeerWriteNumber(request.memberIndex(), request.writeNumber());
                 peer.requestedAsVoter = request.writeNumber() > 0;
                 peer.slowResponseMillis = request.slowResponseMillis();
@@ -328,6 +344,7 @@ public final class PeerComparison {
         Peer peer = peers.get(peerIndex);
         peer.outgoing.recordResponse();
         peer.respondedOnLink = true;
+        peer.requestedWhileStalled = false;
         peer.outageStartNanos = nowNanos + SILENT_OUTAGE_NANOS;
         mark.onPeerResponse(peerIndex, peer.requestWriteNumber);
         withdrawMark(peerIndex);
