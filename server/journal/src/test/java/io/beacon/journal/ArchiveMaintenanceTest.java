@@ -3,16 +3,16 @@ package io.beacon.journal;
 import static io.beacon.journal.SimulatedGroup.SECOND;
 import static io.beacon.journal.storage.JournalFiles.ARCHIVE_DIRECTORY;
 import static io.beacon.journal.storage.JournalFiles.OFFLOAD_DIRECTORY;
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.SimulatedClient.Writer;
+import io.beacon.journal.archive.ArchiveReader;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.Marker;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The offload and the scrub of replica 2. */
 class ArchiveMaintenanceTest {
@@ -134,26 +133,43 @@ class ArchiveMaintenanceTest {
     }
 
     /** The list of checksums is set aside during the repair, because release 0.4.0 neither reads nor updates it. */
-    @Test
-    @ExpectedToFail(
-            value = "the list keeps the checksum from before the repair",
-            withExceptions = BrokenPromiseException.class)
-    void shouldAcceptAnOffloadedFileThatAnEarlierReleaseHasRepaired() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldAcceptAnOffloadedFileThatAnEarlierReleaseHasRepaired(boolean newestFile) throws IOException {
         String listPath = JournalFiles.WAL_DIRECTORY + "/offloaded-checksums";
         offloadEntries();
+        group.restartReplica(2);
+        group.world.runFor(3 * SECOND);
+        long repairedId = newestFile ? Collections.max(listFiles(OFFLOAD_DIRECTORY)) : 2;
+        // No further file is offloaded.
+        group.configureOffload(2, 1000);
         group.killReplica(2);
         openFiles().disk().renameFile(listPath, "earlier-list");
-        renameFiles(List.of(2L), OFFLOAD_DIRECTORY, "elsewhere");
+        renameFiles(List.of(repairedId), OFFLOAD_DIRECTORY, "elsewhere");
         startAndReadReplica();
-        assertThat(listFiles(OFFLOAD_DIRECTORY)).contains(2L);
+        assertThat(listFiles(OFFLOAD_DIRECTORY)).contains(repairedId);
         assertThat(group.getDegradedReason(2)).isNull();
         group.killReplica(2);
         openFiles().disk().renameFile("earlier-list", listPath);
 
         startAndReadReplica();
 
-        String reason = String.valueOf(group.getDegradedReason(2));
-        checkPromise(!reason.contains("is of another disk or history"), "reason=" + reason);
+        assertThat(group.getDegradedReason(2)).isNull();
+        verifyReplica();
+    }
+
+    @Test
+    void shouldRefuseARepairedFileOfAnotherHistory() throws IOException {
+        offloadEntries();
+        SimulatedGroup other = createOtherHistory();
+        JournalFiles foreignFiles = new JournalFiles(other.getDisk(2).openDisk(), 2);
+        other.getDisk(2).flipBit(JournalFiles.getArchivePath(2), 0);
+        other.world.runFor(10 * SECOND);
+        assertThat(new ArchiveReader(foreignFiles).hasState(2)).isFalse();
+
+        mountFiles(foreignFiles, List.of(2L));
+
+        assertForeignFilesAreRefused(foreignFiles, List.of(2L));
     }
 
     private void startAndReadReplica() {
@@ -179,13 +195,34 @@ class ArchiveMaintenanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the replica cannot tell its own later files from those of a copy",
-            withExceptions = BrokenPromiseException.class)
     void shouldOffloadAgainAfterReturningToAnOlderDisk() throws IOException {
+        returnToOlderDisk(Map.of());
+
+        assertThat(group.getDegradedReason(2)).isNull();
+        assertThat(listFiles(ARCHIVE_DIRECTORY)).hasSize(KEPT_FILE_COUNT);
+        verifyReplica();
+    }
+
+    /** A copy of the cluster shares the entries from before it was made, so only its newest file is sure to differ. */
+    @Test
+    void shouldKeepEveryFileOfAVolumeWhoseNewestFileIsOfAnotherHistory() throws IOException {
+        SimulatedGroup other = createOtherHistory();
+        new SimulatedClient(other, 1).takeOver(PAIR_ID + 1).commitEntries(10_000);
+        other.world.runFor(3 * SECOND);
+        JournalFiles foreignFiles = new JournalFiles(other.getDisk(2).openDisk(), 2);
+        long newestId = foreignFiles.findNewestArchiveId(0);
+
+        returnToOlderDisk(Map.of(newestId, foreignFiles.readWholeArchive(newestId)));
+
+        assertThat(group.getDegradedReason(2)).contains("exists with other content");
+        assertThat(group.getDisk(2).listPaths()).noneMatch(path -> path.endsWith(".replaced"));
+    }
+
+    /** The offload volume keeps the later files, and gains addedFiles. */
+    private void returnToOlderDisk(Map<Long, ByteBuffer> addedFiles) throws IOException {
         var unused = offloadEntries();
         SimulatedDisk.Image image = group.getDisk(2).copyImage();
-        Map<Long, ByteBuffer> volumeFiles = new TreeMap<>();
+        Map<Long, ByteBuffer> volumeFiles = new TreeMap<>(addedFiles);
         JournalFiles offloaded = new JournalFiles(group.getDisk(2).openDisk(), 2, new AtomicLong(Long.MAX_VALUE));
         for (long id : offloadEntries()) {
             volumeFiles.put(id, offloaded.readWholeArchive(id));
@@ -198,8 +235,6 @@ class ArchiveMaintenanceTest {
         group.startReplica(2);
         writer.commitEntries(5000);
         group.world.runFor(30 * SECOND);
-
-        checkPromise(group.getDegradedReason(2) == null, "degradedReason=" + group.getDegradedReason(2));
     }
 
     private List<Long> offloadEntries() throws IOException {
@@ -209,20 +244,29 @@ class ArchiveMaintenanceTest {
         return listFiles(OFFLOAD_DIRECTORY);
     }
 
-    private JournalFiles mountFilesOfAnotherHistory(List<Long> ids) throws IOException {
+    private static SimulatedGroup createOtherHistory() {
         SimulatedGroup other = SimulatedGroup.startGroup(1);
         Writer otherWriter = new SimulatedClient(other, 0).takeOver(PAIR_ID);
         var unused = other.createEntryId();
+        otherWriter.timestampNanos = 1;
         otherWriter.commitEntries(5000);
         other.world.runFor(3 * SECOND);
-        JournalFiles foreignFiles = new JournalFiles(other.getDisk(2).openDisk(), 2);
+        return other;
+    }
+
+    private JournalFiles mountFilesOfAnotherHistory(List<Long> ids) throws IOException {
+        JournalFiles foreignFiles = new JournalFiles(createOtherHistory().getDisk(2).openDisk(), 2);
+        mountFiles(foreignFiles, ids);
+        return foreignFiles;
+    }
+
+    private void mountFiles(JournalFiles foreignFiles, List<Long> ids) throws IOException {
         group.killReplica(2);
         for (long id : ids) {
             openFiles()
                     .writeFile(JournalFiles.getArchivePath(OFFLOAD_DIRECTORY, id), foreignFiles.readWholeArchive(id));
         }
         group.startReplica(2);
-        return foreignFiles;
     }
 
     /** The oracle fails if the reader receives an entry of the other history. */

@@ -2,15 +2,13 @@ package io.beacon.journal;
 
 import static io.beacon.journal.SimulatedGroup.SECOND;
 import static io.beacon.journal.storage.JournalFiles.ARCHIVE_DIRECTORY;
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.journal.storage.JournalFiles;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replica 2 offloads, and restarts with damage in its newest archive files. Its oldest local file is intact. */
 class DamagedCopiedArchiveTest {
@@ -18,20 +16,10 @@ class DamagedCopiedArchiveTest {
 
     private final SimulatedGroup group = SimulatedGroup.startGroup(1);
 
-    @Test
-    @ExpectedToFail(
-            value = "files that were copied from a peer have no state, and count as damaged",
-            withExceptions = BrokenPromiseException.class)
-    void shouldRepairTheNewestFilesOfAReplacedReplica() throws IOException {
-        checkPromise(recoversFromDamage(true), "notReadyReason=" + group.getNotReadyReason(2));
-    }
-
-    @Test
-    void shouldRepairTheNewestFilesOfAnOriginalReplica() throws IOException {
-        assertThat(recoversFromDamage(false)).isTrue();
-    }
-
-    private boolean recoversFromDamage(boolean replacesDisk) throws IOException {
+    /** The files that a replaced replica has copied from its peers have no state. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRepairTheNewestFilesAndOffloadAgain(boolean replacesDisk) throws IOException {
         new SimulatedClient(group, 0).takeOver(1).commitEntries(5000);
         group.world.runFor(20 * SECOND);
         if (replacesDisk) {
@@ -42,8 +30,7 @@ class DamagedCopiedArchiveTest {
         group.waitUntilRedundant();
         group.configureOffload(2, KEPT_FILE_COUNT);
         group.world.runFor(5 * SECOND);
-        List<Long> localIds = new JournalFiles(group.getDisk(2).openDisk(), 2)
-                .listIds(JournalFiles.getArchiveDirectory(ARCHIVE_DIRECTORY, 1), JournalFiles.ARCHIVE_SUFFIX);
+        List<Long> localIds = listLocalIds();
         assertThat(localIds).hasSize(KEPT_FILE_COUNT);
 
         group.killReplica(2);
@@ -56,6 +43,18 @@ class DamagedCopiedArchiveTest {
         }
         group.startReplica(2);
 
-        return group.world.runUntil(() -> group.isReady(2), 30 * SECOND);
+        group.waitUntilReady();
+        group.world.runFor(10 * SECOND);
+        assertThat(group.getDegradedReason(2)).isNull();
+        assertThat(listLocalIds()).hasSize(KEPT_FILE_COUNT);
+        assertThat(group.checkFiles(2).problems()).isEmpty();
+        group.killReplica(0);
+        group.killReplica(1);
+        group.verifyLog(1);
+    }
+
+    private List<Long> listLocalIds() throws IOException {
+        return new JournalFiles(group.getDisk(2).openDisk(), 2)
+                .listIds(JournalFiles.getArchiveDirectory(ARCHIVE_DIRECTORY, 1), JournalFiles.ARCHIVE_SUFFIX);
     }
 }

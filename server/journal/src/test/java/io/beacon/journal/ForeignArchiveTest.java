@@ -4,11 +4,13 @@ import static io.beacon.journal.SimulatedGroup.SECOND;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
 import io.beacon.journal.archive.ArchiveIndex;
 import io.beacon.journal.storage.JournalFiles;
+import io.beacon.journal.storage.Marker;
 import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replaces one archive file by that of another cluster, whose logs have the same lengths. */
@@ -72,19 +75,55 @@ class ForeignArchiveTest {
         assertThat(openFiles(group).readWholeArchive(newestId)).isEqualTo(newestFile);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "only a comparison with the peers' entries can identify a file that was there before the upgrade",
-            withExceptions = BrokenPromiseException.class)
-    void shouldRewriteAnUnnamedFileThatWasCopiedBeforeTheUpgrade() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRewriteAnUnnamedFileThatWasCopiedBeforeTheUpgrade(boolean finalized) throws IOException {
         SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);
+        ByteBuffer ownFile = openFiles(group).readWholeArchive(2);
         ByteBuffer foreignFile = readForeignFile(ClusterIdentity.NONE);
         openFiles(group).writeVerifiedArchive(1, foreignFile.duplicate());
 
-        restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
-        group.world.runFor(30 * SECOND);
+        restartReplica(group, OWN_ID, finalized ? Feature.NEWEST_LEVEL : Feature.OLDEST_LEVEL);
 
-        checkPromise(!openFiles(group).readWholeArchive(1).equals(foreignFile), "the foreign file is still used");
+        verifyLogOfReplica(group);
+        assertThat(openFiles(group).readWholeArchive(1)).isNotEqualTo(foreignFile);
+        assertThat(openFiles(group).readWholeArchive(2)).isEqualTo(ownFile);
+        assertThat(group.getDisk(0).listPaths()).filteredOn(path -> path.endsWith(".replaced")).hasSize(1);
+    }
+
+    @Test
+    void shouldKeepAnUnnamedFileThatOnlyOnePeerContradicts() throws IOException {
+        SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);
+        ByteBuffer ownFile = openFiles(group).readWholeArchive(1);
+        SimulatedGroup foreign = createGroupWithArchives(ClusterIdentity.NONE, 1);
+        group.killReplica(1);
+        for (long segmentId = 1; segmentId <= 3; segmentId++) {
+            new JournalFiles(group.getDisk(1).openDisk(), 1)
+                    .writeVerifiedArchive(
+                            segmentId, new JournalFiles(foreign.getDisk(1).openDisk(), 1).readWholeArchive(segmentId));
+        }
+        group.startReplica(1);
+
+        restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
+
+        assertThat(openFiles(group).readWholeArchive(1)).isEqualTo(ownFile);
+        assertThat(Marker.COMPARED_ID.readValue(openFiles(group))).isGreaterThan(3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an unnamed file is served until its comparison, because no peer could serve its own before that either",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotServeAnUnnamedFileBeforeItsComparison() throws IOException {
+        SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);
+        openFiles(group).writeVerifiedArchive(1, readForeignFile(ClusterIdentity.NONE));
+        group.killReplica(2);
+        group.killReplica(0);
+        group.startReplica(group.getMember(0), group.catalog.withClusterId(OWN_ID));
+
+        Throwable failure = catchThrowable(() -> verifyLogOfReplica(group));
+
+        checkPromise(failure == null, "failure=" + failure);
     }
 
     @Test
@@ -111,7 +150,9 @@ class ForeignArchiveTest {
         for (int index = 0; index < skippedEntryIdCount; index++) {
             group.createEntryId();
         }
-        new SimulatedClient(group, 0).takeOver(PAIR_ID).commitEntries(5000);
+        SimulatedClient.Writer writer = new SimulatedClient(group, 0).takeOver(PAIR_ID);
+        writer.timestampNanos = skippedEntryIdCount;
+        writer.commitEntries(5000);
         group.world.runFor(SECOND);
         return group;
     }

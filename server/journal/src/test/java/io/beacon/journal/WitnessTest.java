@@ -101,21 +101,41 @@ class WitnessTest {
         assertAllStopped();
     }
 
-    @Test
-    void shouldUseTheWitnessOfAnEmptyDiskInARestoredGroup() throws IOException {
-        loseEntriesOfARestoredGroup(false);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldUseTheWitnessOfAnEmptyDiskInARestoredGroup(boolean rebooted) throws IOException {
+        restartOnImages(prepareLossInARestoredGroup(rebooted));
 
         assertAllStopped();
     }
 
     @Test
     @ExpectedToFail(
-            value = "before the finalization, the file does not say whether its entry precedes the restore",
+            value = "the file of release 0.4.0 does not say whether its entry precedes the restore",
             withExceptions = BrokenPromiseException.class)
-    void shouldUseTheWitnessOfAnEmptyDiskInARestoredGroupAfterAReboot() throws IOException {
-        loseEntriesOfARestoredGroup(true);
+    void shouldUseAnEarlierReleasesWitnessOfAnEmptyDiskInARestoredGroup() throws IOException {
+        List<SimulatedDisk.Image> images = prepareLossInARestoredGroup(true);
+        group.getWitnessDisk(1).openDisk().deleteFile("generation");
+
+        restartOnImages(images);
 
         checkPromise(!group.isReady(1), "journal-1 votes without committed entries");
+    }
+
+    @Test
+    void shouldIgnoreTheWitnessOfAnEmptyDiskFromBetweenTwoRestores() throws IOException {
+        List<SimulatedDisk.Image> images = prepareLossInARestoredGroup(true);
+        IntStream.range(0, 3).forEach(group::killReplica);
+        group.oracle.clearHistory();
+        for (int index : new int[] {0, 2}) {
+            group.getDisk(index).restoreImage(images.get(index));
+            new JournalFiles(group.getDisk(index).openDisk(), index).createMarker(JournalFiles.RESTORED_MARKER_PATH);
+        }
+        group.getDisk(1).wipe();
+
+        group.startStoppedReplicas();
+
+        group.waitUntilRedundant();
     }
 
     @Test
@@ -291,7 +311,7 @@ class WitnessTest {
     }
 
     /** Only the witness of journal-1, whose disk is empty, stays current. */
-    private void loseEntriesOfARestoredGroup(boolean rebooted) throws IOException {
+    private List<SimulatedDisk.Image> prepareLossInARestoredGroup(boolean rebooted) throws IOException {
         for (int index = 0; index < 3; index++) {
             group.killReplica(index);
             new JournalFiles(group.getDisk(index).openDisk(), index).createMarker(JournalFiles.RESTORED_MARKER_PATH);
@@ -307,7 +327,7 @@ class WitnessTest {
             group.getWitnessDisk(1).restoreImage(witness);
         }
         images.set(1, createEmptyImage());
-        restartOnImages(images);
+        return images;
     }
 
     /** Starts a new epoch first. */

@@ -10,6 +10,7 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -27,6 +28,7 @@ final class ArchiveOffloader {
 
     private final JournalFiles files;
     private final BackgroundJobs jobs;
+    private final UnlistedFileCheck unlistedFiles;
     private final Runnable onMounted;
     private long keptFileCount;
     private @Nullable String foreignVolumeReason;
@@ -39,7 +41,8 @@ final class ArchiveOffloader {
     private boolean retryDelayed;
     private @Nullable String failureMessage;
 
-    ArchiveOffloader(Environment environment, JournalFiles files, BackgroundJobs jobs, Runnable onMounted) {
+    ArchiveOffloader(Environment environment, JournalFiles files, BackgroundJobs jobs, UnlistedFileCheck unlistedFiles, Runnable onMounted) {
+        this.unlistedFiles = unlistedFiles;
         this.onMounted = onMounted;
         this.files = files;
         this.jobs = jobs;
@@ -82,6 +85,9 @@ final class ArchiveOffloader {
         jobs.attemptJob(new Move(segmentId), () -> false, onMoved, failure -> {
             failureMessage = "cannot move an archive file to " + OFFLOAD_DIRECTORY + ": " + failure;
             retryDelayed = true;
+            if (failure instanceof FileAlreadyExistsException) {
+                unlistedFiles.renameObstructingFile(segmentId, () -> retryDelayed = false);
+            }
             onDone.accept(false);
         });
     }
@@ -118,6 +124,9 @@ final class ArchiveOffloader {
         Runnable onRead = () -> {
             keptFileCount = count[0];
             foreignVolumeReason = foreignReason.get();
+            if (foreignVolumeReason != null) {
+                unlistedFiles.acceptRewrittenFile(files.offloadedId().get());
+            }
             polling = false;
             skippedPollCount = 0;
             retryDelayed = false;
@@ -182,10 +191,11 @@ final class ArchiveOffloader {
             do {
                 chunk = readChunk(files, offset, stepBytes);
                 if (!chunk.equals(readChunk(moved, offset, stepBytes))) {
-                    throw new IOException(
-                            moved.locateArchive(segmentId)
-                                    + " exists with other content; a copy of this replica may use the same directory. If instead this"
-                                    + " replica has returned to an older disk, move that file and the later ones off the volume");
+                    throw new FileAlreadyExistsException(
+                            moved.locateArchive(segmentId),
+                            null,
+                            "exists with other content, and is kept unless the peers confirm its entries; if no copy of this replica"
+                                    + " uses the same directory, move that file and the later ones off the volume");
                 }
                 offset += stepBytes;
             } while (chunk.limit() == stepBytes);

@@ -7,6 +7,7 @@ import io.beacon.journal.storage.JournalFiles.DamageException;
 import io.beacon.journal.storage.ReplicaState;
 import io.beacon.journal.storage.StateRecords;
 import io.beacon.protocol.EntryCodec;
+import io.beacon.protocol.EntryMark;
 import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,6 +48,7 @@ public final class ArchiveReader {
     private final Long2LongHashMap recentSegmentIdByPairId = new Long2LongHashMap(0);
     private final EntryCodec codec = new EntryCodec();
     private final LinkedHashMap<PageKey, IndexRows> pageCache = new LinkedHashMap<>(16, 0.75f, true);
+    private boolean permitsUnlisted;
     private long cachedPageBytes;
     private long cachedIndexBytes;
     private ByteBuffer compressedBlock = ByteBuffer.allocate(0);
@@ -59,6 +61,13 @@ public final class ArchiveReader {
     public ArchiveReader(JournalFiles files, long maxCachedPageBytes) {
         this.maxCachedPageBytes = maxCachedPageBytes;
         this.files = files;
+    }
+
+    /** Returns a reader that ignores {@link OffloadedChecksums}. Its entries must not be served. */
+    static ArchiveReader createForUnlistedFiles(JournalFiles files) {
+        ArchiveReader reader = new ArchiveReader(files);
+        reader.permitsUnlisted = true;
+        return reader;
     }
 
     /** Copies entries to the start of destination and returns their count, which is 0 if the first one is in a gap. */
@@ -91,6 +100,13 @@ public final class ArchiveReader {
             return entryCount; // The next read starts in that file, and reports the damage.
         }
         return entryCount;
+    }
+
+    /** row must have entries. */
+    EntryMark readLastMark(long segmentId, IndexRow row) throws DamageException {
+        UnsafeBuffer entry = new UnsafeBuffer(new byte[ENTRY_LENGTH]);
+        readFileEntries(segmentId, row.pairId(), row.lastSequence(), row.lastSequence(), entry, 0);
+        return new EntryMark(row.lastSequence(), EntryMark.readTimestampNanos(entry, 0));
     }
 
     /** Returns 0 unless the file holds firstSequence. */
@@ -174,6 +190,15 @@ public final class ArchiveReader {
         return pages;
     }
 
+    boolean isIndexReadable(long segmentId) {
+        try {
+            readPages(segmentId);
+            return true;
+        } catch (DamageException e) {
+            return false;
+        }
+    }
+
     /** Returns the cluster that a file names, or NONE. */
     public String readClusterId(long segmentId) throws DamageException {
         return readIndex(segmentId).getClusterId();
@@ -222,6 +247,11 @@ public final class ArchiveReader {
             });
             return readIndex(segmentId).getState().readContent(file, segmentId);
         });
+        verifyContinuity(segmentId);
+    }
+
+    /** Verifies that a file continues its predecessor, if that is readable. */
+    void verifyContinuity(long segmentId) throws IOException {
         try {
             if (segmentId == 1 || files.hasArchive(segmentId - 1)) {
                 visitRows(segmentId, row -> verifyContinuity(segmentId, row));
@@ -247,7 +277,7 @@ public final class ArchiveReader {
     private ArchiveIndex readIndex(long segmentId) throws DamageException {
         ArchiveIndex index = indexCache.get(segmentId);
         if (index == null) {
-            index = files.readArchive(segmentId, file -> ArchiveIndex.readIndex(files, file, segmentId));
+            index = files.readArchive(segmentId, file -> ArchiveIndex.readIndex(files, file, segmentId, permitsUnlisted));
             cachedIndexBytes += index.estimateHeapBytes();
             while (cachedIndexBytes > MAX_CACHED_INDEX_BYTES && !indexCache.isEmpty()) {
                 evictDirectory(indexCache.keySet().iterator().next());

@@ -5,6 +5,7 @@ import io.beacon.journal.JournalSettings;
 import io.beacon.journal.ReplicaLinks;
 import io.beacon.journal.archive.ArchiveContent.PairEntries;
 import io.beacon.journal.client.ReaderChannel;
+import io.beacon.journal.recovery.EntryLookup;
 import io.beacon.journal.storage.BackgroundJobs;
 import io.beacon.journal.storage.EpochHistory;
 import io.beacon.journal.storage.JournalFiles;
@@ -25,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -55,6 +57,8 @@ public final class ArchiveRepair {
     private final LongConsumer onReplaced;
     private final BackgroundJobs jobs;
     private final ArchiveOffloader offloader;
+    private final UnlistedFileCheck unlistedFiles;
+    private final UnnamedFileCheck unnamedFiles;
     private final Set<Long> suspectIds = new LinkedHashSet<>();
 
     /** The suspects that failed verification, with the cause. */
@@ -83,6 +87,7 @@ public final class ArchiveRepair {
             JournalStorage storage,
             Supplier<List<Member>> group,
             ReplicaLinks peers,
+            EntryLookup lookup,
             LongConsumer onReplaced) {
         this.environment = environment;
         this.files = files;
@@ -94,7 +99,11 @@ public final class ArchiveRepair {
         entries = new RecordQueue(storage.getState().getPool(), 0);
         jobs = new BackgroundJobs(environment, "journal-repair", settings, () -> false);
         ArchiveScrubber scrubber = new ArchiveScrubber(files, storage, jobs, this::reportDamage, this::isUnverified);
-        offloader = new ArchiveOffloader(environment, files, jobs, scrubber::listAllDirectories);
+        ArchiveComparison comparison = new ArchiveComparison(storage.getState(), lookup);
+        unlistedFiles = new UnlistedFileCheck(files, jobs, comparison);
+        offloader = new ArchiveOffloader(environment, files, jobs, unlistedFiles, scrubber::listAllDirectories);
+        unnamedFiles = new UnnamedFileCheck(
+                environment, files, storage, jobs, comparison, offloader::isUnavailable, onReplaced.andThen(this::reportDamage));
         scrubber.listNextDirectory();
         environment.scheduleRepeating(
                 TimeUnit.MILLISECONDS.toNanos(settings.scrubIntervalMillis()), scrubber::onInterval);
@@ -135,6 +144,11 @@ public final class ArchiveRepair {
             jobs.startJob(
                     ArchiveOrigin.createListingJob(files, newestId, isFinal), () -> false, () -> listing = isFinal);
         }
+    }
+
+    /** Call periodically while the replica votes. A learner's peers may have discarded its history. */
+    public void compareUnnamedFiles() {
+        unnamedFiles.checkNextFile();
     }
 
     public void reportDamage(long segmentId) {
@@ -188,23 +202,30 @@ public final class ArchiveRepair {
         boolean missing = range.skipGap(suspectId) != suspectId;
         AtomicReference<@Nullable String> damage = new AtomicReference<>();
         AtomicReference<@Nullable RepairPlan> plan = new AtomicReference<>();
+        AtomicLong foreignId = new AtomicLong();
         BackgroundJobs.Job job = stepBytes -> {
             damage.set(missing ? null : findDamage(suspectId));
-            if (missing || damage.get() != null) {
-                plan.set(createPlan(suspectId, range));
+            RepairPlan created = missing || damage.get() != null ? RepairPlan.createPlan(files, suspectId, range) : null;
+            if (created != null && OffloadedChecksums.isForeignFile(files, created.segmentId())) {
+                foreignId.set(created.segmentId());
             }
+            plan.set(created);
             return true;
         };
-        runJob(suspectId, job, () -> onFileChecked(suspectId, missing, damage.get(), plan.get()));
+        runJob(suspectId, job, () -> {
+            if (foreignId.get() > 0) {
+                onForeignFile(suspectId, foreignId.get());
+            } else {
+                onFileChecked(suspectId, missing, damage.get(), plan.get());
+            }
+        });
     }
 
     /** The file of another history is kept, because an operator may still return to that history. */
-    private @Nullable RepairPlan createPlan(long suspectId, ArchiveRange range) throws IOException {
-        RepairPlan plan = RepairPlan.createPlan(files, suspectId, range);
-        if (plan != null && OffloadedChecksums.isForeignFile(files, plan.segmentId())) {
-            throw new IOException(OffloadedChecksums.describeForeignFile(files, plan.segmentId()));
-        }
-        return plan;
+    private void onForeignFile(long suspectId, long foreignId) {
+        recordDamage(suspectId, OffloadedChecksums.describeForeignFile(files, foreignId));
+        unlistedFiles.acceptRewrittenFile(foreignId);
+        postponeFile(suspectId);
     }
 
     private @Nullable String findDamage(long segmentId) throws IOException {

@@ -31,7 +31,10 @@ public final class OffloadedChecksums {
 
     /** Lists a file before it replaces an offloaded one. */
     static void recordRewrite(JournalFiles files, long segmentId, DiskFile file) throws IOException {
-        int checksum = ArchiveIndex.readFooterChecksum(file, segmentId);
+        recordRewrite(files, segmentId, ArchiveIndex.readFooterChecksum(file, segmentId));
+    }
+
+    static void recordRewrite(JournalFiles files, long segmentId, int checksum) throws IOException {
         Checksums listed = readRecord(files, segmentId);
         writeRecord(files, segmentId, new Checksums(listed == null ? checksum : listed.original(), checksum));
     }

@@ -1,7 +1,6 @@
 package io.beacon.journal.archive;
 
 import io.beacon.journal.storage.JournalFiles;
-import io.beacon.journal.storage.JournalFiles.DamageException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,11 +27,11 @@ public record RepairPlan(long segmentId, List<IndexRow> ranges, List<IndexPage> 
     static @Nullable RepairPlan createPlan(JournalFiles files, long damagedId, ArchiveRange range) throws IOException {
         ArchiveReader reader = new ArchiveReader(files);
         long previousId = damagedId - 1;
-        while (previousId > 0 && (range.skipGap(previousId) != previousId || !isIndexReadable(reader, previousId))) {
+        while (previousId > 0 && (range.skipGap(previousId) != previousId || !reader.isIndexReadable(previousId))) {
             previousId--;
         }
         long nextId = range.skipGap(previousId + 2);
-        while (nextId <= range.newestId() && !isIndexReadable(reader, nextId)) {
+        while (nextId <= range.newestId() && !reader.isIndexReadable(nextId)) {
             nextId = range.skipGap(nextId + 1);
         }
         return nextId > range.newestId() ? null : divideEntries(reader, previousId, nextId);
@@ -64,14 +63,5 @@ public record RepairPlan(long segmentId, List<IndexRow> ranges, List<IndexPage> 
                 - (previousId == 0
                         ? 0
                         : reader.readRow(previousId, next.pairId()).lastSequence());
-    }
-
-    private static boolean isIndexReadable(ArchiveReader reader, long segmentId) {
-        try {
-            reader.readPages(segmentId);
-            return true;
-        } catch (DamageException e) {
-            return false;
-        }
     }
 }

@@ -28,6 +28,10 @@ import org.slf4j.LoggerFactory;
 public final class CommitWitness {
     private static final Logger LOG = LoggerFactory.getLogger(CommitWitness.class);
     private static final String FILE_NAME = "last-commit";
+
+    /** Accompanies a file in version 1. It has an entry of the lowest generation to which that file's entry can belong. */
+    private static final String GENERATION_FILE_NAME = "generation";
+
     private static final int VERSION_WITHOUT_GENERATION = 1;
     private static final int NEWEST_VERSION = 2;
     private static final int MAX_LENGTH = 44;
@@ -41,6 +45,9 @@ public final class CommitWitness {
 
     /** The entry of an earlier process, until the group has shown it or its loss is accepted. The file stays unchanged meanwhile. */
     private volatile @Nullable WitnessedEntry unverifiedEntry;
+
+    /** The generation that this process has stored in GENERATION_FILE_NAME. Only the worker uses it. */
+    private long storedGeneration;
 
     private boolean writing;
     private boolean failureLogged;
@@ -65,7 +72,10 @@ public final class CommitWitness {
                 unverifiedEntry = decodeEntry(bootRecord.readContent());
                 // Release 0.4.0 writes only the file. Either entry is committed, so a wrong clock only weakens the
                 // evidence.
-                WitnessedEntry stored = decodeEntry(readFile());
+                WitnessedEntry stored = decodeEntry(readFile(FILE_NAME));
+                if (stored != null && loaded.incomplete()) {
+                    stored = addMinGeneration(stored);
+                }
                 WitnessedEntry remembered = unverifiedEntry;
                 if (stored != null && (remembered == null || stored.timestampNanos() > remembered.timestampNanos())) {
                     unverifiedEntry = stored;
@@ -121,8 +131,19 @@ public final class CommitWitness {
         });
     }
 
-    private byte[] readFile() throws IOException {
-        try (DiskFile file = disk.openFile(FILE_NAME)) {
+    /** The entry of an incomplete disk counts only if it is of the newest generation, which a lower bound can prove. */
+    private WitnessedEntry addMinGeneration(WitnessedEntry entry) throws IOException {
+        WitnessedEntry earlier = entry.diskGeneration() == WitnessedEntry.UNKNOWN_GENERATION
+                ? decodeEntry(readFile(GENERATION_FILE_NAME))
+                : null;
+        return earlier == null
+                ? entry
+                : new WitnessedEntry(
+                        entry.pairId(), entry.sequence(), entry.epoch(), entry.timestampNanos(), earlier.diskGeneration());
+    }
+
+    private byte[] readFile(String fileName) throws IOException {
+        try (DiskFile file = disk.openFile(fileName)) {
             ByteBuffer content = ByteBuffer.allocate((int) Math.min(MAX_LENGTH, file.getSize()));
             file.read(content, 0);
             return content.array();
@@ -133,7 +154,19 @@ public final class CommitWitness {
         bootRecord.writeContent(encodeEntry(entry, NEWEST_VERSION).array());
         try (DiskFile file = disk.openFile(FILE_NAME)) {
             file.write(encodeEntry(entry, fileHasGeneration ? NEWEST_VERSION : VERSION_WITHOUT_GENERATION), 0);
+            if (!fileHasGeneration && entry.diskGeneration() != storedGeneration) {
+                // A power loss must not leave an entry of an earlier generation beside the new bound.
+                file.sync();
+                writeGeneration(entry);
+            }
         }
+    }
+
+    private void writeGeneration(WitnessedEntry entry) throws IOException {
+        try (DiskFile file = disk.openFile(GENERATION_FILE_NAME)) {
+            file.write(encodeEntry(entry, NEWEST_VERSION), 0);
+        }
+        storedGeneration = entry.diskGeneration();
     }
 
     private void clearRecords() throws IOException {

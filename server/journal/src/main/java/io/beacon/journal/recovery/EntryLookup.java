@@ -62,7 +62,7 @@ public final class EntryLookup {
     }
 
     /** Reads the peer's last committed entry at or before sequence. */
-    void readPeerEntry(int peerIndex, PairLog log, long sequence, Consumer<@Nullable EntryMark> onResult) {
+    public void readPeerEntry(int peerIndex, PairLog log, long sequence, Consumer<@Nullable EntryMark> onResult) {
         if (!routes.isConnected(peerIndex, log)) {
             onResult.accept(null);
             return;

@@ -130,7 +130,7 @@ public final class Replica {
         acceptor = new Acceptor(storage, replies, catchUp, recovery, environment);
         readServer = new ReadServer(environment, storage, settings, files, history, recovery, this::onDamagedArchive);
         repair = new ArchiveRepair(
-                environment, files, settings, storage, group::listMembers, peers, this::onArchiveReplaced);
+                environment, files, settings, storage, group::listMembers, peers, lookup, this::onArchiveReplaced);
         RunClock clock = new RunClock(environment, 2 * TIMER_NANOS);
         comparison = new PeerComparison(
                 clock, replies, self, peerMembers, storage, peers, catchUp, history, mark, recovery::isRecovered);
@@ -231,6 +231,9 @@ public final class Replica {
         recovery.onTimer();
 
         repair.onTimer();
+        if (recovery.isRecovered()) {
+            repair.compareUnnamedFiles();
+        }
         comparison.onTimer();
         backups.onTimer();
         boolean namesRequired = group.catalogSource().get().isEnabled(Feature.NAMED_SEGMENTS);

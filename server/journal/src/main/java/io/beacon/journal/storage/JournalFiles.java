@@ -252,6 +252,13 @@ public record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId, S
         new ArchiveReader(this).verifyFile(segmentId);
     }
 
+    /** Frees the name of an archive file, and keeps its content. footerChecksum makes the new name unique. */
+    public void renameReplacedArchive(long segmentId, int footerChecksum) throws IOException {
+        String path = locateArchive(segmentId);
+        disk.renameFile(path, path + "." + Integer.toHexString(footerChecksum) + ".replaced");
+        disk.syncDirectory(locateDirectory(segmentId));
+    }
+
     /** Replaces path atomically. Does not sync the directory. */
     public void writeFile(String path, ByteBuffer content) throws IOException {
         try (DiskFile file = disk.openFile(path + ".tmp")) {
@@ -296,7 +303,7 @@ public record JournalFiles(Disk disk, int memberIndex, AtomicLong offloadedId, S
     }
 
     /** Returns the highest identifier of an archive file below endId, or 0. */
-    long findArchiveIdBefore(long endId) throws IOException {
+    public long findArchiveIdBefore(long endId) throws IOException {
         for (long start = endId - 1; start >= 0; start -= FILES_PER_DIRECTORY) {
             long highestId =
                     listArchiveIds(start).stream().filter(id -> id < endId).reduce(0L, Math::max);

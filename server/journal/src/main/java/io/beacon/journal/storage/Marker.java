@@ -8,6 +8,8 @@ import java.util.Locale;
 public enum Marker {
     /** The lowest archive file that the current pass of the scrub has verified. */
     SCRUBBED_ID(JournalFiles.WAL_DIRECTORY, ".scrubbed"),
+    /** The archive files up to this one name their cluster, or have been compared with the peers. */
+    COMPARED_ID(JournalFiles.WAL_DIRECTORY, ".compared"),
     /** In a backup: the last file that is durable and verified. */
     COPIED_ID(JournalFiles.ARCHIVE_DIRECTORY, ".copied"),
     OFFLOADED_ID(JournalFiles.ARCHIVE_DIRECTORY, ".offloaded"),

@@ -156,10 +156,21 @@ public final class StorageLoader {
             files.syncDirectory(files.locateDirectory(archiveId));
         }
         if (archiveId <= files.offloadedId().get() && files.offloadedId().get() > 0) {
+            forgetOffloadedFiles();
+            return loadNewestArchive(recentSegmentId, readErrorIsDamage);
+        }
+        return archiveId;
+    }
+
+    /** No local file has a state. The replica copies its history again, and each move replaces a file on the offload volume. */
+    private void forgetOffloadedFiles() throws IOException {
+        if (!files.isMarkedIncomplete()) {
             throw new IOException(
                     "journal/archive has no intact file; empty the data directory to copy it from the peers");
         }
-        return archiveId;
+        Marker.OFFLOADED_ID.writeValue(files, 0);
+        files.syncDirectory(JournalFiles.ARCHIVE_DIRECTORY);
+        files.offloadedId().set(0);
     }
 
     private void writeArchive(ArchiveContent content) throws IOException {
