@@ -12,6 +12,7 @@ import io.beacon.simulatedruntime.SimulatedNetwork;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -71,6 +72,7 @@ final class FaultScenario {
                 () -> group.getDisk(pickReplica()).failNextSync(),
                 this::fillDisk,
                 this::slowDisk,
+                this::hangDisk,
                 this::cutNetwork,
                 this::cutNetwork,
                 () -> network.resetRandomConnection(100 * MILLISECOND),
@@ -260,6 +262,45 @@ final class FaultScenario {
         SimulatedDisk disk = group.getDisk(pickReplica());
         disk.setCapacityBytes(disk.getUsedBytes());
         world.schedule(2 * drawFaultNanos(), () -> disk.setCapacityBytes(Long.MAX_VALUE));
+    }
+
+    private void hangDisk() {
+        SimulatedDisk disk = group.getDisk(pickReplica());
+        disk.setHung(true);
+        world.schedule(2 * drawFaultNanos(), () -> disk.setHung(false));
+    }
+
+    /** One disk hangs or is full for over 30 s, with idle logs or not. Its peers must commit after each restart of one of them. */
+    void verifyRestartsDuringDiskOutage() {
+        startWorkload();
+        stopFaults();
+        group.waitUntilRedundant();
+        Writer writer = clients.get(0).takeOver(random.nextInt(PAIR_COUNT));
+        writer.commitEntries(random.nextInt(1000));
+        int brokenIndex = pickReplica();
+        SimulatedDisk disk = group.getDisk(brokenIndex);
+        boolean hangs = random.nextBoolean();
+        if (hangs) {
+            disk.setHung(true);
+        } else {
+            disk.setCapacityBytes(disk.getUsedBytes());
+        }
+        writer.commitEntries(random.nextBoolean() ? 0 : random.nextInt(5000));
+        // A full disk takes writes until its segment ends. If that is during a restart, the outage has lasted less than 30 s.
+        boolean stillWrites = !hangs && group.isReady(brokenIndex);
+        BooleanSupplier hasNewOutage = () -> stillWrites && !group.isReady(brokenIndex);
+        world.runFor(36_000 * MILLISECOND);
+        for (int remainingCount = random.nextInt(1, 4); remainingCount > 0; remainingCount--) {
+            writer.appendEntries(random.nextInt(1, 20));
+            world.runFor(random.nextLong(2 * MILLISECOND));
+            group.restartReplica((brokenIndex + random.nextInt(1, 3)) % 3);
+            writer.appendEntries(1);
+            group.waitUntil("the entries commit", () -> writer.getUncommittedCount() == 0 || hasNewOutage.getAsBoolean());
+            world.runFor(1000 * MILLISECOND);
+        }
+        disk.setHung(false);
+        disk.setCapacityBytes(Long.MAX_VALUE);
+        verifyLiveness();
     }
 
     private void slowDisk() {

@@ -36,6 +36,11 @@ class JournalSimulationTest {
     }
 
     @Test
+    void shouldCommitAfterRestartsWhileADiskHangsOrIsFull() {
+        runSeeds(seed -> new FaultScenario(seed, true, 0).verifyRestartsDuringDiskOutage());
+    }
+
+    @Test
     void shouldRestoreAcknowledgedEntriesFromEverySuccessfulBackupUnderRandomFaults() {
         LongAdder successCount = new LongAdder();
         LongAdder failureCount = new LongAdder();

@@ -43,6 +43,7 @@ public final class SimulatedDisk {
     private final SplittableRandom random;
     private final List<DirectoryOperation> unsyncedOperations = new ArrayList<>();
     private final List<SimulatedFile> brokenFiles = new ArrayList<>();
+    private final List<Runnable> hungCompletions = new ArrayList<>();
     private Map<String, SimulatedFile> files = new TreeMap<>();
     private Map<String, SimulatedFile> durableFiles = new TreeMap<>();
     private long capacityBytes = 1L << 40;
@@ -50,6 +51,7 @@ public final class SimulatedDisk {
     private long maxSyncNanos = 600_000;
     private long totalSyncNanos;
     private boolean failNextSync;
+    private boolean hung;
     private @Nullable Runnable pendingFault;
     private @Nullable Consumer<byte[]> syncObserver;
     private int remainingOperationCount;
@@ -140,6 +142,23 @@ public final class SimulatedDisk {
     public void setSyncLatencyNanos(long minNanos, long maxNanos) {
         minSyncNanos = minNanos;
         maxSyncNanos = maxNanos;
+    }
+
+    /** While the disk hangs, no worker's task that syncs completes. */
+    public void setHung(boolean hung) {
+        this.hung = hung;
+        if (!hung) {
+            hungCompletions.forEach(Runnable::run);
+            hungCompletions.clear();
+        }
+    }
+
+    void runWhenNotHung(Runnable completion) {
+        if (hung) {
+            hungCompletions.add(completion);
+        } else {
+            completion.run();
+        }
     }
 
     /** The observer receives, at each successful file sync, the bytes from the first to the last sector it writes. */

@@ -36,7 +36,12 @@ final class SimulatedWorker implements Worker {
         long previousSyncNanos = disk.getTotalSyncNanos();
         IOException failure = runCatching(submissions.element().task());
         long durationNanos = drawHandoffNanos() + disk.getTotalSyncNanos() - previousSyncNanos;
-        environment.dispatchLater(durationNanos, () -> completeTask(failure));
+        Runnable completion = () -> environment.dispatchLater(durationNanos, () -> completeTask(failure));
+        if (disk.getTotalSyncNanos() > previousSyncNanos) {
+            disk.runWhenNotHung(completion);
+        } else {
+            completion.run();
+        }
     }
 
     private void completeTask(@Nullable IOException failure) {

@@ -56,6 +56,7 @@ final class RandomFaults {
         for (Role role : List.of(Role.JOURNAL, Role.FEED)) {
             String disk = role.getLabel() + " disk ";
             all.add(new Action(disk + "slow", () -> storage.slowDisk(targets.pickMember(role))));
+            all.add(new Action(disk + "hung", () -> storage.hangDisk(targets.pickMember(role))));
             all.add(new Action(disk + "full", () -> storage.fillDisk(targets.pickMember(role))));
             all.add(new Action(disk + "sync error", () -> cluster.getDisk(targets.pickMember(role))
                     .failNextSync()));

@@ -112,6 +112,8 @@ final class RandomScenario {
         } else if (choices.drawPercent(5)) {
             simulation.waitUntilReady();
             migrateUntilThrottled();
+        } else if (choices.drawPercent(2)) {
+            new DiskOutageCheck(simulation).verifyRestartDuringOutage(targets.pickGroup());
         }
     }
 

@@ -111,6 +111,12 @@ final class StorageFaults {
         injector.scheduleRepair(injector.drawDurationNanos(), () -> disk.setCapacityBytes(Long.MAX_VALUE));
     }
 
+    void hangDisk(Member member) {
+        SimulatedDisk disk = cluster.getDisk(member);
+        disk.setHung(true);
+        injector.scheduleRepair(injector.drawDurationNanos(), () -> disk.setHung(false));
+    }
+
     void slowDisk(Member member) {
         SimulatedDisk disk = cluster.getDisk(member);
         disk.setSyncLatencyNanos(

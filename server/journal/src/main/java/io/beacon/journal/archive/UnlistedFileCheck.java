@@ -70,8 +70,7 @@ final class UnlistedFileCheck {
     void renameObstructingFile(long segmentId, Runnable onRenamed) {
         EntrySource source = () -> {
             ArchiveReader reader = ArchiveReader.createForUnlistedFiles(volume);
-            List<LastEntry> entries = new ArrayList<>(
-                    ArchiveComparison.readLastEntries(reader, findNewestId(reader, segmentId), Integer.MAX_VALUE));
+            List<LastEntry> entries = new ArrayList<>(readNewestEntries(reader, segmentId));
             entries.addAll(ArchiveComparison.readLastEntries(reader, segmentId, Integer.MAX_VALUE));
             return entries;
         };
@@ -132,16 +131,20 @@ final class UnlistedFileCheck {
         return volume.readArchive(segmentId, file -> ArchiveIndex.readFooterChecksum(file, segmentId));
     }
 
-    /** Returns the volume's newest readable file from firstId on. An interrupted move leaves an unreadable one. */
-    private long findNewestId(ArchiveReader reader, long firstId) throws IOException {
+    /** Reads the volume's newest file after firstId that has entries. An interrupted move leaves an unreadable one. */
+    private List<LastEntry> readNewestEntries(ArchiveReader reader, long firstId) throws IOException {
         long endId = (firstId / JournalFiles.FILES_PER_DIRECTORY + 1) * JournalFiles.FILES_PER_DIRECTORY;
         while (!volume.listArchiveIds(endId).isEmpty()) {
             endId += JournalFiles.FILES_PER_DIRECTORY;
         }
-        long newestId = volume.findArchiveIdBefore(endId);
-        while (newestId > firstId && !reader.isIndexReadable(newestId)) {
-            newestId = volume.findArchiveIdBefore(newestId);
+        List<LastEntry> entries = List.of();
+        for (long id = volume.findArchiveIdBefore(endId);
+                id > firstId && entries.isEmpty();
+                id = volume.findArchiveIdBefore(id)) {
+            if (reader.isIndexReadable(id)) {
+                entries = ArchiveComparison.readLastEntries(reader, id, Integer.MAX_VALUE);
+            }
         }
-        return Math.max(firstId, newestId);
+        return entries;
     }
 }
