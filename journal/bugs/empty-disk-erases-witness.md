@@ -8,6 +8,9 @@
   or if the group has a higher generation than the entry. Until it knows of an incarnation, it sends no entry, so three deleted disks start without a report.
 - **Tests:** `WitnessTest.shouldStopEveryReplicaIfOnlyTheWitnessOfAnEmptyDiskIsCurrent`. `shouldHealOneEmptyDiskAndUpdateItsWitness`, `shouldIgnoreTheWitnessesInANewGroup` and
   `shouldIgnoreTheWitnessOfAnEmptyDiskFromBeforeARestore` check that no false loss is reported.
-- **Limit:** Before the finalization, the file names no generation. After a reboot, an empty disk's witness therefore counts only in a group that has never had a restore or an accepted loss.
-  Otherwise a replica that returns empty from a discarded history would stop its group. `shouldUseTheWitnessOfAnEmptyDiskInARestoredGroupAfterAReboot` is expected to fail.
+- **Before the finalization,** the file names no generation, and release 0.4.0 ignores one of another length. A second file therefore holds a lower bound. It is written once per generation, after the first file is synced
+  with an entry of that generation, and stays true if 0.4.0 writes later entries. A full second copy was rejected, because 0.4.0 would not clear it. The tests are
+  `shouldUseTheWitnessOfAnEmptyDiskInARestoredGroup` and `shouldIgnoreTheWitnessOfAnEmptyDiskFromBetweenTwoRestores`.
+- **Limit:** Until a replica has recorded a commit with this release, it has no bound. Its witness from after a restore then has the same fields as one from the discarded history, which must not stop the group.
+  `shouldUseAnEarlierReleasesWitnessOfAnEmptyDiskInARestoredGroup` is expected to fail.
 - **Cost:** After two lost disks, their witnesses can now show lost entries, which then need `accept-loss`.

@@ -7,5 +7,8 @@
   and is rewritten from the peers.
 - **Test:** `ForeignArchiveTest.shouldKeepItsOwnUnnamedFilesAndRewriteAnotherUnnamedFile`.
 - **Cost:** Below level 2, one small synced write for each archive file. A file that release 0.3.0 rewrites during a downgrade is copied from the peers once more.
-- **Still open:** A file that was copied while an earlier release had the directory, or that is beyond the list's end. The peers have the evidence, because their entries differ. Using it needs
-  a comparison of every unnamed file with the peers before the replica serves it, which is not built (`shouldRewriteAnUnnamedFileThatWasCopiedBeforeTheUpgrade`, expected to fail).
+- **A file that was copied before the upgrade** is in the list. So `UnnamedFileCheck` compares each unnamed file once with the peers, by the timestamps of up to eight logs' last entries. If both peers
+  have another one, it renames the file, which is then rewritten. One peer does not suffice, because its own file may be the foreign one. The tests are
+  `shouldRewriteAnUnnamedFileThatWasCopiedBeforeTheUpgrade` and `shouldKeepAnUnnamedFileThatOnlyOnePeerContradicts`.
+- **Still open:** The file is served until its comparison (`shouldNotServeAnUnnamedFileBeforeItsComparison`, expected to fail). Refusing it until then would make all history of 0.3.0
+  unreadable from a replica without peers, and the comparison itself reads the peers' uncompared files. Two replicas with the same foreign entries outvote the third, whose file is kept under its new name.

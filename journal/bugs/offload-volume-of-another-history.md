@@ -7,7 +7,8 @@
   overwritten, because an operator may still return to its history. If the newest offloaded file is foreign, the whole volume counts as unavailable. A returning volume is searched for missing files at once.
 - **Test:** `ArchiveMaintenanceTest.shouldNeitherServeNorOverwriteOffloadedFilesOfAnotherHistory` and `shouldListFilesThatAnEarlierReleaseHasOffloaded`.
 - **Rejected:** An identifier for the whole volume. A snapshot of the same volume from a discarded history would have it too.
-- **Cost:** 16 bytes and two syncs per offloaded file. The files that 0.4.0 has offloaded are trusted when they are first listed, at 64 files per second. If 0.4.0 repairs an offloaded file between a
-  rollback and the next upgrade, that file counts as foreign until the operator moves it away.
-- **Open:** A replica that returns to an older disk stops offloading, because it cannot tell its own later files on the volume from those of a copy that shares it. Overwriting them would destroy the
-  newer disk's data, and a copy has higher incarnations too. `status` names the remedy. `shouldOffloadAgainAfterReturningToAnOlderDisk` is expected to fail.
+- **Cost:** 16 bytes and two syncs per offloaded file. The files that 0.4.0 has offloaded are trusted when they are first listed, at 64 files per second.
+- **A replica on an older disk** stopped offloading, because its own later files were on the volume. `UnlistedFileCheck` now renames the file that blocks a move, if the peers confirm
+  its last entries and those of the volume's newest file. The second condition protects a copy of the cluster that shares the volume, whose older files have only common entries.
+  Nothing is deleted, because a copy that has offloaded no diverging entry yet passes both. The tests are `shouldOffloadAgainAfterReturningToAnOlderDisk` and
+  `shouldKeepEveryFileOfAVolumeWhoseNewestFileIsOfAnotherHistory`.
