@@ -41,6 +41,30 @@ so each writer reports the voters that it reaches.
 
 The argument assumes that a sponsor which an operator has declared lost or replaced does not still run.
 
+## Cases without a proof
+
+Three cases of `TwoReplicaAvailabilityTest` stay open. In each, A and S are replicas that respond, X is the silent one, and the deciding replicas see the same in both executions.
+
+| Case | Execution in which a vote is safe | Execution in which it loses an entry |
+|---|---|---|
+| A restart within 30 s of X's silence | X is cut off, and A's process restarts. | An image of A is taken. A commits an entry with X that S does not get. X is cut off, and A restarts from the image. A loads the same disk and mark, and S has heard the same. |
+| X returns after S, the sponsor, has failed | S has ended, and A commits with X. | S is cut off, and its connections are reset. An image of A is taken, and A commits with X. Then X is cut off, A restarts from the image, and S confirms its mark. |
+| A reboot during X's outage | A boots with its current disk. | A boots with a copy from before it committed an entry with X alone. The mark is gone, and the witness may be as old, because it is not synced. |
+
+The first two conflict: the quorums {A, S} and {A, X} share only A, which an image rolls back. So A can permit a restart with S alone, or commits with X alone, but not both. These attempts were built and removed:
+
+| Attempt | Passes | Fails |
+|---|---|---|
+| A mark without a sponsor counts with the peer that answers | The restart within 30 s | `shouldWaitWithAMemoryImageOfAVoterThatHeardBothPeers`: a committed entry is lost |
+| A silent peer is down after 2 s | The restart within 30 s, after 5 s | `shouldCommitWithAPeerThatReturnsFromAShortSilenceAfterTheOtherHasFailed`: the second case then starts after 2 s |
+| A releases a sponsor that is down | The return of X | `shouldNeitherCommitNorGrantWithoutASponsorThatCouldConfirmAnImage`: two writers start in one epoch |
+
+Two designs could narrow the cases, and are not built:
+
+- A mark with a sponsor could be a record in the write-ahead log, and so survive a reboot. A disk with that record has everything from before the exclusion, and the sponsor has every later commit.
+  It needs a new record, and a write number that changes only when the mark is withdrawn. It also lets a disk vote with one peer although it may lack what it has acknowledged, which the rule for old disks forbids.
+- A process that is stopped on purpose could name a sponsor as its last action, because it commits nothing afterwards. That would not cover a crash.
+
 ## Evidence
 
 Each check was removed in turn: the exclusion and the write number from the final design, and the others from the first version. The random

@@ -9,7 +9,8 @@ import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 
 class TransferSchedulerTest {
-    private final TransferScheduler scheduler = new TransferScheduler(new Random(1), (task, completion) -> completion.onComplete(null));
+    private final TransferScheduler scheduler =
+            new TransferScheduler(new Random(1), (task, completion) -> completion.onComplete(null));
     private final Set<FakeTransfer> polledTransfers = new LinkedHashSet<>();
 
     @Test

@@ -255,7 +255,8 @@ class ArchiveMaintenanceTest {
     }
 
     private JournalFiles mountFilesOfAnotherHistory(List<Long> ids) throws IOException {
-        JournalFiles foreignFiles = new JournalFiles(createOtherHistory().getDisk(2).openDisk(), 2);
+        JournalFiles foreignFiles =
+                new JournalFiles(createOtherHistory().getDisk(2).openDisk(), 2);
         mountFiles(foreignFiles, ids);
         return foreignFiles;
     }

@@ -286,7 +286,8 @@ final class FaultScenario {
             disk.setCapacityBytes(disk.getUsedBytes());
         }
         writer.commitEntries(random.nextBoolean() ? 0 : random.nextInt(5000));
-        // A full disk takes writes until its segment ends. If that is during a restart, the outage has lasted less than 30 s.
+        // A full disk takes writes until its segment ends. If that is during a restart, the outage has lasted less than
+        // 30 s.
         boolean stillWrites = !hangs && group.isReady(brokenIndex);
         BooleanSupplier hasNewOutage = () -> stillWrites && !group.isReady(brokenIndex);
         world.runFor(36_000 * MILLISECOND);
@@ -295,7 +296,8 @@ final class FaultScenario {
             world.runFor(random.nextLong(2 * MILLISECOND));
             group.restartReplica((brokenIndex + random.nextInt(1, 3)) % 3);
             writer.appendEntries(1);
-            group.waitUntil("the entries commit", () -> writer.getUncommittedCount() == 0 || hasNewOutage.getAsBoolean());
+            group.waitUntil(
+                    "the entries commit", () -> writer.getUncommittedCount() == 0 || hasNewOutage.getAsBoolean());
             world.runFor(1000 * MILLISECOND);
         }
         disk.setHung(false);

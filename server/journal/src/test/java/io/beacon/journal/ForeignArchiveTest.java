@@ -89,7 +89,9 @@ class ForeignArchiveTest {
         verifyLogOfReplica(group);
         assertThat(openFiles(group).readWholeArchive(1)).isNotEqualTo(foreignFile);
         assertThat(openFiles(group).readWholeArchive(2)).isEqualTo(ownFile);
-        assertThat(group.getDisk(0).listPaths()).filteredOn(path -> path.endsWith(".replaced")).hasSize(1);
+        assertThat(group.getDisk(0).listPaths())
+                .filteredOn(path -> path.endsWith(".replaced"))
+                .hasSize(1);
     }
 
     @Test
@@ -113,7 +115,8 @@ class ForeignArchiveTest {
 
     @Test
     @ExpectedToFail(
-            value = "an unnamed file is served until its comparison, because no peer could serve its own before that either",
+            value =
+                    "an unnamed file is served until its comparison, because no peer could serve its own before that either",
             withExceptions = BrokenPromiseException.class)
     void shouldNotServeAnUnnamedFileBeforeItsComparison() throws IOException {
         SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);

@@ -36,7 +36,8 @@ final class DiskOutageCheck {
         }
         cluster.world.runFor(choices.drawPercent(50) ? 0 : SECOND);
         simulation.workload.stopSending();
-        // A full disk takes writes until its segment ends. If that is during the restart, the outage has lasted less than 30 s.
+        // A full disk takes writes until its segment ends. If that is during the restart, the outage has lasted less
+        // than 30 s.
         boolean stillWrites = !hangs && cluster.isJournalReady(broken);
         cluster.world.runFor(OUTAGE_NANOS);
 
@@ -44,7 +45,10 @@ final class DiskOutageCheck {
         cluster.getProcess(restarted).kill();
         cluster.startMember(restarted);
         simulation.waitUntil(
-                "the vote of " + restarted.getName(), () -> cluster.isJournalReady(restarted) || (stillWrites && !cluster.isJournalReady(broken)) ? null : "it is not ready");
+                "the vote of " + restarted.getName(),
+                () -> cluster.isJournalReady(restarted) || (stillWrites && !cluster.isJournalReady(broken))
+                        ? null
+                        : "it is not ready");
 
         disk.setHung(false);
         disk.setCapacityBytes(Long.MAX_VALUE);

@@ -61,7 +61,8 @@ public final class ArchiveIndex {
         }
     }
 
-    static ArchiveIndex readIndex(JournalFiles files, DiskFile file, long segmentId, boolean permitsUnlisted) throws IOException {
+    static ArchiveIndex readIndex(JournalFiles files, DiskFile file, long segmentId, boolean permitsUnlisted)
+            throws IOException {
         ByteBuffer footer = readFooter(file, segmentId);
         int version = footer.getInt();
         files.requireCompatibleFile(JournalFiles.getArchivePath(segmentId), version, FORMAT_VERSION, footer.getInt());
@@ -76,7 +77,8 @@ public final class ArchiveIndex {
         String clusterId = ArchiveOrigin.decodeLabel(
                 JournalFiles.readBytes(file, directory.getEndPosition(), (int) labelLength), segmentId);
         ArchiveOrigin.requireClusterId(files.locateArchive(segmentId), clusterId, files.clusterId());
-        if (!permitsUnlisted && !OffloadedChecksums.isAccepted(files, segmentId, footer.getInt(FOOTER_CHECKSUM_OFFSET))) {
+        if (!permitsUnlisted
+                && !OffloadedChecksums.isAccepted(files, segmentId, footer.getInt(FOOTER_CHECKSUM_OFFSET))) {
             throw new DamageException(segmentId, OffloadedChecksums.describeForeignFile(files, segmentId));
         }
         if (labelLength == 0) {

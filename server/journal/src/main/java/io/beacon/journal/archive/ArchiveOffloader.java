@@ -41,7 +41,12 @@ final class ArchiveOffloader {
     private boolean retryDelayed;
     private @Nullable String failureMessage;
 
-    ArchiveOffloader(Environment environment, JournalFiles files, BackgroundJobs jobs, UnlistedFileCheck unlistedFiles, Runnable onMounted) {
+    ArchiveOffloader(
+            Environment environment,
+            JournalFiles files,
+            BackgroundJobs jobs,
+            UnlistedFileCheck unlistedFiles,
+            Runnable onMounted) {
         this.unlistedFiles = unlistedFiles;
         this.onMounted = onMounted;
         this.files = files;

@@ -277,7 +277,8 @@ public final class ArchiveReader {
     private ArchiveIndex readIndex(long segmentId) throws DamageException {
         ArchiveIndex index = indexCache.get(segmentId);
         if (index == null) {
-            index = files.readArchive(segmentId, file -> ArchiveIndex.readIndex(files, file, segmentId, permitsUnlisted));
+            index = files.readArchive(
+                    segmentId, file -> ArchiveIndex.readIndex(files, file, segmentId, permitsUnlisted));
             cachedIndexBytes += index.estimateHeapBytes();
             while (cachedIndexBytes > MAX_CACHED_INDEX_BYTES && !indexCache.isEmpty()) {
                 evictDirectory(indexCache.keySet().iterator().next());

@@ -103,7 +103,13 @@ public final class ArchiveRepair {
         unlistedFiles = new UnlistedFileCheck(files, jobs, comparison);
         offloader = new ArchiveOffloader(environment, files, jobs, unlistedFiles, scrubber::listAllDirectories);
         unnamedFiles = new UnnamedFileCheck(
-                environment, files, storage, jobs, comparison, offloader::isUnavailable, onReplaced.andThen(this::reportDamage));
+                environment,
+                files,
+                storage,
+                jobs,
+                comparison,
+                offloader::isUnavailable,
+                onReplaced.andThen(this::reportDamage));
         scrubber.listNextDirectory();
         environment.scheduleRepeating(
                 TimeUnit.MILLISECONDS.toNanos(settings.scrubIntervalMillis()), scrubber::onInterval);
@@ -205,7 +211,8 @@ public final class ArchiveRepair {
         AtomicLong foreignId = new AtomicLong();
         BackgroundJobs.Job job = stepBytes -> {
             damage.set(missing ? null : findDamage(suspectId));
-            RepairPlan created = missing || damage.get() != null ? RepairPlan.createPlan(files, suspectId, range) : null;
+            RepairPlan created =
+                    missing || damage.get() != null ? RepairPlan.createPlan(files, suspectId, range) : null;
             if (created != null && OffloadedChecksums.isForeignFile(files, created.segmentId())) {
                 foreignId.set(created.segmentId());
             }

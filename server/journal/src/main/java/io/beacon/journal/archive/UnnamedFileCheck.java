@@ -93,7 +93,8 @@ final class UnnamedFileCheck {
     }
 
     private void compareEntries(long segmentId, List<LastEntry> entries) {
-        // The peers cannot show an entry beyond a log's end. The ranges of such a file do not meet those of its successor.
+        // The peers cannot show an entry beyond a log's end. The ranges of such a file do not meet those of its
+        // successor.
         entries.removeIf(entry -> !storage.getState().hasLog(entry.pairId())
                 || storage.getState().getLog(entry.pairId()).getCommittedSequence()
                         < entry.mark().sequence());

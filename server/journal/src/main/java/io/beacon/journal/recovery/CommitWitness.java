@@ -139,7 +139,11 @@ public final class CommitWitness {
         return earlier == null
                 ? entry
                 : new WitnessedEntry(
-                        entry.pairId(), entry.sequence(), entry.epoch(), entry.timestampNanos(), earlier.diskGeneration());
+                        entry.pairId(),
+                        entry.sequence(),
+                        entry.epoch(),
+                        entry.timestampNanos(),
+                        earlier.diskGeneration());
     }
 
     private byte[] readFile(String fileName) throws IOException {
