@@ -30,7 +30,7 @@ final class FundsChecker {
         final Long2LongHashMap freeByAccountId = new Long2LongHashMap(0);
         final Long2LongHashMap reservedByAccountId = new Long2LongHashMap(0);
         final Long2LongHashMap reservedByOrderId = new Long2LongHashMap(0);
-        final Long2LongHashMap feeRemaindersByAccountId = new Long2LongHashMap(0);
+        final Long2LongHashMap feeRemaindersByAccountId = new Long2LongHashMap(-1);
         /** What the fills have paid, less what they have received. It is 0 outside a trade. */
         long unsettledAmount;
 
@@ -216,7 +216,8 @@ final class FundsChecker {
         BigInteger millionths =
                 BigInteger.valueOf(amount).multiply(BigInteger.valueOf(feePpm <= 0 || feePpm > MILLION ? 0 : feePpm));
         if (rulesVersion >= 5) {
-            millionths = millionths.add(BigInteger.valueOf(ledger.feeRemaindersByAccountId.get(accountId)));
+            millionths =
+                    millionths.add(BigInteger.valueOf(ledger.feeRemaindersByAccountId.getOrDefault(accountId, 0L)));
             ledger.feeRemaindersByAccountId.put(
                     accountId, millionths.mod(BigInteger.valueOf(MILLION)).longValueExact());
         }

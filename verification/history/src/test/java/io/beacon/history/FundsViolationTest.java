@@ -64,6 +64,16 @@ class FundsViolationTest extends ViolationTestBase {
     }
 
     @Test
+    void shouldPassAFillThatUsesTheWholeFeeRemainder() {
+        submitEntry(BUYER_SESSION_ID, venue.createOrder(BUYER_SESSION_ID, Side.BUY, 55, 10));
+
+        assertThat(queryAllowance(0)).containsExactly(3L, 4L, 0L, 0L);
+        venue.deliverAllEvents();
+        VerificationResult result = RandomWorkload.verifyEvents(events);
+        assertThat(result.isPassed()).as(result.formatText()).isTrue();
+    }
+
+    @Test
     void shouldPassReplaceThatKeepsItsPriority() {
         byte[] order = venue.createOrder(BUYER_SESSION_ID, Side.BUY, 10, 30);
         long clientOrderId = submitEntry(BUYER_SESSION_ID, order).clientOrderId();
