@@ -5,5 +5,4 @@
 - **Cause:** each term removed the members that its file lacked, unless they were connected.
 - **Fix:** only `member remove` removes a gateway, feed, partition or journal group (invariant 20). `cluster start` starts the members that the file omits.
 - **Tests:** `ClusterFileTimingTest.shouldKeepAStoppedMemberThatTheNextLeadersFileLacks`, `CatalogRecoveryTest.shouldKeepTheFeedsOfAPairUntilTheyAreRemoved`.
-- **Remaining:** the file still decides addresses, homes, zones and the coordinators, so an outdated one undoes such a change
-  (`shouldNotMoveAMemberBackToTheAddressInAnOutdatedFile`). A record of applied files would not help: an outdated file equals one that an operator has reverted.
+- **Remaining:** see [the move that an outdated file undid](outdated-file-undoes-move.md). An outdated file equals one that an operator has reverted.

@@ -101,18 +101,28 @@ public record AccessLists(
             return this;
         }
         int payloadOffset = Messages.getPayloadOffset(buffer, offset);
-        List<Integer> ids = IntStream.range(0, (offset + length - payloadOffset) / Integer.BYTES)
+        int firstRangeIndex = update.revokedCount() + update.disabledCount();
+        List<Integer> ids = IntStream.range(0, firstRangeIndex)
                 .mapToObj(index -> buffer.getInt(payloadOffset + index * Integer.BYTES, LITTLE_ENDIAN))
                 .toList();
-        int firstRangeIndex = update.revokedCount() + update.disabledCount();
         return new AccessLists(
                 update.catalogVersion(),
                 update.accessRevision(),
                 ids.subList(0, update.revokedCount()),
                 ids.subList(update.revokedCount(), firstRangeIndex),
-                IntStream.iterate(firstRangeIndex, index -> index < ids.size(), index -> index + 2)
-                        .mapToObj(index -> new KeyState.SessionIdRange(ids.get(index), ids.get(index + 1)))
-                        .toList(),
+                decodeRanges(buffer, offset, length),
                 update.loginsSuspended() == BooleanType.TRUE);
+    }
+
+    /** Returns the revokedRanges of an AccessUpdate frame. */
+    static List<KeyState.SessionIdRange> decodeRanges(DirectBuffer buffer, int offset, int length) {
+        AccessUpdateDecoder update = Messages.wrapMessage(new AccessUpdateDecoder(), buffer, offset);
+        int firstOffset = Messages.getPayloadOffset(buffer, offset)
+                + (update.revokedCount() + update.disabledCount()) * Integer.BYTES;
+        return IntStream.iterate(firstOffset, next -> next < offset + length, next -> next + 2 * Integer.BYTES)
+                .mapToObj(rangeOffset -> new KeyState.SessionIdRange(
+                        buffer.getInt(rangeOffset, LITTLE_ENDIAN),
+                        buffer.getInt(rangeOffset + Integer.BYTES, LITTLE_ENDIAN)))
+                .toList();
     }
 }

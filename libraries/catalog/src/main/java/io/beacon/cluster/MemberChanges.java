@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * is in both lists.
  *
  * @param added stay in the catalog although a cluster file omits them
- * @param removed are ignored if a cluster file lists them, by their role and address
+ * @param removed are ignored if a cluster file lists them, by their role and address. They include the former addresses of the
+ *     members that a file has moved.
  * @param drainingGatewayIndexes the gateways that hand their sessions over, besides those of draining zones
  */
 public record MemberChanges(

@@ -127,7 +127,20 @@ public final class MemberNumbering {
                 JournalNumbering.resolveReplicas(file, stored).replicas())));
     }
 
-    /** Returns whether stored has the role and the address of member, or had them until a command removed them. */
+    /**
+     * Returns merged with the former address of each feed, partition and gateway that has another one than in stored. A file that
+     * still lists a former address then moves nothing back.
+     */
+    public static Catalog recordFormerAddresses(Catalog stored, Catalog merged) {
+        List<Member> formerMembers = stored.members().stream()
+                .filter(member -> isIdentifiedByAddress(member) && !isAddressKnown(member, merged))
+                .toList();
+        return formerMembers.isEmpty() || !stored.isCommitted()
+                ? merged
+                : merged.withMemberChanges(merged.memberChanges().recordChange(formerMembers, List.of()));
+    }
+
+    /** Returns whether stored has the role and the address of member, or had them until a removal or a move. */
     public static boolean isAddressKnown(Member member, Catalog stored) {
         return stored.members().stream().anyMatch(member::hasSameRoleAndAddress)
                 || stored.memberChanges().findRemovedMember(member) != null;

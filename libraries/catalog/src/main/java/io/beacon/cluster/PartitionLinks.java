@@ -96,6 +96,9 @@ public final class PartitionLinks {
     private final Int2ObjectHashMap<OwnerConfirmations> confirmationsByPairId = new Int2ObjectHashMap<>();
     private volatile AccessLists accessLists;
     private volatile boolean accessListsConfirmed;
+    /** Is empty unless these links send commands. */
+    private List<KeyState.LostRange> lostRanges = List.of();
+
     private Runnable accessListener = () -> {};
     private ConnectionHandler readHandler = (connection, buffer, offset, length) -> {};
 
@@ -187,6 +190,10 @@ public final class PartitionLinks {
                     previous.notifyDisconnect();
                 }
             }
+        }
+        if (gatewayId != Records.NO_GATEWAY_ID) {
+            lostRanges = catalog.keys().lostRanges();
+            List.copyOf(linksByPartitionId.values()).forEach(PartitionLink::checkRestores);
         }
     }
 
@@ -290,10 +297,11 @@ public final class PartitionLinks {
         return routesByPairId.get(pairId);
     }
 
+    /** A partition that has missed a restore counts as disconnected, because it would fill the orders of lost keys. */
     @Nullable
     Connection findConnection(int partitionId) {
         PartitionLink link = linksByPartitionId.get(partitionId);
-        return link == null ? null : link.link.getConnection();
+        return link == null || link.restoreMissed ? null : link.link.getConnection();
     }
 
     public @Nullable Connection findOwnerConnection(int pairId) {
@@ -368,6 +376,10 @@ public final class PartitionLinks {
         private final CommitEvidence commitEvidence =
                 new CommitEvidence(environment.getMonotonicNanos(), this::requestCommitStatus);
         private final FrameAge frameAge = new FrameAge(environment);
+        /** Those of the last AccessUpdate on the current connection. */
+        private List<KeyState.SessionIdRange> deniedRanges = List.of();
+
+        private boolean restoreMissed;
 
         PartitionLink(int partitionId, Address address) {
             this.partitionId = partitionId;
@@ -378,6 +390,8 @@ public final class PartitionLinks {
         @Override
         public void onOpen(Connection connection) {
             frameAge.recordOpen();
+            deniedRanges = List.of();
+            restoreMissed = !lostRanges.isEmpty();
             message.beginMessage(new ConsumerHelloEncoder())
                     .gatewayId(gatewayId)
                     .feedIndex(feedIndex)
@@ -477,6 +491,16 @@ public final class PartitionLinks {
             accessListsConfirmed = true;
             if (!accessLists.hasSameContent(previous)) {
                 accessListener.run();
+            }
+            deniedRanges = AccessLists.decodeRanges(buffer, offset, length);
+            checkRestores();
+        }
+
+        private void checkRestores() {
+            boolean missed = !lostRanges.stream().allMatch(range -> deniedRanges.contains(range.sessionIds()));
+            if (missed != restoreMissed) {
+                restoreMissed = missed;
+                getRoutedSubscriptions().forEach(missed ? PairSubscription::onDisconnect : PairSubscription::onConnect);
             }
         }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
@@ -79,9 +80,6 @@ class ClusterFileTimingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an outdated file cannot be told from one that undoes a move",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotMoveAMemberBackToTheAddressInAnOutdatedFile() {
         Catalog outdatedFile = new ScriptedCluster(1).fileCatalog;
         Member original = outdatedFile.findMember(Role.GATEWAY, 0);
@@ -89,14 +87,38 @@ class ClusterFileTimingTest {
         Catalog newFile = outdatedFile.withMembers(outdatedFile.members().stream()
                 .map(member -> member.equals(original) ? moved : member)
                 .toList());
-        Catalog stored = ClusterFileChanges.applyFile(outdatedFile, newFile, member -> true)
+        Catalog stored = ClusterFileChanges.applyFile(
+                        outdatedFile.withVersion(Catalog.MIN_COMMITTED_VERSION), newFile, member -> true)
                 .catalog();
         assertThat(stored.members()).contains(moved);
 
         Catalog next = ClusterFileChanges.applyFile(stored, outdatedFile, member -> true)
                 .catalog();
 
-        checkPromise(next.members().contains(moved), "gateways=" + next.getMembers(Role.GATEWAY));
+        assertThat(next.members()).isEqualTo(newFile.members());
+        assertThat(stored.withMembersOf(outdatedFile).members()).isEqualTo(newFile.members());
+        assertThat(MemberNumbering.createNodeCatalog(outdatedFile, stored, original)
+                        .members())
+                .isEqualTo(newFile.members());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an outdated file cannot be told from one that undoes a change",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotReturnToTheZonesOfAnOutdatedFile() {
+        Catalog outdatedFile = new ScriptedCluster(1).fileCatalog.withZones(Zones.createModulo(3));
+        Catalog stored = ClusterFileChanges.applyFile(
+                        outdatedFile.withVersion(Catalog.MIN_COMMITTED_VERSION),
+                        outdatedFile.withZones(Zones.createModulo(4)),
+                        member -> true)
+                .catalog();
+        assertThat(stored.zones().count()).isEqualTo(4);
+
+        Catalog next = ClusterFileChanges.applyFile(stored, outdatedFile, member -> true)
+                .catalog();
+
+        checkPromise(next.zones().count() == 4, "zones=" + next.zones());
     }
 
     /** Only one coordinator has read the file with the added partition. It leads, and then fails. */

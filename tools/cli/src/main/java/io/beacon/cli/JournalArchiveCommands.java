@@ -221,10 +221,12 @@ final class JournalArchiveCommands {
                 manifests.put(member.getName(), restore.restoreReplica(member, file.getDataDirectory(member)));
             }
             DataOwner.transferFiles(file.getDataDirectory(), listOffloadDirectories(file));
+            boolean catalogRestored = restorableMembers.stream()
+                    .anyMatch(member -> member.index() / Catalog.JOURNAL_GROUP_SIZE == CatalogLog.JOURNAL_GROUP);
             json.printResult(
                     manifests,
                     results -> formatLines(results, result -> "restored " + formatManifest(result))
-                            + "\nAfter the start, " + ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
+                            + (catalogRestored ? "\nAfter the start, " + ClusterStatus.SUSPENDED_LOGINS_PROBLEM : ""));
             return ExitCode.OK;
         }
 

@@ -236,7 +236,6 @@ class StateAfterRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the confirmation waits for no owner", withExceptions = BrokenPromiseException.class)
     void shouldNotFillTheOrderOfALostKeyOnAnOwnerThatIsCutOffThroughTheRestore() throws IOException {
         ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
         List<SimulatedDisk.Image> backup = copyDisks(run);
@@ -248,28 +247,33 @@ class StateAfterRestoreTest {
         run.world.runFor(3 * SECOND);
         assertThat(countOrdersInGroup1(run)).isOne();
         Set<Member> isolatedMembers = new HashSet<>(run.cluster.catalog.getJournalGroup(1));
-        isolatedMembers.add(run.cluster.findOwner(2));
+        Member owner = run.cluster.findOwner(2);
+        isolatedMembers.add(owner);
         List<Member> unreachableMembers = run.cluster.catalog.members().stream()
                 .filter(member -> member.role() != Role.GATEWAY && !isolatedMembers.contains(member))
                 .toList();
         run.cluster.catalog.members().stream()
                 .filter(isolatedMembers::contains)
                 .forEach(member -> run.injectFault(member, NodeFault.CUT, 60 * SECOND, unreachableMembers));
+        // A gateway would otherwise pass the owner's catalog on before the restore is recorded, and the key would stay valid.
+        run.injectFault(owner, NodeFault.CUT, 20 * SECOND, run.cluster.catalog.getMembers(Role.GATEWAY));
         restoreBackup(run, backup, isolatedMembers::contains);
+        assertThat(run.cluster.callAdmin(AdminService::getAccessSummary).unregisteredRanges())
+                .noneMatch(range -> range.containsSession(sessionId));
         CompletableFuture<?> confirmation = run.cluster.callAdmin(AdminService::confirmAccess);
         run.world.runFor(SECOND);
 
         Trader seller = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(78, 78, false));
-        assertThat(run.world.runUntil(seller::canSend, 10 * SECOND)).isTrue();
+        boolean confirmedWithoutOwner = confirmation.isDone();
+        // The first login after a restore needs every pair.
+        assertThat(run.world.runUntil(seller::canSend, 60 * SECOND)).isTrue();
         seller.sendCommand(createOrderInGroup1(Side.SELL));
-        run.world.runFor(3 * SECOND);
-        boolean confirmed = confirmation.isDone() && !confirmation.isCompletedExceptionally();
         run.world.runFor(50 * SECOND);
 
+        completeRequest(run, AdminService::confirmAccess);
         assertThat(seller.getAcceptedCount()).isOne();
-        checkPromise(
-                !confirmed || countOrdersInGroup1(run) > 0,
-                "the order of the lost key has traded after the confirmation");
+        assertThat(countOrdersInGroup1(run)).as("the seller's resting orders").isOne();
+        assertThat(confirmedWithoutOwner).isFalse();
     }
 
     private static void pausePartitions(ScriptedRun run, long durationNanos) {

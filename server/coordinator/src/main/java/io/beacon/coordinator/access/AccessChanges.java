@@ -13,6 +13,7 @@ import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.CatalogKeeper;
 import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.coordinator.catalog.CommandHistory.CommandType;
+import io.beacon.coordinator.view.ClusterView;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairRevision;
 import io.beacon.coordinator.view.PairView;
@@ -193,7 +194,13 @@ public final class AccessChanges {
         return context.view.nodes.stream()
                         .filter(node -> node.member.role() == Role.GATEWAY && context.failures.isRunning(node))
                         .allMatch(node -> node.catalogVersion >= change.revision())
-                && streamTradingPairs().allMatch(pair -> PairRevision.ACCESS.isApplied(pair, change.issuedRevisions()));
+                && isAppliedByEveryPair(context.view, change.issuedRevisions());
+    }
+
+    static boolean isAppliedByEveryPair(ClusterView view, Set<Long> issuedRevisions) {
+        return view.pairs.stream()
+                .filter(pair -> pair.definition.isTradingPair())
+                .allMatch(pair -> PairRevision.ACCESS.isApplied(pair, issuedRevisions));
     }
 
     private boolean hasReachedFeeds(FeedWait wait) {

@@ -15,7 +15,9 @@ import io.beacon.coordinator.catalog.CatalogKeeper;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.protocol.codec.TradingStatus;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class RestoreConfirmation {
     private static final int MAX_LISTED_SYMBOL_COUNT = 20;
 
-    private record CommittedRequest(long version, CompletableFuture<Acknowledgement> result) {}
+    private record CommittedRequest(
+            long version, Set<Long> issuedRevisions, CompletableFuture<Acknowledgement> result) {}
 
     private final CoordinatorContext context;
     private final CatalogLog log;
@@ -64,7 +67,7 @@ public final class RestoreConfirmation {
                         .toList());
     }
 
-    /** Completes once every running gateway and feed accepts logins. A repeated request succeeds too. */
+    /** Completes once every running gateway and feed accepts logins, and every pair has revoked the lost keys. A repeated request succeeds too. */
     public CompletableFuture<Acknowledgement> confirmAccess(@Nullable Integer expectedUnfundedPairCount) {
         if (context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
             throw new AdminException(
@@ -76,16 +79,20 @@ public final class RestoreConfirmation {
         }
         requireUnfundedPairCount(expectedUnfundedPairCount);
         CompletableFuture<Acknowledgement> result =
-                requests.addRequest("the journal, and every running gateway and feed");
+                requests.addRequest("the journal, every running gateway and feed, and the owner of every pair");
+        Set<Long> issuedRevisions = new HashSet<>();
         catalogs.confirmRestore(() -> committedRequests.addLast(
-                new CommittedRequest(context.view.getCatalog().version(), result)));
+                new CommittedRequest(context.view.getCatalog().version(), issuedRevisions, result)));
+        issuedRevisions.add(catalogs.getLatest().keys().accessRevision());
         return result;
     }
 
     /** Call it in each round. */
     public void completeRequests() {
-        while (!committedRequests.isEmpty()
-                && isVersionInEffect(committedRequests.getFirst().version())) {
+        committedRequests.removeIf(request -> request.result().isDone());
+        committedRequests.forEach(request ->
+                request.issuedRevisions().add(catalogs.getLatest().keys().accessRevision()));
+        while (!committedRequests.isEmpty() && isInEffect(committedRequests.getFirst())) {
             AccessSummary summary = summarizeAccess();
             PendingRequests.acknowledgeRequest(
                     committedRequests.removeFirst().result(),
@@ -127,9 +134,10 @@ public final class RestoreConfirmation {
         return pair.rules().getFundsOrNone().fundsCheck();
     }
 
-    private boolean isVersionInEffect(long version) {
+    private boolean isInEffect(CommittedRequest request) {
         return context.view.nodes.stream()
-                .filter(node -> node.member.role() == Role.GATEWAY || node.member.role() == Role.FEED)
-                .allMatch(node -> node.catalogVersion >= version || !context.failures.isRunning(node));
+                        .filter(node -> node.member.role() == Role.GATEWAY || node.member.role() == Role.FEED)
+                        .allMatch(node -> node.catalogVersion >= request.version() || !context.failures.isRunning(node))
+                && AccessChanges.isAppliedByEveryPair(context.view, request.issuedRevisions());
     }
 }

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The stored catalog combined with the cluster file. The file decides the home partitions, the coordinators and the ZooKeeper
- * members. It can add pairs and other members, and move a member that stores no log and that no command has changed.
+ * members. It can add pairs and other members, and move a member that stores no log and that no command has changed,
+ * but no feed, partition or gateway back to a former address.
  * It names a pair by its symbol, and cannot change, renumber or remove one, whose journal depends on the definition.
  *
  * @param catalog has the stored catalog's version
@@ -42,7 +43,9 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
         List<Member> retained = stored.members().stream()
                 .filter(member -> MemberNumbering.isRemovedOnlyByCommand(member) || isInUse.test(member))
                 .toList();
-        Catalog merged = stored.withMembers(retained).withMembersOf(file).withPairs(pairs);
+        Catalog merged = MemberNumbering.recordFormerAddresses(
+                stored, stored.withMembers(retained).withMembersOf(file).withPairs(pairs));
+        logFormerAddresses(stored, unresolvedFile);
         Zones zones = file.zones().withFallbackRules(stored.zones(), merged.members());
         String zoneViolation = zones.findViolation(merged.members());
         if (zoneViolation == null) {
@@ -58,6 +61,20 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
         return MemberNumbering.listConflicts(file, stored).stream()
                 .map(conflict -> CONFLICT_PREFIX + conflict)
                 .toList();
+    }
+
+    private static void logFormerAddresses(Catalog stored, Catalog file) {
+        for (Member member : file.members()) {
+            Member former = stored.memberChanges().findRemovedMember(member);
+            Member current = former == null ? null : stored.findMember(former.role(), former.index());
+            if (current != null && MemberNumbering.isIdentifiedByAddress(member)) {
+                LOG.warn(
+                        "ignoring a former address in the cluster file; only `beacon member add` brings it back: member={}, fileAddress={}, storedAddress={}",
+                        current.getName(),
+                        member.getInternalAddress(),
+                        current.getInternalAddress());
+            }
+        }
     }
 
     private static List<PairDefinition> mergePairs(

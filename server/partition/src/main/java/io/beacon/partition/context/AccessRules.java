@@ -2,6 +2,8 @@ package io.beacon.partition.context;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.KeyState;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
@@ -9,13 +11,15 @@ import java.util.function.IntPredicate;
  *
  * @param isRevocationProvisional selects the revoked sessions whose keys are only missing from a restored registry while
  *     loginsSuspended is true. They are valid again if the newer disks are put back.
+ * @param lostRanges has an element for each restore
  */
 public record AccessRules(
         long revision,
         IntPredicate isSessionRevoked,
         IntPredicate isAccountDisabled,
         boolean loginsSuspended,
-        IntPredicate isRevocationProvisional) {
+        IntPredicate isRevocationProvisional,
+        List<KeyState.LostRange> lostRanges) {
     static AccessRules createFromCatalog(Catalog catalog) {
         AccessLists lists = AccessLists.copyFromCatalog(catalog);
         IntPredicate isRevoked = lists.createRevocationPredicate();
@@ -28,6 +32,7 @@ public record AccessRules(
                         ? isRevoked.and(lists.withRevokedRanges(catalog.keys().revokedRanges())
                                 .createRevocationPredicate()
                                 .negate())
-                        : sessionId -> false);
+                        : sessionId -> false,
+                catalog.keys().lostRanges());
     }
 }

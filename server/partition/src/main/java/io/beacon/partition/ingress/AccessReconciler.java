@@ -48,6 +48,9 @@ final class AccessReconciler {
     private final EntryDecoder command = new EntryDecoder();
     private final Set<Correction> provisionalRevocations = new LinkedHashSet<>();
     private AccessRules rules;
+    /** The rules of the last complete scan, or the initial ones. */
+    private AccessRules scannedRules;
+
     private Phase phase = Phase.IDLE;
     private long journaledRevision;
     /** The last entry that was queued before {@link #rules} applied. It can add a session, so the scan waits for it. */
@@ -63,6 +66,7 @@ final class AccessReconciler {
         this.sequencer = sequencer;
         journaledRevision = replica.findLastAccessRevision(replica.getEntries());
         rules = context.getAccessRules();
+        scannedRules = rules;
         startScan();
     }
 
@@ -117,6 +121,11 @@ final class AccessReconciler {
     /** Returns whether the scan for the catalog's access revision has yet to queue or record its revocations. */
     boolean hasPendingRevision() {
         return journaledRevision < context.getAccessRules().revision();
+    }
+
+    /** Returns whether the scan has yet to find the sessions of a restore's lost keys, whose orders no command may fill. */
+    boolean hasPendingRestore() {
+        return hasPendingRevision() && !context.getAccessRules().lostRanges().equals(scannedRules.lostRanges());
     }
 
     /** Call it before queuing an entry that can trade. */
@@ -175,6 +184,7 @@ final class AccessReconciler {
     }
 
     private void finishScan() {
+        scannedRules = rules;
         if (rules.revision() > journaledRevision) {
             // A finalization waits for its revision, which must therefore follow the new matching rules.
             settings.enqueueIfDue(context.getCatalog());

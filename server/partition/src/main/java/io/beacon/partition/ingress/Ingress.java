@@ -160,7 +160,9 @@ public final class Ingress {
         if (gapSubscriptions.contains(subscription)) {
             return;
         }
-        if (batch.firstCommandNumber() != subscription.getNextCommandNumber() || !canQueueBatch(subscription, length)) {
+        if (batch.firstCommandNumber() != subscription.getNextCommandNumber()
+                || !canQueueBatch(subscription, length)
+                || (access != null && access.hasPendingRestore())) {
             gapSubscriptions.add(subscription);
             return;
         }
