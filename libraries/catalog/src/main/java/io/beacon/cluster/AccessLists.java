@@ -10,10 +10,9 @@ import io.beacon.protocol.codec.BooleanType;
 import io.beacon.runtime.Connection;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.IntHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -32,6 +31,11 @@ public record AccessLists(
     /** The text of the retryable refusal of every login while loginsSuspended is true. */
     public static final String SUSPENSION_REASON =
             "logins are suspended until an operator confirms the keys after a restore";
+
+    public AccessLists {
+        revokedSessionIds = SortedIds.sortIds(revokedSessionIds);
+        disabledAccountIds = SortedIds.sortIds(disabledAccountIds);
+    }
 
     public static AccessLists copyFromCatalog(Catalog catalog) {
         return new AccessLists(
@@ -55,27 +59,18 @@ public record AccessLists(
                 && loginsSuspended == other.loginsSuspended;
     }
 
+    /** Allocates nothing, because it runs for each command. */
     public boolean isRevoked(int sessionId) {
-        return revokedSessionIds.contains(sessionId)
-                || revokedRanges.stream().anyMatch(range -> range.containsSession(sessionId));
-    }
-
-    /** Returns a constant-time test of whether the key of a sessionId is revoked. */
-    public IntPredicate createRevocationPredicate() {
-        IntHashSet sessionIds = new IntHashSet();
-        sessionIds.addAll(revokedSessionIds);
-        IntPredicate revoked = sessionIds::contains;
-        for (KeyState.SessionIdRange range : revokedRanges) {
-            revoked = revoked.or(range::containsSession);
+        for (int index = 0; index < revokedRanges.size(); index++) {
+            if (revokedRanges.get(index).containsSession(sessionId)) {
+                return true;
+            }
         }
-        return revoked;
+        return ((SortedIds) revokedSessionIds).findIndex(sessionId) >= 0;
     }
 
-    /** Returns a constant-time test of whether an accountId is disabled. */
-    public IntPredicate createDisabledAccountPredicate() {
-        IntHashSet accountIds = new IntHashSet();
-        accountIds.addAll(disabledAccountIds);
-        return accountIds::contains;
+    public boolean isDisabled(int accountId) {
+        return ((SortedIds) disabledAccountIds).findIndex(accountId) >= 0;
     }
 
     public void sendUpdate(Connection connection, MessageBuffer message) {
@@ -101,15 +96,14 @@ public record AccessLists(
             return this;
         }
         int payloadOffset = Messages.getPayloadOffset(buffer, offset);
+        IntUnaryOperator readId = index -> buffer.getInt(payloadOffset + index * Integer.BYTES, LITTLE_ENDIAN);
         int firstRangeIndex = update.revokedCount() + update.disabledCount();
-        List<Integer> ids = IntStream.range(0, firstRangeIndex)
-                .mapToObj(index -> buffer.getInt(payloadOffset + index * Integer.BYTES, LITTLE_ENDIAN))
-                .toList();
         return new AccessLists(
                 update.catalogVersion(),
                 update.accessRevision(),
-                ids.subList(0, update.revokedCount()),
-                ids.subList(update.revokedCount(), firstRangeIndex),
+                SortedIds.sortIds(IntStream.range(0, update.revokedCount()).map(readId)),
+                SortedIds.sortIds(
+                        IntStream.range(update.revokedCount(), firstRangeIndex).map(readId)),
                 decodeRanges(buffer, offset, length),
                 update.loginsSuspended() == BooleanType.TRUE);
     }

@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.security.ClusterIdentity;
 import java.util.ArrayList;
@@ -11,6 +12,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,15 +37,15 @@ public record Catalog(
         List<PairDefinition> pairs,
         int feedCopyCount,
         Map<Integer, List<Integer>> feedIndexesByPairId,
-        List<Integer> revokedSessionIds,
-        List<Integer> disabledAccountIds,
+        @JsonDeserialize(as = IntArrayList.class) List<Integer> revokedSessionIds,
+        @JsonDeserialize(as = IntArrayList.class) List<Integer> disabledAccountIds,
         KeyState keys,
         MemberChanges memberChanges,
         Map<Integer, TradingStatus> tradingStatusesByPairId,
         String clusterId,
         SkippedVersions skippedVersions,
         Map<Integer, Long> statusRevisionsByPairId,
-        List<Long> disableVersions,
+        @JsonDeserialize(as = LongArrayList.class) List<Long> disableVersions,
         int minNewPairId,
         int featureLevel,
         long creationMillis,
@@ -70,6 +73,12 @@ public record Catalog(
         statusRevisionsByPairId = Objects.requireNonNullElse(statusRevisionsByPairId, Map.of());
         disableVersions =
                 Objects.requireNonNullElse(disableVersions, Collections.nCopies(disabledAccountIds.size(), version));
+        revokedSessionIds = SortedIds.sortIds(revokedSessionIds);
+        if (!(disabledAccountIds instanceof SortedIds)) {
+            SortedIds sortedIds = SortedIds.sortIds(disabledAccountIds);
+            disableVersions = DisabledAccount.sortVersions(disabledAccountIds, disableVersions, sortedIds);
+            disabledAccountIds = sortedIds;
+        }
         featureLevel = Math.max(featureLevel, Feature.OLDEST_LEVEL);
         zones = Objects.requireNonNullElse(zones, Zones.NONE);
     }
@@ -204,6 +213,13 @@ public record Catalog(
         return copyWith(draft -> draft.revokedSessionIds = sessionIds);
     }
 
+    public Catalog addRevokedSessions(List<Integer> sessionIds) {
+        return sessionIds.isEmpty()
+                ? this
+                : withRevokedSessions(SortedIds.sortIds(Stream.concat(revokedSessionIds.stream(), sessionIds.stream())
+                        .mapToInt(Integer::intValue)));
+    }
+
     /** Gives each of accountIds this catalog's version as that of its command. */
     public Catalog withDisabledAccounts(List<Integer> accountIds) {
         return withAccountDisables(
@@ -212,10 +228,12 @@ public record Catalog(
 
     public Catalog withAccountDisables(List<DisabledAccount> accounts) {
         return copyWith(draft -> {
-            draft.disabledAccountIds =
-                    accounts.stream().map(DisabledAccount::accountId).toList();
-            draft.disableVersions =
-                    accounts.stream().map(DisabledAccount::version).toList();
+            draft.disabledAccountIds = accounts.stream()
+                    .map(DisabledAccount::accountId)
+                    .collect(Collectors.toCollection(IntArrayList::new));
+            draft.disableVersions = accounts.stream()
+                    .map(DisabledAccount::version)
+                    .collect(Collectors.toCollection(LongArrayList::new));
         });
     }
 

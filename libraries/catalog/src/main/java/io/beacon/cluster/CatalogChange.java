@@ -58,8 +58,8 @@ public record CatalogChange(
     public static CatalogChange computeChange(Catalog base, Catalog target) {
         Map<Integer, List<Integer>> assignments = new TreeMap<>(target.feedIndexesByPairId());
         base.feedIndexesByPairId().forEach(assignments::remove);
-        List<DisabledAccount> disabled = subtractList(target.listDisabledAccounts(), base.listDisabledAccounts());
-        List<DisabledAccount> enabled = subtractList(base.listDisabledAccounts(), target.listDisabledAccounts());
+        List<DisabledAccount> disabled = subtractDisables(target, base);
+        List<DisabledAccount> enabled = subtractDisables(base, target);
         boolean loginsSuspended = target.keys().loginsSuspended();
         int sessionIdLimit = target.keys().sessionIdLimit();
         long accessRevision = target.keys().accessRevision();
@@ -70,7 +70,7 @@ public record CatalogChange(
                 subtractList(target.pairs(), base.pairs()),
                 target.feedCopyCount(),
                 assignments,
-                subtractList(target.revokedSessionIds(), base.revokedSessionIds()),
+                subtractRevocations(target, base),
                 disabled.stream().map(DisabledAccount::accountId).toList(),
                 enabled.stream().map(DisabledAccount::accountId).toList(),
                 sessionIdLimit,
@@ -114,7 +114,7 @@ public record CatalogChange(
                 List.copyOf(pairsById.values()),
                 feedCopyCount,
                 assignments,
-                concatenateLists(base.revokedSessionIds(), revokedSessionIds),
+                base.addRevokedSessions(revokedSessionIds).revokedSessionIds(),
                 base.disabledAccountIds(),
                 requireNonNullElse(keys, base.keys())
                         .withSessionIdLimit(sessionIdLimit)
@@ -153,9 +153,25 @@ public record CatalogChange(
                 .toList();
     }
 
-    private static List<Integer> concatenateLists(List<Integer> first, List<Integer> second) {
-        return second.isEmpty()
-                ? first
-                : Stream.concat(first.stream(), second.stream()).toList();
+    private static List<Integer> subtractRevocations(Catalog catalog, Catalog excluded) {
+        return catalog.revokedSessionIds().equals(excluded.revokedSessionIds())
+                ? List.of()
+                : SortedIds.sortIds(catalog.revokedSessionIds().stream()
+                        .filter(sessionId -> !excluded.revokedSessionIds().contains(sessionId))
+                        .mapToInt(Integer::intValue));
+    }
+
+    private static List<DisabledAccount> subtractDisables(Catalog catalog, Catalog excluded) {
+        SortedIds excludedIds = SortedIds.sortIds(excluded.disabledAccountIds());
+        if (excludedIds.equals(catalog.disabledAccountIds())
+                && excluded.disableVersions().equals(catalog.disableVersions())) {
+            return List.of();
+        }
+        return catalog.listDisabledAccounts().stream()
+                .filter(account -> {
+                    int index = excludedIds.findIndex(account.accountId());
+                    return index < 0 || excluded.disableVersions().get(index) != account.version();
+                })
+                .toList();
     }
 }

@@ -1,5 +1,7 @@
 package io.beacon.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CatalogDeltaDecoder;
@@ -21,12 +23,12 @@ public final class CatalogFrames {
     private final List<MessageBuffer> frames = new ArrayList<>();
 
     public CatalogFrames(Catalog catalog) {
-        String remainder = addFragments(Json.formatJson(catalog));
+        String remainder = addFragments(new String(Json.encodeJson(catalog), UTF_8));
         addFrame().beginMessage(new CatalogUpdateEncoder()).json(remainder);
     }
 
     public CatalogFrames(CatalogChange change) {
-        String remainder = addFragments(Json.formatJson(change));
+        String remainder = addFragments(new String(Json.encodeJson(change), UTF_8));
         addFrame().beginMessage(new CatalogDeltaEncoder()).json(remainder);
     }
 

@@ -21,6 +21,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import io.beacon.runtime.Address;
+import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.math.BigDecimal;
 
@@ -40,6 +41,10 @@ public final class Json {
         protected boolean _hasTextualNull(String text) {
             return false;
         }
+    }
+
+    private interface ValueReader<T> {
+        T readValue() throws IOException;
     }
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
@@ -85,6 +90,15 @@ public final class Json {
         return writeValue(MAPPER.writer(), value);
     }
 
+    /** Returns UTF-8. For a large value it needs half the memory of {@link #formatJson}. */
+    public static byte[] encodeJson(Object value) {
+        try {
+            return MAPPER.writeValueAsBytes(value);
+        } catch (JsonProcessingException e) {
+            throw new IllegalStateException("cannot write JSON: type=" + value.getClass(), e);
+        }
+    }
+
     public static String formatIndentedJson(Object value) {
         return writeValue(MAPPER.writerWithDefaultPrettyPrinter(), value);
     }
@@ -110,9 +124,18 @@ public final class Json {
 
     /** Throws IllegalArgumentException if json is not a document of that type. */
     public static <T> T parseJson(String json, Class<T> type) {
+        return readValue(() -> MAPPER.readValue(json, type), type);
+    }
+
+    /** As {@link #parseJson}, for the UTF-8 in bytes from offset on. */
+    public static <T> T decodeJson(byte[] bytes, int offset, Class<T> type) {
+        return readValue(() -> MAPPER.readValue(bytes, offset, bytes.length - offset, type), type);
+    }
+
+    private static <T> T readValue(ValueReader<T> reader, Class<T> type) {
         T value;
         try {
-            value = MAPPER.readValue(json, type);
+            value = reader.readValue();
         } catch (JsonProcessingException e) {
             String key = e instanceof JsonMappingException mapping
                             && !mapping.getPath().isEmpty()
@@ -120,6 +143,8 @@ public final class Json {
                     : "";
             throw new IllegalArgumentException(
                     "invalid JSON for " + type.getSimpleName() + ": " + key + e.getOriginalMessage(), e);
+        } catch (IOException e) {
+            throw new IllegalArgumentException("invalid JSON for " + type.getSimpleName() + ": " + e.getMessage(), e);
         }
         if (value == null) {
             throw new IllegalArgumentException("invalid JSON for " + type.getSimpleName() + ": the document is null");

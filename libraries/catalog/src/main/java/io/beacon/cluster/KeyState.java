@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * @param sessionIdLimit exceeds the session identifier of every key, except of those created in the last second
  * @param unregisteredRanges may contain keys that the registry lacks: those of release 0.1.0, and those whose entries
  *     the journal has lost
- * @param revokedRanges were unregistered, and an operator has revoked them or their secret is lost
+ * @param revokedRanges were revoked by an operator, or were unregistered and their secret is lost
  * @param secretFingerprint identifies the secret that signs new keys, or is empty before the catalog's first entry
  * @param earlierSecretDigests the registered keys that an earlier secret or release 0.2.0 has signed
  * @param wrappedSecrets the secrets that signed the first unregistered ranges; see {@link SecretRotation}

@@ -4,71 +4,53 @@ import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Json;
-import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Member;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
+import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.protocol.codec.TradingStatus;
-import io.beacon.simulatedruntime.BrokenPromiseException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The leader's heap holds each uncommitted version of the catalog, and several copies of the newest at its start. */
+/** The leader's heap holds each uncommitted change of the catalog, and several copies of the catalog at its start. */
 class CatalogMemoryTest {
-    /** About this many versions of a catalog with 10,000 pairs exhaust the default heap. */
-    private static final int MAX_UNCOMMITTED_VERSION_COUNT = 200;
+    /** The budget ends before this many changes of the smallest size. */
+    private static final int MAX_UNCOMMITTED_VERSION_COUNT = 15_000;
 
-    private static final int PAIR_COUNT = 100;
+    private static final int BATCH_SIZE = 1_000;
     private static final int KEY_COUNT = 2_000;
 
     private final ScriptedCluster cluster = new ScriptedCluster(1);
 
     @Test
-    @ExpectedToFail(
-            value = "each request appends a version, which outlives the request's timeout",
-            withExceptions = BrokenPromiseException.class)
-    void shouldLimitUncommittedVersionsWhileHaltsAreRepeatedDuringAnOutage() {
-        List<PairDefinition> pairs = new ArrayList<>(cluster.fileCatalog.pairs());
-        for (int pairId = ScriptedCluster.PAIR_COUNT + 1; pairId <= PAIR_COUNT; pairId++) {
-            pairs.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0));
-        }
-        cluster.fileCatalog = cluster.fileCatalog.withPairs(pairs);
+    void shouldRefuseCommandsOnlyWhileTheUncommittedChangesExceedTheirBudget() {
         ScriptedCluster.startCluster(cluster);
         String leaderName = cluster.findLeaderName();
-        cluster.fileCatalog.getJournalGroup(0).stream()
-                .limit(2)
-                .forEach(replica -> cluster.getProcess(replica.getName()).pause());
+        List<Member> replicas = cluster.fileCatalog.getJournalGroup(0).subList(0, 2);
+        replicas.forEach(replica -> cluster.getProcess(replica.getName()).pause());
         cluster.reportGroupStatus(0, PeerStatus.UNREACHABLE);
 
-        // A request that times out has appended a version, and one that is refused has not.
         int versionCount = 0;
-        for (int attemptIndex = 0; attemptIndex < 3; attemptIndex++) {
-            List<CompletableFuture<?>> results = IntStream.rangeClosed(1, PAIR_COUNT)
-                    .<CompletableFuture<?>>mapToObj(this::requestHalt)
-                    .toList();
-            cluster.waitUntil(
-                    "the failures", () -> results.stream().allMatch(CompletableFuture::isCompletedExceptionally));
-            List<AdminException.Kind> kinds = results.stream()
-                    .map(result -> result.handle((value, failure) -> ((AdminException) failure).getKind())
-                            .join())
-                    .toList();
-            assertThat(kinds).isSubsetOf(AdminException.Kind.TIMEOUT, AdminException.Kind.UNAVAILABLE);
-            versionCount += Collections.frequency(kinds, AdminException.Kind.TIMEOUT);
+        while (versionCount < MAX_UNCOMMITTED_VERSION_COUNT && tryDisableAccount(1 + versionCount % BATCH_SIZE)) {
+            if (++versionCount % BATCH_SIZE == 0) {
+                cluster.runMillis(10_500); // The timeout frees the slots of the requests.
+            }
         }
 
         assertThat(cluster.findLeaderName()).isEqualTo(leaderName);
-        checkPromise(versionCount < MAX_UNCOMMITTED_VERSION_COUNT, "versionCount=" + versionCount);
+        assertThat(versionCount).isStrictlyBetween(BATCH_SIZE, MAX_UNCOMMITTED_VERSION_COUNT);
+        replicas.forEach(replica -> cluster.getProcess(replica.getName()).resume());
+        cluster.reportGroupStatus(0, PeerStatus.RESPONSIVE);
+        cluster.runMillis(5_000);
+        cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.HALTED));
+        assertThat(cluster.gatewayShards.get(0).getCatalog().disabledAccountIds())
+                .hasSize(BATCH_SIZE);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the catalog lists each key of a revoked range",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotGrowTheCatalogForEachKeyOfARevokedRange() {
         ScriptedCluster.startCluster(cluster);
         for (int createdCount = 0; createdCount < KEY_COUNT; createdCount += 100) {
@@ -84,13 +66,21 @@ class CatalogMemoryTest {
 
         int addedBytes = measureCatalogBytes() - initialBytes;
         checkPromise(addedBytes < KEY_COUNT, "addedBytes=" + addedBytes + ", keyCount=" + KEY_COUNT);
+        assertThat(cluster.callAdmin(AdminService::getAccessSummary).revokedKeyCount())
+                .isEqualTo(KEY_COUNT);
+        cluster.completeRequest(admin -> admin.createKey(1, false));
+        assertThat(cluster.callAdmin(AdminService::getAccessSummary).validKeyCount())
+                .isOne();
     }
 
-    private CompletableFuture<?> requestHalt(int pairId) {
+    private boolean tryDisableAccount(int accountId) {
         try {
-            return cluster.callAdmin(admin -> admin.setTradingStatus(pairId, TradingStatus.HALTED));
+            var unused = cluster.callAdmin(admin -> admin.setAccountDisabled(accountId, true));
+            return true;
         } catch (AdminException e) {
-            return CompletableFuture.failedFuture(e);
+            assertThat(e.getKind()).isEqualTo(AdminException.Kind.UNAVAILABLE);
+            assertThat(e).hasMessageContaining("uncommittedByteCount");
+            return false;
         }
     }
 

@@ -2,11 +2,9 @@ package io.beacon.feed;
 
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.AbstractList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A feed checks a subscriber's key with one lookup at its login, and repeats that lookup for every subscriber at each
@@ -20,7 +18,6 @@ class RevocationCostTest {
     private long readCount;
 
     @Test
-    @ExpectedToFail(value = "each lookup is a linear search", withExceptions = BrokenPromiseException.class)
     void shouldNotReadEveryRevokedKeyForEachSubscriber() {
         fixture.startFeed(FeedFixture.createCatalog(0, List.of(FeedFixture.PAIR), new CountingList()));
         fixture.assertServesFrom(1);

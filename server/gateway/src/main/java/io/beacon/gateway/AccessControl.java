@@ -27,8 +27,8 @@ final class AccessControl {
             return false;
         }
         appliedContent = content;
-        revoked = lists.createRevocationPredicate();
-        disabled = lists.createDisabledAccountPredicate();
+        revoked = lists::isRevoked;
+        disabled = lists::isDisabled;
         loginsSuspended = lists.loginsSuspended();
         return true;
     }

@@ -1,5 +1,6 @@
 package io.beacon.node;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.cluster.Catalog;
@@ -9,6 +10,7 @@ import io.beacon.cluster.LegacyCatalog;
 import io.beacon.runtime.disk.Disk;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -22,27 +24,24 @@ final class CatalogFile {
     private static final String VERSION_1_HEADER = "beacon-catalog 1\n";
     private static final String VERSION_2_HEADER = "beacon-catalog 2\n";
 
-    private record ParsedText(String text, Catalog catalog) {}
+    private static final int MAX_HEADER_LENGTH = 64;
+
+    private record ParsedFile(ByteBuffer content, Catalog catalog) {}
 
     /** A start reads the copy of each member on the machine several times, and they are usually equal. */
-    private static volatile SoftReference<@Nullable ParsedText> lastParsed = new SoftReference<>(null);
+    private static volatile SoftReference<@Nullable ParsedFile> lastParsed = new SoftReference<>(null);
 
     private CatalogFile() {}
 
     static void writeFile(Disk disk, Catalog catalog) throws IOException {
-        String json = Json.formatJson(catalog);
-        disk.replaceFile(FILE_NAME, formatHeader(catalog.isEnabled(Feature.STORED_CATALOG_4) ? 4 : 3, json) + json);
+        byte[] json = Json.encodeJson(catalog);
+        String header = formatHeader(catalog.isEnabled(Feature.STORED_CATALOG_4) ? 4 : 3, json, 0);
+        disk.replaceFile(FILE_NAME, header.getBytes(UTF_8), json);
     }
 
     static Catalog readFile(Path file) throws IOException {
         try {
-            String text = Files.readString(file);
-            Catalog catalog = findParsedCatalog(text);
-            if (catalog == null) {
-                catalog = parseText(text);
-                lastParsed = new SoftReference<>(new ParsedText(text, catalog));
-            }
-            return catalog;
+            return parseContent(Files.readAllBytes(file));
         } catch (IOException | IllegalArgumentException e) {
             throw new IOException(
                     "cannot read the stored catalog, which lists the revoked keys: path=" + file + ", cause="
@@ -51,29 +50,34 @@ final class CatalogFile {
         }
     }
 
-    private static @Nullable Catalog findParsedCatalog(String text) {
-        ParsedText parsed = lastParsed.get();
-        return parsed != null && parsed.text().equals(text) ? parsed.catalog() : null;
-    }
-
-    private static Catalog parseText(String text) {
-        String header = text.substring(0, text.indexOf('\n') + 1);
-        String json = text.substring(header.length());
+    private static Catalog parseContent(byte[] content) {
+        String prefix = new String(content, 0, Math.min(content.length, MAX_HEADER_LENGTH), US_ASCII);
+        String header = prefix.substring(0, prefix.indexOf('\n') + 1);
+        int offset = header.length();
         if (header.equals(VERSION_1_HEADER)) {
-            return Json.parseJson(json, LegacyCatalog.class).convertToCatalog();
+            return Json.decodeJson(content, offset, LegacyCatalog.class).convertToCatalog();
         }
-        if (!header.equals(VERSION_2_HEADER)
-                && !header.equals(formatHeader(4, json))
-                && !header.equals(formatHeader(3, json))) {
+        if (header.equals(VERSION_2_HEADER)) {
+            return Json.decodeJson(content, offset, Catalog.class);
+        }
+        if (!header.equals(formatHeader(4, content, offset)) && !header.equals(formatHeader(3, content, offset))) {
             throw new IllegalArgumentException("the file is damaged or has another format version: expectedHeader="
-                    + formatHeader(4, json).strip());
+                    + formatHeader(4, content, offset).strip());
         }
-        return Json.parseJson(json, Catalog.class);
+        ParsedFile parsed = lastParsed.get();
+        if (parsed != null && parsed.content().equals(ByteBuffer.wrap(content))) {
+            return parsed.catalog();
+        }
+        lastParsed.clear();
+        Catalog catalog = Json.decodeJson(content, offset, Catalog.class);
+        lastParsed = new SoftReference<>(new ParsedFile(ByteBuffer.wrap(content), catalog));
+        return catalog;
     }
 
-    private static String formatHeader(int formatVersion, String json) {
+    /** The JSON starts at offset. */
+    private static String formatHeader(int formatVersion, byte[] content, int offset) {
         CRC32C checksum = new CRC32C();
-        checksum.update(json.getBytes(UTF_8));
+        checksum.update(content, offset, content.length - offset);
         return "beacon-catalog " + formatVersion + " crc32c=" + HexFormat.of().toHexDigits((int) checksum.getValue())
                 + "\n";
     }

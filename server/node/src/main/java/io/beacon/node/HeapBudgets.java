@@ -32,7 +32,8 @@ public final class HeapBudgets {
             case ZOOKEEPER -> 128;
             // Group 0 has a log for every FIX session.
             case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 768 : 256;
-            case COORDINATOR -> 256;
+            // A leader encodes a catalog at its limits for the nodes, for its disk and for a checkpoint at once.
+            case COORDINATOR -> 768;
             case PARTITION ->
                 computePartitionHeapMebibytes(
                         file.getCatalog().getTradingPairs().size());

@@ -255,7 +255,8 @@ class StateAfterRestoreTest {
         run.cluster.catalog.members().stream()
                 .filter(isolatedMembers::contains)
                 .forEach(member -> run.injectFault(member, NodeFault.CUT, 60 * SECOND, unreachableMembers));
-        // A gateway would otherwise pass the owner's catalog on before the restore is recorded, and the key would stay valid.
+        // A gateway would otherwise pass the owner's catalog on before the restore is recorded, and the key would stay
+        // valid.
         run.injectFault(owner, NodeFault.CUT, 20 * SECOND, run.cluster.catalog.getMembers(Role.GATEWAY));
         restoreBackup(run, backup, isolatedMembers::contains);
         assertThat(run.cluster.callAdmin(AdminService::getAccessSummary).unregisteredRanges())

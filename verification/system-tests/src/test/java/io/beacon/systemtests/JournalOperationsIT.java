@@ -131,10 +131,8 @@ class JournalOperationsIT {
         YamlFiles.writeFile(cluster.file.getPath(), content);
 
         String restore = "journal restore " + backup;
-        assertThat(runCommand(restore + " journal-3 journal-4 journal-5"))
-                .doesNotContain("logins are suspended");
-        assertThat(runCommand(restore + " journal-0 journal-1 journal-2"))
-                .contains("logins are suspended");
+        assertThat(runCommand(restore + " journal-3 journal-4 journal-5")).doesNotContain("logins are suspended");
+        assertThat(runCommand(restore + " journal-0 journal-1 journal-2")).contains("logins are suspended");
         runCommand("cluster start");
 
         assertThat(cluster.admin.getCatalog().members()).containsExactlyInAnyOrderElementsOf(catalog.members());

@@ -103,8 +103,22 @@ public final class KeyIssuer {
                         .anyMatch(range -> range.containsSession(sessionId));
     }
 
+    /** Returns the latest catalog with the revocation. The limit applies only to a key that a range can revoke instead. */
+    public Catalog revokeKey(int sessionId) {
+        Catalog catalog = log.getCatalog();
+        if (!log.getKeys().containsSession(sessionId)
+                && catalog.revokedSessionIds().size() >= KeyRegistry.MAX_KEY_COUNT
+                && !catalog.revokedSessionIds().contains(sessionId)) {
+            throw new AdminException(
+                    Kind.CONFLICT,
+                    "the catalog lists no further unregistered key; run `beacon key revoke-unregistered`: revokedKeyCount="
+                            + catalog.revokedSessionIds().size());
+        }
+        return catalog.addRevokedSessions(List.of(sessionId));
+    }
+
     public KeyPage listKeysAfter(int sessionId) {
-        IntPredicate revoked = AccessLists.copyFromCatalog(log.getCatalog()).createRevocationPredicate();
+        IntPredicate revoked = AccessLists.copyFromCatalog(log.getCatalog())::isRevoked;
         List<KeySummary> keys = log.getKeys()
                 .streamKeysAfter(sessionId)
                 .limit(PAGE_KEY_COUNT)

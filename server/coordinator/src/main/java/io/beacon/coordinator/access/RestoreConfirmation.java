@@ -46,7 +46,7 @@ public final class RestoreConfirmation {
 
     public AccessSummary summarizeAccess() {
         Catalog catalog = context.view.getCatalog();
-        IntPredicate revoked = AccessLists.copyFromCatalog(catalog).createRevocationPredicate();
+        IntPredicate revoked = AccessLists.copyFromCatalog(catalog)::isRevoked;
         int revokedKeyCount = (int) log.getKeys()
                 .streamKeysAfter(0)
                 .filter(key -> revoked.test(key.sessionId()))

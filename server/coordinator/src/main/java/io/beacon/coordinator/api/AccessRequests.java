@@ -36,7 +36,7 @@ final class AccessRequests {
 
     CompletableFuture<Acknowledgement> revokeKey(int sessionId) {
         requireKey(leader, sessionId);
-        Catalog changed = CatalogAdditions.revokeSessions(leader.catalogs.getLatest(), List.of(sessionId));
+        Catalog changed = leader.keys.revokeKey(sessionId);
         return leader.accessChanges.revokeKeys(changed, "the key of session " + sessionId + " is revoked");
     }
 
@@ -46,7 +46,7 @@ final class AccessRequests {
             requireKey(leader, sessionId);
         }
         List<Integer> sessionIds = leader.keys.listSessionsAfter(sessionId);
-        Catalog changed = CatalogAdditions.revokeSessions(leader.catalogs.getLatest(), sessionIds);
+        Catalog changed = CatalogAdditions.revokeConsecutiveKeys(leader.catalogs.getLatest(), sessionIds);
         KeyState keys = changed.keys().revokeUnregisteredKeysAfter(sessionId);
         return leader.accessChanges.revokeKeys(
                 changed.withKeys(keys),

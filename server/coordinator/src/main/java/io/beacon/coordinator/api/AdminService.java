@@ -153,7 +153,7 @@ public final class AdminService {
     }
 
     public CompletableFuture<Acknowledgement> setPolicyEnabled(boolean enabled) {
-        Leader leader = requireLeader();
+        Leader leader = requireWritableLog();
         CompletableFuture<Acknowledgement> result = leader.requests.addRequest(STORE);
         leader.control.policyEnabled = enabled;
         leader.control.record.writeDocument(
@@ -169,7 +169,7 @@ public final class AdminService {
 
     /** Commits the newest feature level that any member supports, if all of them do. */
     public CompletableFuture<Acknowledgement> finalizeUpgrade() {
-        Leader leader = requireLeader();
+        Leader leader = requireWritableLog();
         Map<String, Release> releasesByName = UpgradePlanner.collectReleases(context);
         int featureLevel = releasesByName.values().stream()
                 .mapToInt(Release::newestFeatureLevel)
@@ -204,29 +204,30 @@ public final class AdminService {
 
     public CompletableFuture<Acknowledgement> setTradingStatus(
             int pairId, TradingStatus status, @Nullable Long auctionEndEpochNanos) {
-        Leader leader =
-                status == TradingStatus.OPEN || status == TradingStatus.AUCTION ? requireIntactLog() : requireLeader();
+        Leader leader = status == TradingStatus.OPEN || status == TradingStatus.AUCTION
+                ? requireIntactLog()
+                : requireWritableLog();
         return new PairRequests(context, leader).setTradingStatus(pairId, status, auctionEndEpochNanos);
     }
 
     public CompletableFuture<PairDefinition> changePairSettings(int pairId, PairSettings settings) {
-        return new PairRequests(context, requireLeader()).changePairSettings(pairId, settings);
+        return new PairRequests(context, requireWritableLog()).changePairSettings(pairId, settings);
     }
 
     public CompletableFuture<PairDefinition> addPair(AddPairRequest request) {
-        return new PairRequests(context, requireLeader()).addPair(request);
+        return new PairRequests(context, requireWritableLog()).addPair(request);
     }
 
     public CompletableFuture<Member> addPartition(AddPartitionRequest request) {
-        return new MemberRequests(context, requireLeader()).addPartition(request);
+        return new MemberRequests(context, requireWritableLog()).addPartition(request);
     }
 
     public CompletableFuture<MemberList> addMembers(AddMembersRequest request) {
-        return new MemberRequests(context, requireLeader()).addMembers(request);
+        return new MemberRequests(context, requireWritableLog()).addMembers(request);
     }
 
     public CompletableFuture<MemberList> replaceMember(String name, Address address, @Nullable String zone) {
-        return new MemberRequests(context, requireLeader()).replaceMember(name, address, zone);
+        return new MemberRequests(context, requireWritableLog()).replaceMember(name, address, zone);
     }
 
     public CompletableFuture<Acknowledgement> removeMember(String name) {
@@ -234,15 +235,15 @@ public final class AdminService {
     }
 
     public CompletableFuture<Acknowledgement> setDraining(int partitionId, boolean draining) {
-        return new MemberRequests(context, requireLeader()).setDraining(partitionId, draining);
+        return new MemberRequests(context, requireWritableLog()).setDraining(partitionId, draining);
     }
 
     public CompletableFuture<Acknowledgement> setMemberDraining(String name, boolean draining) {
-        return new MemberRequests(context, requireLeader()).setMemberDraining(name, draining, resignLeadership);
+        return new MemberRequests(context, requireWritableLog()).setMemberDraining(name, draining, resignLeadership);
     }
 
     public CompletableFuture<ZoneStatus> setZoneDraining(ZoneRequest request, boolean draining) {
-        return new MemberRequests(context, requireLeader()).setZoneDraining(request, draining);
+        return new MemberRequests(context, requireWritableLog()).setZoneDraining(request, draining);
     }
 
     public CompletableFuture<CreatedKey> createKey(int accountId, boolean privileged) {
@@ -250,7 +251,7 @@ public final class AdminService {
     }
 
     public CompletableFuture<CreatedKey> createKey(CreateKeyRequest request) {
-        return new AccessRequests(requireLeader()).createKey(request);
+        return new AccessRequests(requireWritableLog()).createKey(request);
     }
 
     public KeyPage listKeysAfter(int sessionId) {
@@ -258,15 +259,15 @@ public final class AdminService {
     }
 
     public CompletableFuture<Acknowledgement> revokeKey(int sessionId) {
-        return new AccessRequests(requireLeader()).revokeKey(sessionId);
+        return new AccessRequests(requireWritableLog()).revokeKey(sessionId);
     }
 
     public CompletableFuture<Acknowledgement> revokeKeysAfter(int sessionId) {
-        return new AccessRequests(requireLeader()).revokeKeysAfter(sessionId);
+        return new AccessRequests(requireWritableLog()).revokeKeysAfter(sessionId);
     }
 
     public CompletableFuture<Acknowledgement> revokeUnregisteredKeys() {
-        return new AccessRequests(requireLeader()).revokeUnregisteredKeys();
+        return new AccessRequests(requireWritableLog()).revokeUnregisteredKeys();
     }
 
     public AccessSummary getAccessSummary() {
@@ -278,7 +279,7 @@ public final class AdminService {
     }
 
     public CompletableFuture<Acknowledgement> confirmAccess(ConfirmAccessRequest request) {
-        return requireLeader().restoreConfirmation.confirmAccess(request.unfundedPairCount());
+        return requireWritableLog().restoreConfirmation.confirmAccess(request.unfundedPairCount());
     }
 
     public SecretStatus getSecretStatus() {
@@ -293,7 +294,7 @@ public final class AdminService {
     }
 
     public CompletableFuture<Acknowledgement> setAccountDisabled(int accountId, boolean disabled) {
-        return new AccessRequests(disabled ? requireLeader() : requireIntactLog())
+        return new AccessRequests(disabled ? requireWritableLog() : requireIntactLog())
                 .setAccountDisabled(accountId, disabled);
     }
 
@@ -303,10 +304,17 @@ public final class AdminService {
 
     /** For a change that is not imported from the nodes' copies if the newer disks of the catalog's log are put back. */
     private Leader requireIntactLog() {
-        Leader leader = requireLeader();
+        Leader leader = requireWritableLog();
         if (context.losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
             throw createConflict("journal group 0, which holds the catalog, has lost committed entries");
         }
+        return leader;
+    }
+
+    /** For a command that appends to the catalog's log. An acceptance of a loss is exempt, because the commits may wait for it. */
+    private Leader requireWritableLog() {
+        Leader leader = requireLeader();
+        leader.catalogs.requireAppendCapacity();
         return leader;
     }
 

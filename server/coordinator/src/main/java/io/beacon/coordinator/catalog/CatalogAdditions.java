@@ -1,8 +1,10 @@
 package io.beacon.coordinator.catalog;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.DisabledAccount;
 import io.beacon.cluster.Feature;
+import io.beacon.cluster.KeyState.SessionIdRange;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
@@ -20,14 +22,19 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the requests that grow the catalog, fills in their defaults and enforces its limits. */
 public final class CatalogAdditions {
 
     private static final int MAX_DISABLED_ACCOUNT_COUNT = 1_000_000;
+
+    /** Every command is compared with each range, and this limits the registered keys to 1,000 ranges. */
+    private static final int MIN_RANGE_KEY_COUNT = 1_000;
 
     private CatalogAdditions() {}
 
@@ -36,11 +43,18 @@ public final class CatalogAdditions {
         return FeedAssignment.assignFeeds(catalog.withPairs(appendElement(catalog.pairs(), pair)), catalog);
     }
 
-    public static Catalog revokeSessions(Catalog catalog, List<Integer> sessionIds) {
-        requireCapacity("revoked keys", catalog.revokedSessionIds().size(), KeyRegistry.MAX_KEY_COUNT);
-        return catalog.withRevokedSessions(Stream.concat(catalog.revokedSessionIds().stream(), sessionIds.stream())
-                .distinct()
-                .toList());
+    /** sessionIds ascend, and no key between the first and the last may stay valid. */
+    public static Catalog revokeConsecutiveKeys(Catalog catalog, List<Integer> sessionIds) {
+        AccessLists lists = AccessLists.copyFromCatalog(catalog)
+                .withRevokedRanges(catalog.keys().revokedRanges());
+        List<Integer> validIds = sessionIds.stream()
+                .filter(sessionId -> !lists.isRevoked(sessionId))
+                .collect(Collectors.toCollection(IntArrayList::new));
+        if (validIds.size() < MIN_RANGE_KEY_COUNT) {
+            return catalog.addRevokedSessions(validIds);
+        }
+        SessionIdRange range = new SessionIdRange(validIds.get(0), validIds.get(validIds.size() - 1) + 1);
+        return catalog.withKeys(catalog.keys().addRevokedRanges(Stream.of(range)));
     }
 
     /** Records the version of catalog as that of the command, also for an account that is already disabled. */

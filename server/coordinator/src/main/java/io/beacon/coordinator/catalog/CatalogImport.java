@@ -27,10 +27,7 @@ final class CatalogImport {
             Catalog stored, Catalog copy, KeyRegistry registry, CommandHistory commands, RunStart runStart) {
         return new PairImport(importMembers(stored, copy), copy, commands, runStart)
                 .importPairs()
-                .withRevokedSessions(
-                        Stream.concat(stored.revokedSessionIds().stream(), copy.revokedSessionIds().stream())
-                                .distinct()
-                                .toList())
+                .addRevokedSessions(copy.revokedSessionIds())
                 .withAccountDisables(importDisabledAccounts(stored, copy, commands, runStart))
                 .withKeys(KeyImport.importKeys(stored.keys(), copy, registry, runStart))
                 .withMinFeatureLevel(copy.featureLevel())

@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class CatalogKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogKeeper.class);
+    private static final long MAX_UNCOMMITTED_BYTE_COUNT = 4 << 20;
 
     private final CoordinatorContext context;
     private final ControlState control;
@@ -35,6 +36,7 @@ public final class CatalogKeeper {
     private final Runnable distributeCatalog;
     private final RestoreDetector restores;
     private final TradingStatusPublisher statusPublisher = new TradingStatusPublisher();
+    private final UncommittedVersions uncommittedVersions;
     private final long termStartNanos;
 
     private List<String> problems = List.of();
@@ -62,6 +64,10 @@ public final class CatalogKeeper {
         this.log = log;
         this.apiKeys = apiKeys;
         this.distributeCatalog = distributeCatalog;
+        uncommittedVersions = new UncommittedVersions(catalog -> {
+            context.adoptCatalog(catalog);
+            distributeCatalog.run();
+        });
         restores = new RestoreDetector(context, log);
         termStartNanos = context.clock.getNanos();
         Catalog stored = log.getCatalog();
@@ -112,6 +118,16 @@ public final class CatalogKeeper {
                     AdminException.Kind.UNAVAILABLE,
                     "after a restore, a new pair or key needs two running replicas of journal groups "
                             + restores.getUnreportedGroups() + ", whose logs may already use its identifier");
+        }
+    }
+
+    /** Throws AdminException while the uncommitted changes exceed their budget. Call it before a command changes any state. */
+    public void requireAppendCapacity() {
+        if (log.getUncommittedByteCount() >= MAX_UNCOMMITTED_BYTE_COUNT) {
+            throw new AdminException(
+                    AdminException.Kind.UNAVAILABLE,
+                    "journal group 0 has not committed the earlier changes; repeat the command once it has: uncommittedByteCount="
+                            + log.getUncommittedByteCount());
         }
     }
 
@@ -209,11 +225,10 @@ public final class CatalogKeeper {
                 : changed;
         appended = true;
         control.endDrainsOfRemovedPartitions();
-        log.appendCatalog(AccessChanges.assignRevision(getLatest(), next), command, catalog -> {
-            context.adoptCatalog(catalog);
-            distributeCatalog.run();
-            onStored.run();
-        });
+        Catalog revised = AccessChanges.assignRevision(getLatest(), next);
+        long version = revised.version();
+        uncommittedVersions.addVersion(revised, onStored);
+        log.appendCatalog(revised, command, () -> uncommittedVersions.recordCommit(version));
     }
 
     /** Versions follow the wall clock, so that a restored journal cannot give two catalogs the same version. */

@@ -11,7 +11,6 @@ import io.beacon.journal.client.JournalClient;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.RecordStore;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +37,7 @@ public final class CatalogLog implements RecordStore {
     private final CatalogLogState state = new CatalogLogState();
     private final DocumentLog log;
     private boolean writingCheckpoint;
+    private long uncommittedByteCount;
 
     /** Follows the log until {@link #startTerm}, so that an election replays only its end. */
     public CatalogLog(Environment environment, JournalClient journal, DocumentLog.Listener listener) {
@@ -66,10 +66,13 @@ public final class CatalogLog implements RecordStore {
         return state.getRecords();
     }
 
-    void appendCatalog(Catalog next, @Nullable Command command, Consumer<Catalog> onCommitted) {
-        appendDocument(
-                new Document(CatalogChange.computeChange(getCatalog(), next), command, null, null),
-                () -> onCommitted.accept(next));
+    void appendCatalog(Catalog next, @Nullable Command command, Runnable onCommitted) {
+        appendDocument(new Document(CatalogChange.computeChange(getCatalog(), next), command, null, null), onCommitted);
+    }
+
+    /** Omits the checkpoints, whose size the catalog's limits bound. */
+    long getUncommittedByteCount() {
+        return uncommittedByteCount;
     }
 
     public void appendKey(IssuedKey key, Runnable onCommitted) {
@@ -100,8 +103,13 @@ public final class CatalogLog implements RecordStore {
 
     private void appendDocument(Document document, Runnable onCommitted) {
         String text = Json.formatJson(document);
-        state.applyDocument(document, text.length());
-        appendText(text, onCommitted);
+        int byteCount = text.length();
+        state.applyDocument(document, byteCount);
+        uncommittedByteCount += byteCount;
+        appendText(text, () -> {
+            uncommittedByteCount -= byteCount;
+            onCommitted.run();
+        });
         if (!writingCheckpoint && state.isCheckpointDue()) {
             writingCheckpoint = true;
             continueCheckpoint(0);

@@ -1,5 +1,7 @@
 package io.beacon.coordinator.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
@@ -104,8 +106,10 @@ final class CatalogLogState implements DocumentLog.StateMachine {
 
     /** Returns the summary, which must follow the pages of all current keys. */
     String finishCheckpoint() {
-        String text = Json.formatJson(
-                new CheckpointDocument(null, new Summary(catalog, records, commands, keys.getKeyCount())));
+        String text = new String(
+                Json.encodeJson(
+                        new CheckpointDocument(null, new Summary(catalog, records, commands, keys.getKeyCount()))),
+                UTF_8);
         recordCheckpoint(text);
         return text;
     }

@@ -5,14 +5,17 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogChange;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The catalog version of the last command of each type for each account or pair. {@link CatalogImport} consults it, so that it
- * undoes no later command, including one that changed no state. Only the catalog's log stores it, and nothing is evicted.
+ * undoes no later command, including one that changed no state. Only the catalog's log stores it. The oldest enables and
+ * replaced values are evicted, so an import from before them disables that account again.
  *
  * @param settingVersionsByTarget for "PAIR_ID KEY" the last command for that setting, and for "PAIR_ID KEY=VALUE" the change that last
  *     replaced that value
@@ -40,6 +43,12 @@ public record CommandHistory(
         }
     }
 
+    /** Of enables, and of replaced values. The number of pairs bounds the other records. */
+    static final int MAX_RECORD_COUNT = 100_000;
+
+    /** Exceeds the number of settings of all pairs. */
+    private static final int MAX_SETTING_COUNT = 16 * Catalog.MAX_PAIR_COUNT;
+
     static CommandHistory createEmpty() {
         return new CommandHistory(new TreeMap<>(), new TreeMap<>());
     }
@@ -59,9 +68,22 @@ public record CommandHistory(
     void recordCommand(Command command, long version) {
         command.settingKeys()
                 .forEach(key -> settingVersionsByTarget.put(formatSettingTarget(command.targetId(), key), version));
-        versionsByTypeAndId
-                .computeIfAbsent(command.type(), type -> new TreeMap<>())
-                .put(command.targetId(), version);
+        Map<Integer, Long> versionsById = versionsByTypeAndId.computeIfAbsent(command.type(), type -> new TreeMap<>());
+        versionsById.put(command.targetId(), version);
+        if (versionsById.size() > MAX_RECORD_COUNT) {
+            evictOlderHalf(versionsById, targetId -> true);
+        }
+        if (settingVersionsByTarget.size() > MAX_SETTING_COUNT + MAX_RECORD_COUNT) {
+            evictOlderHalf(settingVersionsByTarget, target -> target.contains("="));
+        }
+    }
+
+    private static <K> void evictOlderHalf(Map<K, Long> versionsByKey, Predicate<K> isEvictable) {
+        List<K> keys = versionsByKey.keySet().stream()
+                .filter(isEvictable)
+                .sorted(Comparator.comparing(versionsByKey::get))
+                .toList();
+        keys.subList(0, keys.size() / 2).forEach(versionsByKey::remove);
     }
 
     /** Records the commands that change implies, because the documents of releases 0.2.0 and 0.3.0 name none. */

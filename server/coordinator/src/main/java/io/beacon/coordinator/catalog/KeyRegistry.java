@@ -13,6 +13,7 @@ import java.util.Base64;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
@@ -100,7 +101,9 @@ public final class KeyRegistry {
     }
 
     public List<Integer> listSessionsAfter(int sessionId) {
-        return streamKeysAfter(sessionId).map(ApiKeys.Identity::sessionId).toList();
+        return streamKeysAfter(sessionId)
+                .map(ApiKeys.Identity::sessionId)
+                .collect(Collectors.toCollection(IntArrayList::new));
     }
 
     public Stream<ApiKeys.Identity> streamKeysAfter(int sessionId) {

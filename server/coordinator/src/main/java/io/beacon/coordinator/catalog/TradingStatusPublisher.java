@@ -17,8 +17,14 @@ final class TradingStatusPublisher {
 
     private long comparedVersion = -1;
 
+    /** A change has the status of every pair, so at most one is uncommitted. */
+    private boolean storing;
+
     /** Compares every pair with a new catalog, and afterwards only those whose reports have changed. */
     void publishStatuses(CoordinatorContext context, CatalogKeeper catalogs) {
+        if (storing) {
+            return;
+        }
         Catalog catalog = catalogs.getLatest();
         Set<PairView> changedPairs = context.view.changedStatusPairs;
         List<PairView> pairs = List.copyOf(catalog.version() == comparedVersion ? changedPairs : context.view.pairs);
@@ -61,7 +67,8 @@ final class TradingStatusPublisher {
         }
         if (!statuses.equals(catalog.tradingStatusesByPairId())
                 || !revisions.equals(catalog.statusRevisionsByPairId())) {
-            catalogs.storeCatalog(catalog.withTradingStatuses(statuses, revisions), () -> {});
+            storing = true;
+            catalogs.storeCatalog(catalog.withTradingStatuses(statuses, revisions), () -> storing = false);
         }
     }
 }

@@ -72,10 +72,8 @@ class CatalogImportTest {
                         KeyState.EMPTY.withLostRange(new LostRange(new SessionIdRange(FIRST_ID, FIRST_ID + 10), 7))),
                 originalIsStored);
 
-        assertThat(IntStream.range(FIRST_ID, FIRST_ID + 10)
-                        .filter(AccessLists.copyFromCatalog(result)
-                                .createRevocationPredicate()
-                                .negate()))
+        assertThat(IntStream.range(FIRST_ID, FIRST_ID + 10).filter(sessionId -> !AccessLists.copyFromCatalog(result)
+                        .isRevoked(sessionId)))
                 .isEqualTo(originalIsStored ? List.of(FIRST_ID, FIRST_ID + 2) : List.of());
         assertThat(result.keys().unregisteredRanges()).isEmpty();
         assertThat(result.keys().sessionIdLimit()).isEqualTo(FIRST_ID + 10);

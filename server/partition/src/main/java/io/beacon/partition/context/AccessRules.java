@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * One revision of the {@link AccessLists}, as constant-time tests. Any thread may use it.
+ * One revision of the {@link AccessLists}, as predicates. Any thread may use it.
  *
  * @param isRevocationProvisional selects the revoked sessions whose keys are only missing from a restored registry while
  *     loginsSuspended is true. They are valid again if the newer disks are put back.
@@ -22,16 +22,15 @@ public record AccessRules(
         List<KeyState.LostRange> lostRanges) {
     static AccessRules createFromCatalog(Catalog catalog) {
         AccessLists lists = AccessLists.copyFromCatalog(catalog);
-        IntPredicate isRevoked = lists.createRevocationPredicate();
+        IntPredicate isRevoked = lists::isRevoked;
+        AccessLists permanentLists = lists.withRevokedRanges(catalog.keys().revokedRanges());
         return new AccessRules(
                 lists.revision(),
                 isRevoked,
-                lists.createDisabledAccountPredicate(),
+                lists::isDisabled,
                 lists.loginsSuspended(),
                 lists.loginsSuspended()
-                        ? isRevoked.and(lists.withRevokedRanges(catalog.keys().revokedRanges())
-                                .createRevocationPredicate()
-                                .negate())
+                        ? isRevoked.and(sessionId -> !permanentLists.isRevoked(sessionId))
                         : sessionId -> false,
                 catalog.keys().lostRanges());
     }
