@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
+import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.runtime.Address;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -17,10 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** The leader's heap holds each uncommitted change of the catalog, and several copies of the catalog at its start. */
 class CatalogMemoryTest {
-    /** The budget ends before this many changes of the smallest size. */
-    private static final int MAX_UNCOMMITTED_VERSION_COUNT = 15_000;
-
-    private static final int BATCH_SIZE = 1_000;
+    private static final int MAX_ADDED_GATEWAY_COUNT = 400;
     private static final int KEY_COUNT = 2_000;
 
     private final ScriptedCluster cluster = new ScriptedCluster(1);
@@ -33,21 +33,22 @@ class CatalogMemoryTest {
         replicas.forEach(replica -> cluster.getProcess(replica.getName()).pause());
         cluster.reportGroupStatus(0, PeerStatus.UNREACHABLE);
 
-        int versionCount = 0;
-        while (versionCount < MAX_UNCOMMITTED_VERSION_COUNT && tryDisableAccount(1 + versionCount % BATCH_SIZE)) {
-            if (++versionCount % BATCH_SIZE == 0) {
-                cluster.runMillis(10_500); // The timeout frees the slots of the requests.
-            }
+        // Each of these changes lists every member.
+        int addedCount = 0;
+        while (addedCount < MAX_ADDED_GATEWAY_COUNT && tryAddGateway("added-" + addedCount)) {
+            addedCount++;
         }
+        cluster.runMillis(11_000);
 
         assertThat(cluster.findLeaderName()).isEqualTo(leaderName);
-        assertThat(versionCount).isStrictlyBetween(BATCH_SIZE, MAX_UNCOMMITTED_VERSION_COUNT);
+        assertThat(addedCount).isStrictlyBetween(100, MAX_ADDED_GATEWAY_COUNT);
+        assertThat(tryAddGateway("after-the-timeouts")).isFalse();
         replicas.forEach(replica -> cluster.getProcess(replica.getName()).resume());
         cluster.reportGroupStatus(0, PeerStatus.RESPONSIVE);
         cluster.runMillis(5_000);
         cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.HALTED));
-        assertThat(cluster.gatewayShards.get(0).getCatalog().disabledAccountIds())
-                .hasSize(BATCH_SIZE);
+        assertThat(cluster.callAdmin(AdminService::getCatalog).members())
+                .hasSize(cluster.fileCatalog.members().size() + addedCount);
     }
 
     @Test
@@ -73,9 +74,11 @@ class CatalogMemoryTest {
                 .isOne();
     }
 
-    private boolean tryDisableAccount(int accountId) {
+    private boolean tryAddGateway(String host) {
+        AddMembersRequest request =
+                new AddMembersRequest(Role.GATEWAY, List.of(new Address(host, 7000)), false, List.of());
         try {
-            var unused = cluster.callAdmin(admin -> admin.setAccountDisabled(accountId, true));
+            var unused = cluster.callAdmin(admin -> admin.addMembers(request));
             return true;
         } catch (AdminException e) {
             assertThat(e.getKind()).isEqualTo(AdminException.Kind.UNAVAILABLE);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
@@ -160,6 +161,10 @@ final class ScriptedCluster {
 
     void publishCatalog() {
         catalogVersion++;
+        if (!catalogKeys.lostRanges().isEmpty()) {
+            AccessLists lists = AccessLists.copyFromCatalog(createCatalog());
+            partitions.forEach(partition -> partition.announceAccessLists(lists));
+        }
         MessageBuffer message = new MessageBuffer();
         message.beginMessage(new CatalogUpdateEncoder()).json(Json.formatJson(createCatalog()));
         coordinatorProcess.execute(() -> coordinatorConnections.forEach(

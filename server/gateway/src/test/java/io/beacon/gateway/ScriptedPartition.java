@@ -2,6 +2,7 @@ package io.beacon.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.link.StreamAcceptor;
 import io.beacon.protocol.EntryCodec;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The consumer side of a partition, without a journal. A subscription of an earlier epoch gets no further frame. */
 final class ScriptedPartition {
@@ -60,6 +62,7 @@ final class ScriptedPartition {
     private final List<Connection> connections = new ArrayList<>();
     private final MessageBuffer message = new MessageBuffer();
     private final OutcomeBatches batches = new OutcomeBatches();
+    private @Nullable AccessLists accessLists;
 
     ScriptedPartition(SimulatedWorld world, Member member, Map<Integer, ScriptedPair> pairs) {
         this.pairs = pairs;
@@ -71,6 +74,12 @@ final class ScriptedPartition {
                     () -> new StreamAcceptor(environment, Events::new));
             environment.addPoller(this::publishOutcomes);
         });
+    }
+
+    /** A gateway uses only a partition that denies the lost ranges of its catalog. */
+    void announceAccessLists(AccessLists lists) {
+        accessLists = lists;
+        process.execute(() -> connections.forEach(connection -> lists.sendUpdate(connection, message)));
     }
 
     void sendRoute(int pairId, int ownerPartitionId, long epoch) {
@@ -214,6 +223,9 @@ final class ScriptedPartition {
 
         private void onHello(Connection connection) {
             connections.add(connection);
+            if (accessLists != null) {
+                accessLists.sendUpdate(connection, message);
+            }
             if (catalogVersion > 0) {
                 message.beginMessage(new CatalogVersionEncoder())
                         .version(catalogVersion)

@@ -29,7 +29,8 @@ public final class HeapBudgets {
 
     public HeapBudgets(ClusterFile file, Member member, Machine machine) {
         defaultHeapMebibytes = switch (member.role()) {
-            case ZOOKEEPER -> 128;
+            // Its start reads the other members' copies of the catalog.
+            case ZOOKEEPER -> 256;
             // Group 0 has a log for every FIX session.
             case JOURNAL -> member.index() < Catalog.JOURNAL_GROUP_SIZE ? 768 : 256;
             // A leader encodes a catalog at its limits for the nodes, for its disk and for a checkpoint at once.
