@@ -30,7 +30,7 @@ class CatalogMemoryTest {
         ScriptedCluster.startCluster(cluster);
         String leaderName = cluster.findLeaderName();
         List<Member> replicas = cluster.fileCatalog.getJournalGroup(0).subList(0, 2);
-        replicas.forEach(replica -> cluster.getProcess(replica.getName()).pause());
+        replicas.forEach(replica -> cluster.getProcess(replica.getName()).kill());
         cluster.reportGroupStatus(0, PeerStatus.UNREACHABLE);
 
         // Each of these changes lists every member.
@@ -43,7 +43,7 @@ class CatalogMemoryTest {
         assertThat(cluster.findLeaderName()).isEqualTo(leaderName);
         assertThat(addedCount).isStrictlyBetween(100, MAX_ADDED_GATEWAY_COUNT);
         assertThat(tryAddGateway("after-the-timeouts")).isFalse();
-        replicas.forEach(replica -> cluster.getProcess(replica.getName()).resume());
+        replicas.forEach(cluster::startMember);
         cluster.reportGroupStatus(0, PeerStatus.RESPONSIVE);
         cluster.runMillis(5_000);
         cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.HALTED));

@@ -164,6 +164,7 @@ final class ScriptedCluster {
         if (!catalogKeys.lostRanges().isEmpty()) {
             AccessLists lists = AccessLists.copyFromCatalog(createCatalog());
             partitions.forEach(partition -> partition.announceAccessLists(lists));
+            runForMillis(5);
         }
         MessageBuffer message = new MessageBuffer();
         message.beginMessage(new CatalogUpdateEncoder()).json(Json.formatJson(createCatalog()));

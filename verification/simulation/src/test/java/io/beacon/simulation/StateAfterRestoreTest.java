@@ -265,7 +265,6 @@ class StateAfterRestoreTest {
         run.world.runFor(SECOND);
 
         Trader seller = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(78, 78, false));
-        boolean confirmedWithoutOwner = confirmation.isDone();
         // The first login after a restore needs every pair.
         assertThat(run.world.runUntil(seller::canSend, 60 * SECOND)).isTrue();
         seller.sendCommand(createOrderInGroup1(Side.SELL));
@@ -274,7 +273,9 @@ class StateAfterRestoreTest {
         completeRequest(run, AdminService::confirmAccess);
         assertThat(seller.getAcceptedCount()).isOne();
         assertThat(countOrdersInGroup1(run)).as("the seller's resting orders").isOne();
-        assertThat(confirmedWithoutOwner).isFalse();
+        assertThat(confirmation)
+                .as("the confirmation while the owner was cut off")
+                .isCompletedExceptionally();
     }
 
     private static void pausePartitions(ScriptedRun run, long durationNanos) {

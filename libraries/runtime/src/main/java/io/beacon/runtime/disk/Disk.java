@@ -28,19 +28,19 @@ public interface Disk {
 
     /** Atomically and durably replaces a file of the root directory. */
     default void replaceFile(String fileName, String content) throws IOException {
-replaceFile(fileName, content.getBytes(StandardCharsets.UTF_8));
-}
+        replaceFile(fileName, content.getBytes(StandardCharsets.UTF_8));
+    }
 
-/** The content is the concatenation of parts. */
-default void replaceFile(String fileName, byte[]... parts) throws IOException {
+    /** The content is the concatenation of parts. */
+    default void replaceFile(String fileName, byte[]... parts) throws IOException {
         String temporaryName = fileName + ".tmp";
         try (DiskFile temporary = openFile(temporaryName)) {
             temporary.truncate(0);
-long position = 0;
-for (byte[] part : parts) {
-temporary.write(ByteBuffer.wrap(part), position);
-position += part.length;
-}
+            long position = 0;
+            for (byte[] part : parts) {
+                temporary.write(ByteBuffer.wrap(part), position);
+                position += part.length;
+            }
             temporary.sync();
         }
         renameFile(temporaryName, fileName);
