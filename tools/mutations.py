@@ -76,7 +76,7 @@ MUTATIONS = [
     Mutation(
         "access-change-confirmed-early",
         "coordinator/AccessChanges",
-        "PairRevision.ACCESS.isApplied(pair, change.issuedRevisions())",
+        "isAppliedByEveryPair(context.view, change.issuedRevisions())",
         "true",
     ),
     Mutation("no-resend-after-route-change", "gateway/PairChannel", "firstUnsent = window.peekFirst();", ""),

@@ -7,7 +7,7 @@
   The default heaps are 768 MiB for a coordinator and 256 MiB for ZooKeeper, whose start reads the other members' copies.
 - **Test:** `CatalogMemoryTest.shouldNotGrowTheCatalogForEachKeyOfARevokedRange`. No committed test has the full size, which takes minutes.
 - **Measured:** A cluster with default heaps, 10,000 pairs, 988,000 keys with digests, 1,000,000 listed revocations and 1,000,000 disabled accounts imported that catalog, took commands and restarted.
-  The last two lists came from an edited copy. The file had 53 MB, and the coordinator used up to 526 of 742 MiB after a young collection.
+  The last two lists came from an edited copy. The file had 53 MB, and the coordinator used up to 526 of 742 MiB after a young collection. The same steps held with two pairs, where a partition starts with its smallest heap.
 
 ## What input can grow
 
