@@ -1,6 +1,7 @@
 package io.beacon.runtime;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Leader election, and records that can be recomputed. All calls are on the environment's thread. */
 public interface CoordinatorStore extends RecordStore {
@@ -17,8 +18,15 @@ public interface CoordinatorStore extends RecordStore {
     /** Joins the election, and joins it again after each loss. */
     void start(Listener listener);
 
-    /** Returns whether a coordinator takes part in the election. The result may be as old as the previous call. */
-    boolean isCandidate(String candidateName);
+    /** Offers status to the leader, which may be cut off from this candidate. The store may drop it, so the caller repeats it. */
+    void publishCandidateStatus(String status);
+
+    /**
+     * Returns a coordinator's status, which is empty if it has published none, or null if it takes no part in the election. The
+     * result may be as old as the previous call.
+     */
+    @Nullable
+    String findCandidateStatus(String candidateName);
 
     /** Lets another candidate lead, if there is one. {@link Listener#onLeadershipLost} follows. */
     void resignLeadership();

@@ -5,6 +5,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.coordinator.catalog.CatalogCopies;
 import io.beacon.coordinator.detection.CommitStalls;
+import io.beacon.coordinator.detection.CoordinatorReports;
 import io.beacon.coordinator.detection.FailureDetector;
 import io.beacon.coordinator.loss.JournalLosses;
 import io.beacon.coordinator.migration.MigrationLog;
@@ -41,6 +42,7 @@ public final class CoordinatorContext {
     public final FailureDetector failures;
 
     public final CommitStalls stalls;
+    public final CoordinatorReports coordinatorReports;
     public final LoadReports loadReports;
     public final JournalLosses losses;
     public final MigrationLog migrations;
@@ -85,6 +87,7 @@ public final class CoordinatorContext {
         failures = new FailureDetector(view, clock, settings);
 
         stalls = new CommitStalls(this);
+        coordinatorReports = new CoordinatorReports(this);
         losses = new JournalLosses(view);
         loadReports = new LoadReports(view, clock, losses);
         migrations = new MigrationLog(view, clock, settings.migrationHistoryCount());

@@ -108,6 +108,8 @@ public final class CoordinatorNode {
                     @Override
                     public void onHeartbeat() {
                         actingLeader.broadcastStatus(Objects.requireNonNull(coordinators), isLeading());
+                        context.coordinatorReports.broadcastReport(coordinators);
+                        isolation.publishHeardCounts();
                         context.losses.broadcastAcceptance(coordinators);
                     }
 
@@ -140,12 +142,14 @@ public final class CoordinatorNode {
 
     private void runRound() {
         context.failures.updateTimeouts();
+        context.coordinatorReports.updateReports(Objects.requireNonNull(coordinators));
         verdicts.updateVerdicts();
         context.stalls.updateQuorums();
         PartitionLosses.updateLosses(context.view, context.failures);
         // Without the catalog, an elected coordinator can still order takeovers as the acting leader.
         boolean blocksElection = election.isStartStalled()
-                && context.view.firstPairsByGroup.values().stream().noneMatch(context.failures::hasPossibleOwner);
+                && (context.coordinatorReports.isOwnZoneImpaired()
+                        || context.view.firstPairsByGroup.values().stream().noneMatch(context.failures::hasPossibleOwner));
         String isolationCause = isolation.checkIsolation(isLeading() || blocksElection);
         if (isolationCause != null) {
             LOG.warn("resigning because {}: coordinator={}", isolationCause, context.member.getName());

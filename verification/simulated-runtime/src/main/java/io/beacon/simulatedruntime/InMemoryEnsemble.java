@@ -88,6 +88,7 @@ public final class InMemoryEnsemble {
         private final Environment environment;
         private final ArrayDeque<Write> writes = new ArrayDeque<>();
         private String name = "";
+        private String status = "";
         private long candidacyNumber;
         private long contactNanos;
         private boolean leading;
@@ -113,10 +114,20 @@ public final class InMemoryEnsemble {
         }
 
         @Override
-        public boolean isCandidate(String candidateName) {
+        public void publishCandidateStatus(String newStatus) {
+            if (available && !disconnectedEnvironments.contains(environment)) {
+                status = newStatus;
+            }
+        }
+
+        @Override
+        public @Nullable String findCandidateStatus(String candidateName) {
             return sessions.stream()
-                    .anyMatch(other -> other.name.equals(candidateName)
-                            && contactNanos - other.contactNanos <= sessionTimeoutNanos);
+                    .filter(other -> other.name.equals(candidateName)
+                            && contactNanos - other.contactNanos <= sessionTimeoutNanos)
+                    .reduce((older, newer) -> newer)
+                    .map(other -> other.status)
+                    .orElse(null);
         }
 
         @Override

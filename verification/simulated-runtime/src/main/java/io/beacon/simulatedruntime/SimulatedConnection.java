@@ -42,6 +42,7 @@ final class SimulatedConnection implements Connection {
     private long queuedBytes;
     private long socketBytes;
     private long lastArrivalNanos;
+    private long retransmissionEndNanos = Long.MIN_VALUE;
     private long keepaliveTimeoutId;
     private boolean keepaliveTimeoutRunning;
     private boolean open = true;
@@ -232,9 +233,28 @@ final class SimulatedConnection implements Connection {
                 .getHost()
                 .delayNanosByDestination
                 .getOrDefault(getPeerProcess().getHost(), 0L);
-        lastArrivalNanos = Math.max(lastArrivalNanos, nowNanos + delayNanos + network.drawLatencyNanos());
+        if (nowNanos >= retransmissionEndNanos) {
+            retransmissionEndNanos = nowNanos + drawRetransmissionNanos();
+        }
+        lastArrivalNanos = Math.max(lastArrivalNanos, retransmissionEndNanos + delayNanos + network.drawLatencyNanos());
         scheduleArrival(lastArrivalNanos - nowNanos);
         return lastArrivalNanos;
+    }
+
+    /** TCP repeats a lost packet at once, and then after a timeout that doubles. Later writes wait for that packet. */
+    private long drawRetransmissionNanos() {
+        double lossProbability = getProcess()
+                .getHost()
+                .lossProbabilityByDestination
+                .getOrDefault(getPeerProcess().getHost(), 0.0);
+        if (lossProbability == 0 || network.random.nextDouble() >= lossProbability) {
+            return 0;
+        }
+        long delayNanos = 0;
+        while (delayNanos < TransportTimeouts.SILENCE_TIMEOUT_NANOS && network.random.nextDouble() < lossProbability) {
+            delayNanos = 2 * delayNanos + MIN_RETRANSMISSION_NANOS;
+        }
+        return delayNanos;
     }
 
     private void sendEndOfStream() {

@@ -19,6 +19,9 @@ public final class SimulatedHost {
     /** The latency that data from this host has in addition to the network's. Never iterated. */
     final Map<SimulatedHost, Long> delayNanosByDestination = new HashMap<>();
 
+    /** The probability that a packet from this host is lost. Never iterated. */
+    final Map<SimulatedHost, Double> lossProbabilityByDestination = new HashMap<>();
+
     private final SimulatedWorld world;
     private final String name;
     private final SimulatedDisk disk;

@@ -68,6 +68,12 @@ public final class SimulatedNetwork {
         requireHost(secondHost).delayNanosByDestination.put(requireHost(firstHost), delayNanos);
     }
 
+    /** Loses that fraction of the packets in each direction between two hosts. It does not affect a connect. */
+    public void setPacketLoss(String firstHost, String secondHost, double probability) {
+        requireHost(firstHost).lossProbabilityByDestination.put(requireHost(secondHost), probability);
+        requireHost(secondHost).lossProbabilityByDestination.put(requireHost(firstHost), probability);
+    }
+
     /** Sets how many bytes per direction may be written and unread. The default is 256 KiB. */
     public void setSocketBufferBytes(int bytes) {
         socketBufferBytes = bytes;

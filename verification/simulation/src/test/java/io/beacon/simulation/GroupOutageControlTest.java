@@ -21,9 +21,6 @@ class GroupOutageControlTest {
     private final ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
 
     @Test
-    @ExpectedToFail(
-            value = "the leader resigns for any silent partition while a group has no owner",
-            withExceptions = BrokenPromiseException.class)
     void shouldMigrateWhileAnUnusedPartitionIsStopped() {
         Member unused = run.cluster.getMember(Role.PARTITION, 2);
         run.injectFault(unused, NodeFault.KILL, 1_000 * SECOND);
@@ -31,6 +28,17 @@ class GroupOutageControlTest {
         stopGroup0();
 
         checkPromise(tryMigratePair(), "no leader migrates the pair");
+    }
+
+    /** The follower stays in the election for the session timeout. */
+    @Test
+    void shouldMigrateAfterAFollowerAndAPartitionFailTogetherWithGroup0() {
+        Member follower = run.cluster.getMember(Role.COORDINATOR, (run.cluster.findLeader().index() + 1) % 3);
+        run.injectFault(follower, NodeFault.POWER_LOSS, 1_000 * SECOND);
+        run.injectFault(run.cluster.getMember(Role.PARTITION, 2), NodeFault.POWER_LOSS, 1_000 * SECOND);
+        stopGroup0();
+
+        assertThat(tryMigratePair()).isTrue();
     }
 
     @Test

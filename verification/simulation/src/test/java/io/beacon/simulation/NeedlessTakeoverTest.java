@@ -22,27 +22,56 @@ class NeedlessTakeoverTest {
     private static final int PAIR_COUNT = 40;
 
     @Test
-    @ExpectedToFail(
-            value = "a first stall of over 350 ms counts as a cut",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotMoveEveryPairAfterOneStallOfTheJournalLinks() {
-        int movedCount = countMovesAfterStall(700);
+        int movedCount = countMovesAfterStall(startRun(), 700);
 
         checkPromise(movedCount < PAIR_COUNT, "movedCount=" + movedCount);
     }
 
     @Test
     void shouldNotMoveEveryPairAfterAShortStallOfTheJournalLinks() {
-        assertThat(countMovesAfterStall(150)).isLessThan(PAIR_COUNT);
+        assertThat(countMovesAfterStall(startRun(), 150)).isLessThan(PAIR_COUNT);
     }
 
-    private int countMovesAfterStall(int stallMillis) {
+    @Test
+    @ExpectedToFail(value = "for a pair with a waiting command, a stall of over 350 ms equals a cut", withExceptions = BrokenPromiseException.class)
+    void shouldNotMoveEveryBusyPairAfterOneStallOfTheJournalLinks() {
+        ScriptedRun run = startRun();
+        run.simulation.workload.startSending(2_000);
+        run.world.runFor(SECOND);
+
+        int movedCount = countMovesAfterStall(run, 700);
+
+        checkPromise(movedCount < PAIR_COUNT, "movedCount=" + movedCount);
+    }
+
+    @Test
+    void shouldMoveAPairAtItsFirstCommandDuringACutAndIdlePairsWithinASecond() {
+        ScriptedRun run = startRun();
+        Set<Integer> movedPairIds = observeTakeovers(run);
+        run.injectFault(run.source, NodeFault.CUT, 60 * SECOND, run.journals);
+        run.world.runFor(450 * MILLISECOND);
+        assertThat(movedPairIds).isEmpty();
+
+        run.sendOrders(1);
+        run.world.runFor(60 * MILLISECOND);
+        assertThat(movedPairIds).containsExactly(ScriptedRun.PAIR_ID);
+
+        run.world.runFor(490 * MILLISECOND);
+        assertThat(movedPairIds).hasSize(PAIR_COUNT);
+    }
+
+    private static ScriptedRun startRun() {
         List<PairDefinition> pairs = new ArrayList<>(List.of(PairDefinition.createSessionRegistry(2)));
         IntStream.rangeClosed(1, PAIR_COUNT)
                 .forEach(pairId -> pairs.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0)));
         ScriptedRun run = new ScriptedRun(
                 1, TestPlans.createPlan(ClusterPlan.createFixed().catalog().withPairs(pairs), "{}"));
         run.world.runFor(3 * SECOND);
+        return run;
+    }
+
+    private static int countMovesAfterStall(ScriptedRun run, int stallMillis) {
         Set<Integer> movedPairIds = observeTakeovers(run);
 
         run.injectFault(run.source, NodeFault.CUT, stallMillis * MILLISECOND, run.journals);

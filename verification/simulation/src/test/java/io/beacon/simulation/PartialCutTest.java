@@ -10,7 +10,6 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.PingDecoder;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** L is the leader, and C1 and C2 follow it. Partition P0 owns the pair, P2 the session registry, and P1 nothing. */
 class PartialCutTest {
@@ -235,9 +233,6 @@ class PartialCutTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "neither side can learn that the other hears no more gateways",
-            withExceptions = BrokenPromiseException.class)
     void shouldStopChangingTheLeaderWhileACutDividesTheCoordinatorsAndTheGateways() {
         ScriptedRun run = startRunWithThreeGateways();
         run.world.runFor(3 * SECOND);
@@ -252,6 +247,23 @@ class PartialCutTest {
         checkPromise(
                 !run.world.runUntil(() -> !leader.equals(run.cluster.findLeader()), 40 * SECOND),
                 "the leader has resigned: coordinator=" + leader.getName());
+    }
+
+    @Test
+    void shouldPassTheElectionAcrossACutOnlyOnceTheOtherSideHearsMostGateways() {
+        ScriptedRun run = startRunWithThreeGateways();
+        run.world.runFor(3 * SECOND);
+        LivenessCheck check = new LivenessCheck(run.simulation);
+        List<Member> otherSide = parseSide(run, "C2 P1 G1 G2");
+        run.injectFault(parseSide(run, "G2").get(0), NodeFault.PAUSE, 10 * SECOND);
+        parseSide(run, "L C1 P0 P2 G0")
+                .forEach(member -> run.injectFault(member, NodeFault.CUT, 60 * SECOND, otherSide));
+
+        run.world.runFor(10 * SECOND);
+        assertThat(check.getFenceCount()).isZero();
+
+        run.world.runFor(6 * SECOND);
+        assertThat(run.simulation.monitor.getOwnerHost(ScriptedRun.PAIR_ID)).isEqualTo(run.target.host());
     }
 
     @Test

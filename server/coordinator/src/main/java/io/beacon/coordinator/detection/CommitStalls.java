@@ -33,6 +33,12 @@ public final class CommitStalls {
     /** A link that was only starved has timed out and reconnected by this time. */
     private static final long MAX_STARVATION_MILLIS = 5_000;
 
+    /**
+     * Until then, each command for an idle pair reaches its owner and shows as an uncommitted entry. From 900 ms on, the gateways
+     * forward no order.
+     */
+    private static final long MIN_IDLE_WAIT_NANOS = MILLISECONDS.toNanos(850);
+
     private final CoordinatorContext context;
     private final Map<Integer, Long> quorumMissingNanos = new HashMap<>();
 
@@ -55,7 +61,9 @@ public final class CommitStalls {
         NONE,
         /** The other partitions have had delays too, so the replicas may only be overloaded. */
         SUSPECTED,
-        CONFIRMED
+        CONFIRMED,
+        /** It is confirmed, and has lasted for MIN_IDLE_WAIT_NANOS. */
+        LASTING
     }
 
     private record Writer(PartitionView partition, int group) {}
@@ -105,9 +113,10 @@ public final class CommitStalls {
         }
         boolean lasting = silenceNanos >= MILLISECONDS.toNanos(MAX_STARVATION_MILLIS)
                 && context.clock.hasElapsed(outageNanos, MAX_STARVATION_MILLIS);
-        return lasting || context.view.partitions.stream().anyMatch(other -> isAnsweredPromptly(other, group))
-                ? Cut.CONFIRMED
-                : Cut.SUSPECTED;
+        if (!lasting && context.view.partitions.stream().noneMatch(other -> isAnsweredPromptly(other, group))) {
+            return Cut.SUSPECTED;
+        }
+        return silenceNanos < MIN_IDLE_WAIT_NANOS ? Cut.CONFIRMED : Cut.LASTING;
     }
 
     private boolean isAnsweredPromptly(PartitionView partition, int group) {
@@ -156,6 +165,11 @@ public final class CommitStalls {
                 groupUnreachableNanos.getOrDefault(group, RunClock.NEVER));
         return isCutOffAlone(successor, pair)
                 && context.clock.getNanos() - startNanos >= PROBE_SKEW_NANOS << doublingCount;
+    }
+
+    /** Returns whether owner has an uncommitted entry, or its partition has waited for so long that idle pairs count too. */
+    boolean isAffected(PairCopy owner) {
+        return owner.commitStallNanos > 0 || owner.getJournalWaitNanos() >= MIN_IDLE_WAIT_NANOS;
     }
 
     Cut getCut(PairCopy owner) {

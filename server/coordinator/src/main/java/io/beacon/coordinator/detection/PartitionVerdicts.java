@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /** Builds the {@link ReachabilityMatrix} from the view, and gives each partition its verdict once that has lasted. */
 public final class PartitionVerdicts {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionVerdicts.class);
-    private static final long OVERDUE_NANOS = 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS;
+    static final long OVERDUE_NANOS = 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS;
     private static final long MIN_PAUSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);
 
     /** A partition that is slow this soon after another one shares its cause, which no takeover would remove. */
@@ -220,11 +220,12 @@ public final class PartitionVerdicts {
 
     private Column createColumn(
             PartitionView partition, List<NodeView> gateways, List<NodeView> indirectGateways, boolean hearsGateway) {
+        boolean ownLinksSuspected = context.coordinatorReports.isReportedOnlyByOwnZone(partition, gateways);
         return new Column(
                 classifyHeartbeats(partition),
                 partition.probeAccepted,
                 gateways.stream()
-                        .map(gateway -> gateway.peers.getStatus(Role.PARTITION, partition.getId()))
+                        .map(gateway -> ownLinksSuspected ? PeerStatus.RESPONSIVE : gateway.peers.getStatus(Role.PARTITION, partition.getId()))
                         .toList(),
                 indirectGateways.stream()
                         .map(gateway -> partition.peers.getStatus(Role.GATEWAY, gateway.member.index()))

@@ -75,7 +75,7 @@ public final class ActingLeader {
         if (!leading && (leaderDown || verdicts.hasUnresponsivePartition()) && getOwnContact() != reportedContact) {
             broadcastStatus(coordinators, false);
         }
-        if (leading || !isLeaderMissing() || !(context.openingCatalogLog || isChosen())) {
+        if (leading || !isLeaderMissing() || context.coordinatorReports.isOwnZoneImpaired() || !(context.openingCatalogLog || isChosen())) {
             ownership = null;
             warmUpOnce();
             return;
@@ -163,7 +163,7 @@ public final class ActingLeader {
         if (!isLeaderMissing()) {
             return LeaderContact.HEARD;
         }
-        return context.failures.isViewReliable() ? LeaderContact.MISSING : LeaderContact.ISOLATED;
+        return context.failures.isViewReliable() && !context.coordinatorReports.isOwnZoneImpaired() ? LeaderContact.MISSING : LeaderContact.ISOLATED;
     }
 
     /** Returns whether a majority of coordinators hears no leader, and this is the first of them that is not isolated. */

@@ -2,13 +2,17 @@ package io.beacon.coordinator.election;
 
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
+import io.beacon.coordinator.catalog.CatalogLog;
+import io.beacon.coordinator.detection.CoordinatorReports;
 import io.beacon.coordinator.detection.Verdict;
 import io.beacon.coordinator.view.NodeView;
+import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.RunClock;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +29,26 @@ public final class LeaderIsolation {
 
     private static final long SLOW_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** The store may drop a status. */
+    private static final long PUBLISH_INTERVAL_MILLIS = 1_000;
+
+    /** How many nodes of each role a coordinator hears. */
+    private record HeardCounts(int gatewayCount, int partitionCount) {
+        private static final Pattern STATUS = Pattern.compile("gateways=(\\d{1,9}) partitions=(\\d{1,9})");
+
+        /** A candidate without a status, such as one of release 0.4.0, may hear every node. */
+        static HeardCounts parseStatus(String status) {
+            Matcher matcher = STATUS.matcher(status);
+            return matcher.lookingAt()
+                    ? new HeardCounts(Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)))
+                    : new HeardCounts(Integer.MAX_VALUE, Integer.MAX_VALUE);
+        }
+
+        String formatStatus() {
+            return "gateways=" + gatewayCount + " partitions=" + partitionCount;
+        }
+    }
+
     private final CoordinatorContext context;
     private final CoordinatorStore store;
     private long termStartNanos;
@@ -32,6 +56,8 @@ public final class LeaderIsolation {
     private int doublingCount = STARTUP_DOUBLING_COUNT;
     private long gatewayContactNanos = RunClock.NEVER;
     private int gatewayResignationCount;
+    private @Nullable HeardCounts publishedCounts;
+    private long publishedNanos = RunClock.NEVER;
 
     public LeaderIsolation(CoordinatorContext context, CoordinatorStore store) {
         this.store = store;
@@ -53,27 +79,37 @@ public final class LeaderIsolation {
             // Its heartbeats may still leave its zone, and would keep the others from acting.
             return "the zones of most journal replicas are silent";
         }
+        if (leading && context.coordinatorReports.isOwnZoneImpaired()) {
+            return "its zone's links delay heartbeats that the other zones receive";
+        }
         if (checkPartitionIsolation(leading)) {
             return isOwnZoneSlow() ? "its zone is slow" : "a required partition is not heard";
         }
         return checkGatewayIsolation(leading) ? "a partition and most gateways are not heard" : null;
     }
 
+    /** Call with each heartbeat. A leader on the other side of a cut can learn these counts only from the store. */
+    public void publishHeardCounts() {
+        HeardCounts counts = countHeardNodes();
+        if (!counts.equals(publishedCounts) || context.clock.hasElapsed(publishedNanos, PUBLISH_INTERVAL_MILLIS)) {
+            publishedCounts = counts;
+            publishedNanos = context.clock.getNanos();
+            store.publishCandidateStatus(counts.formatStatus());
+        }
+    }
+
     /**
-     * The gateways may be down, and each new leader may order takeovers. A further resignation in one outage therefore needs a
-     * coordinator that may hear more, and twice the previous interval.
+     * The gateways may be down, and each new leader may order takeovers. A resignation therefore needs a coordinator that may
+     * hear more, and twice the previous interval.
      */
     private boolean checkGatewayIsolation(boolean leading) {
-        boolean hasSuccessor = missesPartitionAndMostGateways()
-                && streamNodes(Role.COORDINATOR).anyMatch(this::mayHearMoreNodes);
-        if (!hasSuccessor && !isCutOffFromPartitionAndMostGateways()) {
+        if (!missesPartitionAndMostGateways() || streamOtherCoordinators().noneMatch(this::mayHearMoreNodes)) {
             gatewayContactNanos = context.clock.getNanos();
             gatewayResignationCount = 0;
             return false;
         }
         long timeoutMillis = (2 * context.settings.heartbeatTimeoutMillis()) << gatewayResignationCount;
         if (!leading
-                || (gatewayResignationCount > 0 && !hasSuccessor)
                 || !context.clock.hasElapsed(Math.max(gatewayContactNanos, termStartNanos), timeoutMillis)) {
             return false;
         }
@@ -88,21 +124,29 @@ public final class LeaderIsolation {
                         < streamNodes(Role.GATEWAY).count();
     }
 
-    /** Gateways count before partitions, so that two coordinators never prefer each other. */
+    /** One that hears every partition stays the leader. Otherwise gateways count first, so that two coordinators never prefer each other. */
     private boolean mayHearMoreNodes(NodeView coordinator) {
-        if (coordinator.member.index() == context.member.index()) {
-            return false;
-        }
+        HeardCounts other = new HeardCounts(coordinator.heardGatewayCount, coordinator.heardPartitionCount);
         if (!context.failures.isRunning(coordinator)) {
             // Only the store tells a coordinator on the other side of a cut from one that is down.
-            return hasLostNode(Role.GATEWAY)
-                    && hasLostNode(Role.PARTITION)
-                    && store.isCandidate(coordinator.member.getName());
+            String status = hasLostNode(Role.GATEWAY) && hasLostNode(Role.PARTITION)
+                    ? store.findCandidateStatus(coordinator.member.getName())
+                    : null;
+            if (status == null) {
+                return false;
+            }
+            other = HeardCounts.parseStatus(status);
         }
-        int gatewayCount = context.failures.countRunningNodes(Role.GATEWAY);
-        return coordinator.heardGatewayCount == gatewayCount
-                ? coordinator.heardPartitionCount > context.failures.countRunningNodes(Role.PARTITION)
-                : coordinator.heardGatewayCount > gatewayCount;
+        HeardCounts own = countHeardNodes();
+        return other.partitionCount() >= context.view.partitions.size()
+                || (other.gatewayCount() == own.gatewayCount()
+                        ? other.partitionCount() > own.partitionCount()
+                        : other.gatewayCount() > own.gatewayCount());
+    }
+
+    private HeardCounts countHeardNodes() {
+        return new HeardCounts(
+                context.failures.countRunningNodes(Role.GATEWAY), context.failures.countRunningNodes(Role.PARTITION));
     }
 
     /** A node that has never connected is probably starting, and does not count. */
@@ -114,18 +158,8 @@ public final class LeaderIsolation {
         return context.view.nodes.stream().filter(node -> node.member.role() == role);
     }
 
-    /** A gateway that closed its connection while it was running has crashed, and does not count. */
-    private boolean isCutOffFromPartitionAndMostGateways() {
-        if (context.view.partitions.stream()
-                .noneMatch(partition -> partition.verdict == Verdict.CUT_OFF
-                        || partition.verdict == Verdict.CUT_OFF_FROM_COORDINATOR)) {
-            return false;
-        }
-        List<NodeView> gateways = context.view.nodes.stream()
-                .filter(node ->
-                        node.member.role() == Role.GATEWAY && (node.connection != null || node.closedAfterTimeout))
-                .toList();
-        return 2 * gateways.stream().filter(context.failures::isRunning).count() < gateways.size();
+    private Stream<NodeView> streamOtherCoordinators() {
+        return streamNodes(Role.COORDINATOR).filter(node -> node.member.index() != context.member.index());
     }
 
     private boolean checkPartitionIsolation(boolean leading) {
@@ -168,6 +202,20 @@ public final class LeaderIsolation {
             return true;
         }
         return !context.view.partitions.stream().allMatch(context.failures::isRunning)
-                && !context.view.firstPairsByGroup.values().stream().allMatch(context.failures::hasPossibleOwner);
+                && context.view.firstPairsByGroup.values().stream()
+                        .anyMatch(pair -> !context.failures.hasPossibleOwner(pair)
+                                && streamOtherCoordinators().anyMatch(other -> mayHearPossibleOwner(other, pair)));
+    }
+
+    private boolean mayHearPossibleOwner(NodeView coordinator, PairView pair) {
+        if (context.failures.isRunning(coordinator)) {
+            return CoordinatorReports.mayHavePossibleOwner(coordinator, pair.definition.journalGroup());
+        }
+        // A failed coordinator stays a candidate for the session timeout, and no successor could lead without journal group 0.
+        boolean mayBeLastLeader = !context.failures.hasJournalQuorum(CatalogLog.JOURNAL_GROUP)
+                && context.view.firstPairsByGroup.values().stream().anyMatch(context.failures::hasPossibleOwner);
+        long minSilenceMillis = mayBeLastLeader ? context.settings.zookeeperSessionTimeoutMillis() : 0;
+        return coordinator.heartbeats.getSilenceNanos() >= TimeUnit.MILLISECONDS.toNanos(minSilenceMillis)
+                && store.findCandidateStatus(coordinator.member.getName()) != null;
     }
 }

@@ -19,7 +19,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.curator.framework.CuratorFramework;
@@ -30,13 +29,15 @@ import org.apache.curator.framework.recipes.leader.LeaderLatchListener;
 import org.apache.curator.framework.recipes.leader.Participant;
 import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
 import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Watcher.Event.KeeperState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The store on ZooKeeper. ROOT/election holds the candidates, and each child of ROOT/records is one gzip-compressed
+ * The store on ZooKeeper. ROOT/election holds the candidates, ROOT/status-NAME the status of one, and each child of ROOT/records is one gzip-compressed
  * record. A new leader increments the version of ROOT/records before it reads, and each write checks that version,
  * which fences the previous leader. After any failed access to a record the coordinator leaves the election and joins again.
  */
@@ -50,6 +51,7 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
     private final RootOwnership ownership;
     private final String electionPath;
     private final String recordsPath;
+    private final String statusPathPrefix;
     private final CuratorFramework client;
     /** Runs the blocking ZooKeeper calls, and owns every Candidacy. */
     private final ScheduledThreadPoolExecutor storeThread;
@@ -57,7 +59,10 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
     private final AtomicBoolean readingCandidates = new AtomicBoolean();
 
     /** Read only while this coordinator leads. */
-    private volatile Set<String> candidateNames = Set.of();
+    private volatile Map<String, String> statusesByCandidateName = Map.of();
+
+    /** False until the root is known to be this cluster's, and while a status is being written. */
+    private final AtomicBoolean statusWritable = new AtomicBoolean();
 
     /** The candidacy that the listener was last told it leads with. Used on the environment's thread only. */
     private @Nullable Candidacy announced;
@@ -75,6 +80,7 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
         String rootPath = ownership.rootPath();
         electionPath = rootPath + "/election";
         recordsPath = rootPath + "/records";
+        statusPathPrefix = rootPath + "/status-";
         client = credentials
                 .configureClient(CuratorFrameworkFactory.builder(), rootPath)
                 .connectString(connectString)
@@ -115,12 +121,19 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
     }
 
     @Override
-    public boolean isCandidate(String candidateName) {
+    public void publishCandidateStatus(String status) {
+        if (statusWritable.compareAndSet(true, false)) {
+            storeThread.execute(() -> writeStatus(status));
+        }
+    }
+
+    @Override
+    public @Nullable String findCandidateStatus(String candidateName) {
         Candidacy candidacy = announced;
         if (candidacy != null && readingCandidates.compareAndSet(false, true)) {
             storeThread.execute(candidacy::readCandidates);
         }
-        return candidateNames.contains(candidateName);
+        return statusesByCandidateName.get(candidateName);
     }
 
     @Override
@@ -136,6 +149,28 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
     public void close() {
         storeThread.shutdownNow();
         client.close();
+    }
+
+    /** Does not block, so that it cannot delay the end of a term. */
+    private void writeStatus(String status) {
+        try {
+            client.create()
+                    .orSetData()
+                    .withMode(CreateMode.EPHEMERAL)
+                    .inBackground((source, event) -> statusWritable.set(true))
+                    .forPath(statusPathPrefix + coordinatorName, status.getBytes(UTF_8));
+        } catch (Exception e) {
+            LOG.debug("cannot write the status: coordinator={}", coordinatorName, e);
+            statusWritable.set(true);
+        }
+    }
+
+    private String readStatus(String candidateName) throws Exception {
+        try {
+            return new String(client.getData().forPath(statusPathPrefix + candidateName), UTF_8);
+        } catch (KeeperException.NoNodeException e) {
+            return "";
+        }
     }
 
     /** A ZooKeeper handle never reconnects after a failed authentication, even if a lost connection caused that. */
@@ -180,6 +215,7 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
             try {
                 client.blockUntilConnected();
                 ownership.claimRoot(client);
+                statusWritable.set(true);
                 latch.addListener(this, storeThread);
                 latch.start();
             } catch (InterruptedException e) {
@@ -265,8 +301,11 @@ public final class ZooKeeperStore implements CoordinatorStore, AutoCloseable {
 
         void readCandidates() {
             try {
-                candidateNames =
-                        latch.getParticipants().stream().map(Participant::getId).collect(Collectors.toSet());
+                Map<String, String> statuses = new TreeMap<>();
+                for (Participant candidate : latch.getParticipants()) {
+                    statuses.put(candidate.getId(), readStatus(candidate.getId()));
+                }
+                statusesByCandidateName = statuses;
             } catch (Exception e) {
                 LOG.debug("cannot read the candidates: coordinator={}", coordinatorName, e);
             } finally {

@@ -92,6 +92,12 @@ public final class PartitionView extends NodeView {
     /** When it last ran while most gateways could not reach it. */
     public long unreachableNanos = RunClock.NEVER;
 
+    /** When this coordinator last missed several heartbeats on an open connection. */
+    public long gapNanos = RunClock.NEVER;
+
+    /** When a coordinator of another zone last reported such a gap. */
+    public long witnessedGapNanos = RunClock.NEVER;
+
     PartitionView(Member member, PolicySettings settings, RunClock clock) {
         super(member, clock);
         overload = new OverloadDetector(settings);
