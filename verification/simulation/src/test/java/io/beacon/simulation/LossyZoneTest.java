@@ -67,7 +67,10 @@ class LossyZoneTest {
         startTrading(1);
         setPacketLoss((first, second) -> !first.equals(second), 0.2);
         run.world.runFor(4 * SECOND);
-        Member owner = run.cluster.findOwner(PAIR_ID);
+        Member owner = run.cluster.catalog.getMembers(Role.PARTITION).stream()
+                .filter(partition -> partition.host().equals(run.simulation.monitor.getOwnerHost(PAIR_ID)))
+                .findFirst()
+                .orElseThrow();
 
         run.injectFault(owner, NodeFault.KILL, 60 * SECOND);
         run.world.runFor(3 * SECOND);

@@ -127,6 +127,13 @@ public final class CommitStalls {
                         MIN_PROMPT_MILLIS);
     }
 
+    /** Returns whether both its heartbeats and its probes of the pair's group were late recently. A pause delays only the former. */
+    public boolean hasImpairedLinks(PartitionView partition, PairView pair) {
+        Writer writer = new Writer(partition, pair.definition.journalGroup());
+        return !context.clock.hasElapsed(partition.gapNanos, MAX_STARVATION_MILLIS)
+                && !context.clock.hasElapsed(delayedNanosByWriter.getOrDefault(writer, RunClock.NEVER), MAX_STARVATION_MILLIS);
+    }
+
     /** Returns whether a running partition reaches the group. */
     private boolean recordJournalContacts(int group) {
         long nowNanos = context.clock.getNanos();

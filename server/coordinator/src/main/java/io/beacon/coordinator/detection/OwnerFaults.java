@@ -148,6 +148,7 @@ public final class OwnerFaults {
         return partition.verdict == Verdict.HEALTHY
                 && partition.candidateVerdict == Verdict.HEALTHY
                 && !partition.delayed
+                && !stalls.hasImpairedLinks(partition, pair)
                 && context.failures.isReady(partition)
                 && partition.canServePair(pair);
     }

@@ -343,8 +343,9 @@ public final class OwnershipReconciler {
             PartitionView successor = Objects.requireNonNull(context.view.findPartition(partitionId));
             return !control.isDraining(successor.member) || pair.findCopy(successor) != null;
         });
+        IntPredicate unimpaired = inService.and(partitionId -> !stalls.hasImpairedLinks(Objects.requireNonNull(context.view.findPartition(partitionId)), pair));
         int successorId = -1;
-        for (IntPredicate candidates : List.of(inService, untried, withoutException, filter)) {
+        for (IntPredicate candidates : List.of(unimpaired, inService, untried, withoutException, filter)) {
             if (successorId < 0) {
                 successorId = selectedPlan.assignSuccessor(pair.getId(), suspect, candidates);
             }
