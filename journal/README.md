@@ -14,6 +14,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [The replay of standbys beside owners](standby-replay.md)
 - [Failure detection in the coordinator](failure-detection.md)
 - [Partial network cuts](partial-cuts.md)
+- [Judging a fault from a majority's view](majority-view.md)
 - [A pair that crashes its partitions](quarantine.md)
 - [Snapshot capture and encoding](snapshot-encoding.md)
 - [Snapshot transfer](snapshot-transfer.md)

@@ -10,3 +10,14 @@
 - **Cost:** A power loss of a partition and most gateways causes one change of leader per coordinator.
 - **Tests:** `PartialCutTest.shouldReplaceAnOwnerIfTheLeaderReachesNeitherMostGatewaysNorTheirPartition` and
   `shouldStopChangingTheLeaderWhileMostGatewaysAndAPartitionAreUnreachable`.
+
+## Leaders alternated across a cut
+
+- **Found by:** the project's notes (K10).
+- **Symptom:** With coordinators and gateways on both sides of a cut, the leaders resigned in turn, and each took the pairs to its side.
+- **Cause:** A leader had to assume that an unreachable candidate heard more nodes.
+- **Fix:** Each candidate publishes its numbers of heard gateways and partitions in ZooKeeper. A leader resigns only for one that hears more, so the
+  unconditional first resignation and its cost are gone too.
+- **Tests:** `PartialCutTest.shouldStopChangingTheLeaderWhileACutDividesTheCoordinatorsAndTheGateways`,
+  `shouldPassTheElectionAcrossACutOnlyOnceTheOtherSideHearsMostGateways` and `CandidateStatusTest`.
+- **Cost:** Each coordinator writes to ZooKeeper once a second. A candidate of release 0.4.0 publishes nothing, and is still assumed to hear more.
