@@ -6,7 +6,7 @@ healthy owners, or resigned although no successor could do better. It lacked the
 ## Reproduction
 
 The simulated network now loses packets: a write is lost with a given probability, is repeated at once, and then after 200 ms, doubling. With 30 or 40%
-on the links of the leader's zone, the leader ordered takeovers in 44 of 48 runs, and a session in a healthy zone waited up to 3.3 s. The first order usually
+on the links of the leader's zone, the leader ordered takeovers in 46 of 48 runs, and a session in a healthy zone waited up to 3.3 s. The first order usually
 came within 40 to 350 ms, for the verdict `PAUSED`: an overdue heartbeat and the report of the leader's own gateway have the same cause.
 
 ## Options
@@ -24,7 +24,8 @@ came within 40 to 350 ms, for the verdict `PAUSED`: an overdue heartbeat and the
   Without a reporting coordinator in a third zone, the earlier rule applies, because a witness can fail together with the partition.
 - A long retransmission outlasts the 1.2 s for which the leader spares an owner that it does not hear. A coordinator with gaps from most zones that no witness
   shares therefore resigns, and does not act. If all links lose packets, the witnesses share the gaps, and nobody resigns for this reason.
-  The evidence expires after 5 s and needs open connections, so a lasting cut is left to the earlier rules.
+  The evidence expires after 5 s and needs open connections, so a lasting cut is left to the earlier rules. On real processes, the resigned coordinator still
+  ordered takeovers in 1 of 10 faults. The state therefore now lasts while silences of other zones' nodes keep ending, and another coordinator could act.
 - A leader resigns for a group without a possible owner only if another coordinator may hear one.
 - Two sides of a cut share only ZooKeeper, so each candidate publishes there how many gateways and partitions it hears. A record that a resigning leader
   writes was rejected: it cannot show that the other side hears more later.

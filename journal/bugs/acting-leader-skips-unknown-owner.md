@@ -1,6 +1,6 @@
 # An acting leader does not replace an owner that it has never heard
 
-- **Status:** fixed, unless no running partition has a copy of any pair of the journal group.
+- **Status:** fixed.
 - **Found by:** the simulation's liveness check, in one of 30,000 seeds: 54011370 at commit 27e646e5. It was not run on real processes.
 - **Symptom:** A coordinator started 40 ms before the leader and an owner were paused, and was then cut off from two replicas of journal
   group 0. It was elected, could not read the catalog's log, and became the acting leader. It heard a ready partition, but ordered no
@@ -21,3 +21,12 @@
 A partition gets a copy only after a leader has checked the pair's journal group, and loses it when the group is stopped. Any running copy
 in the group therefore rules out a start, and its newest entry goes with each order. The acting leader now uses that condition, and all
 four tests of `UnknownOwnerTest` pass. A copy in another group was rejected as evidence: this group may be the one that a leader had stopped.
+
+## Without a running copy in the group
+
+Each replica now reports whether a partition has appended to it since its process started. A disk is exchanged only under a stopped process, so
+two such reports show that the current disks are past the check of a start. If that writer is still connected at the replica's first report, the
+coordinator also knows that the cluster is not starting, and does not wait for the home partition. Otherwise it waits `placement_timeout_millis`, as a leader does.
+A gateway's route was rejected as evidence, because it outlives an exchange of the disks. Replicas of release 0.4.0 send no report.
+
+`UnknownOwnerTest.shouldReplaceAnUnknownOwnerOfAllPairsOfItsGroup` failed without this, and `OldDiskAppendTest` still passes.

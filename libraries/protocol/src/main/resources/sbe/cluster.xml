@@ -300,9 +300,11 @@
     <data name="releaseVersion" id="22" type="varString"/>
   </sbe:message>
 
-  <!-- Gateway or partition to each coordinator, periodically and at each change: the peers that are not RESPONSIVE. A
+  <!-- A node to each coordinator, periodically and at each change: the peers that are not RESPONSIVE. A
          gateway observes each partition. A partition observes each journal group's quorum, whose index is the group's, and
-         each gateway's pings. Index -1 is all gateways together. -->
+         each gateway's pings. Index -1 is all gateways together. From 0.5.0 on, a coordinator reports each partition's
+         heartbeats, and the journal groups without a possible owner. A journal replica reports under partition index -1 that no
+         partition has appended since its start (UNREACHABLE), or that the last one to do so has disconnected (UNRESPONSIVE). -->
     <sbe:message name="PeerReport" id="192">
         <group name="peers" id="1">
             <field name="role" id="2" type="uint8"/>

@@ -14,6 +14,9 @@ public final class PeerStatuses {
     /** The index under which a partition reports whether it hears any gateway. */
     public static final int ANY_GATEWAY_INDEX = -1;
 
+    /** The index under which a journal replica reports whether any partition has appended since its process started. */
+    public static final int ANY_WRITER_INDEX = -1;
+
     /** The shortest silence for which a gateway reports a partition as UNRESPONSIVE. */
     public static final long MIN_STALL_NANOS = 12_000_000;
 

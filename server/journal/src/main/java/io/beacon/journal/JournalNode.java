@@ -4,6 +4,8 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.LossReporter;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PeerStatuses;
+import io.beacon.cluster.Role;
 import io.beacon.journal.recovery.CommitWitness;
 import io.beacon.journal.recovery.KnownCommits;
 import io.beacon.journal.replica.GroupMembers;
@@ -14,6 +16,7 @@ import io.beacon.journal.storage.StorageLoader;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CommittedEntryDecoder;
 import io.beacon.protocol.codec.LossAcceptedDecoder;
+import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.disk.BootRecord;
 import io.beacon.runtime.disk.Disk;
@@ -34,7 +37,9 @@ public final class JournalNode {
     private final Catalog catalog;
     private final Member member;
     private final JournalSettings settings;
+    private final PeerStatuses peers = new PeerStatuses();
     private Consumer<Catalog> catalogListener = received -> {};
+    private @Nullable CoordinatorClient coordinatorClient;
     private @Nullable BackgroundJobs loadJobs;
     private @Nullable Replica replica;
     private @Nullable CommitWitness witness;
@@ -94,6 +99,11 @@ public final class JournalNode {
             }
 
             @Override
+            public void onHeartbeat() {
+                reportPairWriters();
+            }
+
+            @Override
             public void collectMetrics(MetricSink sink) {
                 if (replica != null) {
                     replica.collectMetrics(sink);
@@ -102,6 +112,7 @@ public final class JournalNode {
         };
         CoordinatorClient coordinators =
                 new CoordinatorClient(environment, catalog, member, environment.getEpochNanos(), listener);
+        coordinatorClient = coordinators;
         GroupMembers group = new GroupMembers(coordinators::getCatalog, member);
         JournalFiles files =
                 new JournalFiles(environment.getDisk(), member.index(), new AtomicLong(), catalog.clusterId());
@@ -136,6 +147,17 @@ public final class JournalNode {
                     reporter,
                     markRecord);
         });
+    }
+
+    /** A restarted coordinator learns from this that the group is in use, even if every owner of its pairs has failed. */
+    private void reportPairWriters() {
+        if (coordinatorClient != null) {
+            peers.setStatus(
+                    Role.PARTITION,
+                    PeerStatuses.ANY_WRITER_INDEX,
+                    replica == null ? PeerStatus.UNREACHABLE : replica.getPairWriterStatus());
+            peers.broadcastReport(coordinatorClient::broadcast);
+        }
     }
 
     /** Returns why this replica, even if it votes, could not stand in for a peer, or null if it could. */

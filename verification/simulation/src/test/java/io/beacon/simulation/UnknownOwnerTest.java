@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Records;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The coordinators restart and none can become the leader. The owner pauses before or after its first report to them. */
 class UnknownOwnerTest {
@@ -54,9 +52,6 @@ class UnknownOwnerTest {
 
     @Test
     @Tag("without-standby")
-    @ExpectedToFail(
-            value = "without a running copy in the journal group, the cluster may be starting",
-            withExceptions = BrokenPromiseException.class)
     void shouldReplaceAnUnknownOwnerOfAllPairsOfItsGroup() {
         run.waitUntilFinished(run.cluster
                 .callAdmin(admin -> admin.migratePair(Records.SESSION_REGISTRY_PAIR_ID, run.source.index()))

@@ -9,6 +9,7 @@ import io.beacon.cluster.Zones;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PartitionView;
+import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.protocol.codec.PeerStatus;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,6 +28,8 @@ public final class CoordinatorReports {
 
     /** Exceeds the transport's silence timeout, because packet loss also closes connections. */
     private static final long EVIDENCE_MILLIS = 5_000;
+
+    private static final long MAX_SUBSTITUTE_SILENCE_MILLIS = 30_000;
 
     private final CoordinatorContext context;
     private final PeerStatuses statuses = new PeerStatuses();
@@ -58,7 +61,7 @@ public final class CoordinatorReports {
         if (changed) {
             broadcastReport(coordinators);
         }
-        ownZoneImpaired = detectImpairedZone();
+        ownZoneImpaired = (hasUnwitnessedGaps() || (ownZoneImpaired && hasIntermittentContact())) && hasSubstitute();
     }
 
     public void broadcastReport(CoordinatorClient coordinators) {
@@ -88,19 +91,32 @@ public final class CoordinatorReports {
                 .filter(gateway -> gateway.peers.getStatus(Role.PARTITION, partition.getId()) != PeerStatus.RESPONSIVE)
                 .toList();
         return reporters.stream().allMatch(this::isInOwnZone)
-                && 2L * reporters.size() <= streamRecentNodes(Role.GATEWAY).count();
+                && 2L * reporters.size() <= streamRecentNodes(Role.GATEWAY, EVIDENCE_MILLIS).count();
     }
 
-    private boolean detectImpairedZone() {
+    private boolean hasUnwitnessedGaps() {
         List<PartitionView> delayed = context.view.partitions.stream()
                 .filter(partition -> !context.clock.hasElapsed(partition.gapNanos, EVIDENCE_MILLIS)
                         && partition.gapNanos - partition.witnessedGapNanos > MAX_REPORT_AGE_NANOS)
                 .toList();
         return !delayed.isEmpty()
                 && delayed.stream().noneMatch(this::isInOwnZone)
-                && 2 * countZones(delayed.stream().filter(this::hasThirdZoneWitness)) > countZones(context.view.partitions.stream())
-                && streamWitnesses().anyMatch(witness -> context.view.firstPairsByGroup.keySet().stream()
-                        .allMatch(group -> mayHavePossibleOwner(witness, group)));
+                && 2 * countZones(delayed.stream().filter(this::hasThirdZoneWitness)) > countZones(context.view.partitions.stream());
+    }
+
+    /** Heavy packet loss closes the connections of the partitions and witnesses too, but unlike a cut it lets some heartbeats pass. */
+    private boolean hasIntermittentContact() {
+        return context.view.nodes.stream()
+                .anyMatch(node -> !context.clock.hasElapsed(node.resumedNanos, EVIDENCE_MILLIS) && !isInOwnZone(node));
+    }
+
+    /** Returns whether a coordinator of another zone could order every takeover, according to its last reports. */
+    private boolean hasSubstitute() {
+        return streamRecentNodes(Role.COORDINATOR, MAX_SUBSTITUTE_SILENCE_MILLIS)
+                .anyMatch(node -> isWitness(node)
+                        && node.leaderContact != LeaderContact.ISOLATED
+                        && context.view.firstPairsByGroup.keySet().stream()
+                                .allMatch(group -> mayHavePossibleOwner(node, group)));
     }
 
     private static long countZones(Stream<PartitionView> partitions) {
@@ -126,17 +142,20 @@ public final class CoordinatorReports {
         return silenceNanos < 2 * PartitionVerdicts.OVERDUE_NANOS ? PeerStatus.UNRESPONSIVE : PeerStatus.UNREACHABLE;
     }
 
-    /** A witness is a coordinator of another zone that sends reports. */
     private Stream<NodeView> streamWitnesses() {
-        return streamRecentNodes(Role.COORDINATOR).filter(node -> node.hasReportedPeers && !isInOwnZone(node));
+        return streamRecentNodes(Role.COORDINATOR, EVIDENCE_MILLIS).filter(this::isWitness);
+    }
+
+    private boolean isWitness(NodeView coordinator) {
+        return coordinator.hasReportedPeers && !isInOwnZone(coordinator);
     }
 
     /** Includes a node that has become silent, because the cause may be this zone's links. Omits one whose process has ended. */
-    private Stream<NodeView> streamRecentNodes(Role role) {
+    private Stream<NodeView> streamRecentNodes(Role role, long maxSilenceMillis) {
         return context.view.nodes.stream()
                 .filter(node -> node.member.role() == role
                         && (node.connection != null || node.closedAfterTimeout)
-                        && node.heartbeats.getSilenceNanos() < MILLISECONDS.toNanos(EVIDENCE_MILLIS));
+                        && node.heartbeats.getSilenceNanos() < MILLISECONDS.toNanos(maxSilenceMillis));
     }
 
     private boolean isInOwnZone(NodeView node) {

@@ -76,6 +76,9 @@ public final class FailureDetector {
             }
             contactNanos = nowNanos;
         }
+        if (node.heartbeats.hasResponded() && node.heartbeats.getSilenceNanos() >= minTimeoutNanos) {
+            node.resumedNanos = nowNanos;
+        }
         node.heartbeats.recordResponse();
         node.notReadyReason = notReadyReason;
     }

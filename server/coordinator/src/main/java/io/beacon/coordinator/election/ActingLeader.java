@@ -2,6 +2,7 @@ package io.beacon.coordinator.election;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -15,6 +16,7 @@ import io.beacon.coordinator.view.PairView;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.protocol.codec.LeaderStatusEncoder;
+import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.CoordinatorStore;
 import java.util.HashMap;
 import java.util.List;
@@ -113,9 +115,14 @@ public final class ActingLeader {
     /**
      * A start must compare each journal group with the stored records before anything is appended to it. A partition holds a
      * copy of one of the group's pairs only after a leader has done so, and every order carries the newest entry of those copies.
+     * If no such partition runs, a quorum of replicas can report that one has appended to their current disks.
      */
     private boolean isGroupInUse(int group) {
-        return context.view.partitions.stream()
+        long usedReplicaCount = context.view.getCatalog().getJournalGroup(group).stream()
+                .map(context.failures::findRunningNode)
+                .filter(replica -> replica != null && replica.getPairWriterStatus() != PeerStatus.UNREACHABLE)
+                .count();
+        return usedReplicaCount > Catalog.JOURNAL_GROUP_SIZE / 2 || context.view.partitions.stream()
                 .filter(context.failures::isRunning)
                 .anyMatch(partition -> partition.copies.stream()
                         .anyMatch(copy -> copy.pair.definition.journalGroup() == group && copy.appliedSequence > 0));

@@ -44,9 +44,13 @@ public final class LoadReports {
         this.clock = clock;
     }
 
-    /** Returns whether some partition already held pairs when it first reported to this coordinator. */
+    /** Returns whether some partition already held pairs when it, or a replica to which it appends, first reported to this coordinator. */
     public boolean hasJoinedRunningCluster() {
         return joinedRunningCluster;
+    }
+
+    void recordRunningCluster() {
+        joinedRunningCluster = true;
     }
 
     /** Returns whether a role or an epoch has changed, a pair has become hot, or a saturation has begun. */

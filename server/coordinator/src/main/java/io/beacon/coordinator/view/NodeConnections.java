@@ -2,6 +2,7 @@ package io.beacon.coordinator.view;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
+import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Release;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
@@ -24,6 +25,7 @@ import io.beacon.protocol.codec.NodeHeartbeatDecoder;
 import io.beacon.protocol.codec.PairFailureDecoder;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.PeerReportDecoder;
+import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ProbeResponseDecoder;
 import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
@@ -206,10 +208,14 @@ public final class NodeConnections {
         }
 
         private void onPeerReport(PeerReportDecoder report) {
-            if (node != null) {
+            if (node != null && (node.member.role() != Role.JOURNAL || node.connectionNumber == connectionNumber)) {
+                boolean first = !node.hasReportedPeers;
                 node.hasReportedPeers = true;
                 if (node.peers.applyReport(report)) {
                     onChange.run();
+                }
+                if (first && node.getPairWriterStatus() == PeerStatus.RESPONSIVE) {
+                    context.loadReports.recordRunningCluster();
                 }
             }
         }
@@ -330,6 +336,10 @@ public final class NodeConnections {
                 sender.connection = connection;
                 sender.connectionNumber = connectionNumber;
                 sender.connectedNanos = context.clock.getNanos();
+                if (sender.member.role() == Role.JOURNAL) {
+                    // The last report may describe another process, on another disk.
+                    sender.peers.setStatus(Role.PARTITION, PeerStatuses.ANY_WRITER_INDEX, PeerStatus.UNREACHABLE);
+                }
             }
             sender.catalogVersion = catalogVersion;
             sender.release = release;

@@ -3,8 +3,10 @@ package io.beacon.coordinator.view;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Release;
+import io.beacon.cluster.Role;
 import io.beacon.cluster.Zones;
 import io.beacon.protocol.codec.LeaderContact;
+import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
@@ -36,6 +38,9 @@ public class NodeView {
 
     public long connectedNanos = RunClock.NEVER;
 
+    /** When a heartbeat last ended a silence that exceeded the shortest heartbeat timeout. */
+    public long resumedNanos = RunClock.NEVER;
+
     public long catalogVersion;
 
     /** What its last connected process ran, or null if none has connected. */
@@ -58,6 +63,13 @@ public class NodeView {
         heartbeats = new PeerLiveness(clock);
         unobservedNanos = clock.getNanos();
         this.member = member;
+    }
+
+    /** Returns a journal replica's report on the partitions that append to it. A replica of release 0.4.0 sends none. */
+    public PeerStatus getPairWriterStatus() {
+        return member.role() == Role.JOURNAL && hasReportedPeers
+                ? peers.getStatus(Role.PARTITION, PeerStatuses.ANY_WRITER_INDEX)
+                : PeerStatus.UNREACHABLE;
     }
 
     /** Is false in a cluster without zones. */

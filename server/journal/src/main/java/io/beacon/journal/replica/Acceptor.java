@@ -21,6 +21,7 @@ import io.beacon.protocol.codec.JournalCommitProbeEncoder;
 import io.beacon.protocol.codec.JournalFenceDecoder;
 import io.beacon.protocol.codec.JournalFenceGrantedEncoder;
 import io.beacon.protocol.codec.JournalPromiseConflictEncoder;
+import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,9 @@ public final class Acceptor {
     private final Recovery recovery;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalAppendRefusedEncoder refusedEncoder = new JournalAppendRefusedEncoder();
+
+    /** The connection on which a partition last appended an entry, or null if none has since this process started. */
+    private @Nullable Connection lastPairWriter;
 
     Acceptor(
             JournalStorage storage,
@@ -59,6 +63,14 @@ public final class Acceptor {
         return storage.getState().getLogCount() < maxLogCount
                 ? null
                 : "it admits no new FIX session until heap_mebibytes is raised: maxLogCount=" + maxLogCount;
+    }
+
+    /** Returns UNREACHABLE until a partition has appended an entry, and RESPONSIVE while the last one to do so is connected. */
+    PeerStatus getPairWriterStatus() {
+        if (lastPairWriter == null) {
+            return PeerStatus.UNREACHABLE;
+        }
+        return lastPairWriter.isOpen() ? PeerStatus.RESPONSIVE : PeerStatus.UNRESPONSIVE;
     }
 
     void onFence(Connection connection, JournalFenceDecoder fence) {
@@ -121,6 +133,9 @@ public final class Acceptor {
             return;
         }
         storage.storeEntries(log, previousSequence, entries, append.committedSequence());
+        if (entryCount > 0 && append.pairId() < JournalClient.CATALOG_LOG_ID) {
+            lastPairWriter = outbox.getConnection();
+        }
         if (log.getLastSequence() == previousSequence + entryCount
                 && append.minClockOffsetNanos() != ClockOffset.UNKNOWN_NANOS) {
             log.setClockOffset(append.minClockOffsetNanos(), append.maxClockOffsetNanos());

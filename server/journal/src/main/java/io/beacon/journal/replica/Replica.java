@@ -47,6 +47,7 @@ import io.beacon.protocol.codec.JournalVectorUpdateDecoder;
 import io.beacon.protocol.codec.JournalVectorUpdateEncoder;
 import io.beacon.protocol.codec.JournalWatchDecoder;
 import io.beacon.protocol.codec.JournalWriterHelloDecoder;
+import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
@@ -164,6 +165,10 @@ public final class Replica {
                 .map(reason -> "reduced redundancy: " + reason)
                 .or(() -> Optional.ofNullable(repair.getOffloadFailure()))
                 .orElse(acceptor.getLimitReason());
+    }
+
+    public PeerStatus getPairWriterStatus() {
+        return acceptor.getPairWriterStatus();
     }
 
     public void collectMetrics(MetricSink sink) {
