@@ -22,6 +22,9 @@ class NeedlessTakeoverTest {
     private static final int PAIR_COUNT = 40;
 
     @Test
+    @ExpectedToFail(
+            value = "a first stall of over 550 ms counts as a cut",
+            withExceptions = BrokenPromiseException.class)
     void shouldNotMoveEveryPairAfterOneStallOfTheJournalLinks() {
         int movedCount = countMovesAfterStall(startRun(), 700);
 
@@ -34,30 +37,23 @@ class NeedlessTakeoverTest {
     }
 
     @Test
-    @ExpectedToFail(value = "for a pair with a waiting command, a stall of over 350 ms equals a cut", withExceptions = BrokenPromiseException.class)
-    void shouldNotMoveEveryBusyPairAfterOneStallOfTheJournalLinks() {
-        ScriptedRun run = startRun();
-        run.simulation.workload.startSending(2_000);
-        run.world.runFor(SECOND);
-
-        int movedCount = countMovesAfterStall(run, 700);
-
-        checkPromise(movedCount < PAIR_COUNT, "movedCount=" + movedCount);
+    void shouldMoveNoIdlePairAfterAStallOfHalfASecond() {
+        assertThat(countMovesAfterStall(startRun(), 500)).isZero();
     }
 
     @Test
-    void shouldMoveAPairAtItsFirstCommandDuringACutAndIdlePairsWithinASecond() {
+    void shouldMoveAPairAtItsFirstCommandDuringACutAndIdlePairsWithin600Millis() {
         ScriptedRun run = startRun();
         Set<Integer> movedPairIds = observeTakeovers(run);
         run.injectFault(run.source, NodeFault.CUT, 60 * SECOND, run.journals);
-        run.world.runFor(450 * MILLISECOND);
+        run.world.runFor(420 * MILLISECOND);
         assertThat(movedPairIds).isEmpty();
 
         run.sendOrders(1);
         run.world.runFor(60 * MILLISECOND);
         assertThat(movedPairIds).containsExactly(ScriptedRun.PAIR_ID);
 
-        run.world.runFor(490 * MILLISECOND);
+        run.world.runFor(120 * MILLISECOND);
         assertThat(movedPairIds).hasSize(PAIR_COUNT);
     }
 

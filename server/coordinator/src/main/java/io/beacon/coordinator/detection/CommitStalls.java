@@ -33,11 +33,8 @@ public final class CommitStalls {
     /** A link that was only starved has timed out and reconnected by this time. */
     private static final long MAX_STARVATION_MILLIS = 5_000;
 
-    /**
-     * Until then, each command for an idle pair reaches its owner and shows as an uncommitted entry. From 900 ms on, the gateways
-     * forward no order.
-     */
-    private static final long MIN_IDLE_WAIT_NANOS = MILLISECONDS.toNanos(850);
+    /** An idle pair's takeover gains nothing until its next command, so it waits for as long as docs/guarantees.md permits. */
+    private static final long MIN_IDLE_WAIT_NANOS = MILLISECONDS.toNanos(550);
 
     private final CoordinatorContext context;
     private final Map<Integer, Long> quorumMissingNanos = new HashMap<>();
