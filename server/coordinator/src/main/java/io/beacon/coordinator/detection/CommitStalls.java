@@ -124,11 +124,11 @@ public final class CommitStalls {
                         MIN_PROMPT_MILLIS);
     }
 
-    /** Returns whether both its heartbeats and its probes of the pair's group were late recently. A pause delays only the former. */
+    /** Returns whether both its probes of the pair's group and the heartbeats on its zone's links were late recently. */
     public boolean hasImpairedLinks(PartitionView partition, PairView pair) {
         Writer writer = new Writer(partition, pair.definition.journalGroup());
-        return !context.clock.hasElapsed(partition.gapNanos, MAX_STARVATION_MILLIS)
-                && !context.clock.hasElapsed(delayedNanosByWriter.getOrDefault(writer, RunClock.NEVER), MAX_STARVATION_MILLIS);
+        return !context.clock.hasElapsed(delayedNanosByWriter.getOrDefault(writer, RunClock.NEVER), MAX_STARVATION_MILLIS)
+                && context.coordinatorReports.hasRecentGap(partition);
     }
 
     /** Returns whether a running partition reaches the group. */

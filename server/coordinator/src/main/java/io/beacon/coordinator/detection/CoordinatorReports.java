@@ -82,6 +82,13 @@ public final class CoordinatorReports {
         return ownZoneImpaired;
     }
 
+    /** The links of a partition in this zone show in the heartbeats from the other zones. */
+    boolean hasRecentGap(PartitionView partition) {
+        return context.view.partitions.stream()
+                .anyMatch(sender -> !context.clock.hasElapsed(sender.gapNanos, EVIDENCE_MILLIS)
+                        && (isInOwnZone(partition) ? !isInOwnZone(sender) : sender == partition));
+    }
+
     /** Returns whether only a minority of the gateways, all in this zone, report partition, while the other zones hear it. */
     boolean isReportedOnlyByOwnZone(PartitionView partition, List<NodeView> gateways) {
         if (!hasThirdZoneWitness(partition) || isWitnessed(partition, PeerStatus.UNRESPONSIVE)) {

@@ -94,6 +94,19 @@ public final class OwnerFaults {
                 && !isReplaceable(successor, pair);
     }
 
+    /** Returns whether successor's links lose packets, and the same loss may hide a better successor for a moment. */
+    public boolean hasBetterConnectedSuccessor(PartitionView successor, PairView pair) {
+        PairCopy lastOwner = pair.lastOwner;
+        return lastOwner != null
+                && stalls.hasImpairedLinks(successor, pair)
+                && context.view.partitions.stream()
+                        .anyMatch(other -> other != lastOwner.partition
+                                && other.connection != null
+                                && other.canServePair(pair)
+                                && !canTakeOver(other, pair)
+                                && !stalls.hasImpairedLinks(other, pair));
+    }
+
     /** An owner that may still serve is stopped only for a successor that would serve better. */
     public boolean canSucceed(PartitionView successor, PartitionView owner, PairView pair) {
         if (successor == owner) {

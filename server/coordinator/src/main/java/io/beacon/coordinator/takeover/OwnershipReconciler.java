@@ -287,7 +287,9 @@ public final class OwnershipReconciler {
                 roundReservations, () -> new MemoryReservations(context, roundPairs, this::findSuccessor));
         roundReservations = reservations;
         PartitionView target = chooseSuccessor(pair, stalledOwner, recovery.failedTargets, reservations);
-        if (target == null) {
+        if (target == null
+                || (!clock.hasElapsed(recovery.startNanos, context.settings.takeoverTimeoutMillis())
+                        && faults.hasBetterConnectedSuccessor(target, pair))) {
             return;
         }
         reservations.recordTakeover(pair, target);
