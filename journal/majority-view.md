@@ -32,6 +32,7 @@ came within 40 to 350 ms, for the verdict `PAUSED`: an overdue heartbeat and the
 
 The first version still gave a killed owner's pair to its standby in the lossy zone. A partition whose heartbeats and journal probes were both late now follows the others.
 
-With real pauses of 20 to 130 ms in the healthy zones during the loss, a pair still moved into the lossy zone in 2 of 16 simulated runs, because the witnesses' reports were true.
-One of about 20 faults on an overloaded machine did so too, with a gap of 2.7 s; its log was not kept. The leader's own partition now counts as impaired by the gaps of the other zones,
-and an impaired successor waits for a better one that is only silent. An optional takeover in the first moments of the loss, before any delay is measured, remains possible.
+On an overloaded machine, 1 of 12 further faults still moved three pairs into the lossy zone, with a gap of 2.7 s; its log was not kept. Real pauses in the healthy zones are
+the probable cause, because they make the witnesses agree. The leader's own partition therefore counts as impaired by the gaps of the other zones. With simulated pauses of 20 to 130 ms, a pair
+then moved into the lossy zone in 2 of 16 runs. One of those ended once an impaired successor waited for a better one that is only silent.
+An optional takeover in the first moments of the loss, before any delay is measured, remains possible.

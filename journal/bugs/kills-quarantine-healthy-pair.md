@@ -35,3 +35,9 @@
   `shouldRetryAHealthyPairWhoseFirstRetryIsKilled` passes.
 - **Cost:** if nobody restarts anything, a pair that really crashes its processes stops 5 of 7 partitions instead of 4, the last two
   empty (`shouldLeaveTwoPartitionsToTheOtherPairsHoweverLongAPairCrashesEachOne`).
+
+## A further attempt on the fourth kill
+
+- **Failed attempt:** A drain 20 s after a failed retry, while one more partition is ready, passes `KilledRetryTest.shouldFindAnOwnerWithinAMinuteAfterFourKills`.
+  A pair that really crashes its process then stops 6 of 7 partitions within 120 s, which fails both tests of that bound in `QuarantineTest`.
+- **Remains:** The two cases give the coordinator the same input. Only a trial load in a separate process, whose end stops no partition, could tell them apart.

@@ -9,3 +9,14 @@
 - **Not chosen:** Reporting the completion without a durable copy. A restart of all nodes would then forget a confirmed move.
 - **Remains:** A coordinator cannot *become* the leader without group 0. If the leader fails too, only takeovers continue.
 - **Tests:** `CatalogGroupOutageTest`.
+
+## Migrating after the leader fails
+
+This stays open, and `GroupOutageControlTest.shouldMigrateAfterTheLeaderFails` is expected to fail. One design was examined, and not built: the elected coordinator runs the
+migrations from its followed copy of the catalog's log, and stores moves in ZooKeeper only.
+
+- Drains and `policy off` are only in that log. The copy can lack a confirmed one, and is empty after a restart, so automatic migrations could act against an operator's command.
+- A stored move could get the revision of a logged move that the copy lacks. The next leader would then discard one of the two.
+- `pair migrate` looks its pair up in the leader's catalog, which is a final answer on a symbol's absence. A coordinator without the log must not give that answer.
+
+A fix needs each of those settings to be durable in ZooKeeper too before its command is confirmed, which needs a feature level.
