@@ -23,7 +23,7 @@ class NeedlessTakeoverTest {
 
     @Test
     @ExpectedToFail(
-            value = "a first stall of over 550 ms counts as a cut",
+            value = "a first stall of over 500 ms counts as a cut",
             withExceptions = BrokenPromiseException.class)
     void shouldNotMoveEveryPairAfterOneStallOfTheJournalLinks() {
         int movedCount = countMovesAfterStall(startRun(), 700);
@@ -37,8 +37,8 @@ class NeedlessTakeoverTest {
     }
 
     @Test
-    void shouldMoveNoIdlePairAfterAStallOfHalfASecond() {
-        assertThat(countMovesAfterStall(startRun(), 500)).isZero();
+    void shouldMoveNoIdlePairAfterAStallOf450Millis() {
+        assertThat(countMovesAfterStall(startRun(), 450)).isZero();
     }
 
     @Test

@@ -34,7 +34,7 @@ public final class CommitStalls {
     private static final long MAX_STARVATION_MILLIS = 5_000;
 
     /** An idle pair's takeover gains nothing until its next command, so it waits for as long as docs/guarantees.md permits. */
-    private static final long MIN_IDLE_WAIT_NANOS = MILLISECONDS.toNanos(550);
+    private static final long MIN_IDLE_WAIT_NANOS = MILLISECONDS.toNanos(500);
 
     private final CoordinatorContext context;
     private final Map<Integer, Long> quorumMissingNanos = new HashMap<>();
