@@ -149,7 +149,8 @@ public final class CoordinatorNode {
         // Without the catalog, an elected coordinator can still order takeovers as the acting leader.
         boolean blocksElection = election.isStartStalled()
                 && (context.coordinatorReports.isOwnZoneImpaired()
-                        || context.view.firstPairsByGroup.values().stream().noneMatch(context.failures::hasPossibleOwner));
+                        || context.view.firstPairsByGroup.values().stream()
+                                .noneMatch(context.failures::hasPossibleOwner));
         String isolationCause = isolation.checkIsolation(isLeading() || blocksElection);
         if (isolationCause != null) {
             LOG.warn("resigning because {}: coordinator={}", isolationCause, context.member.getName());

@@ -33,7 +33,8 @@ class GroupOutageControlTest {
     /** The follower stays in the election for the session timeout. */
     @Test
     void shouldMigrateAfterAFollowerAndAPartitionFailTogetherWithGroup0() {
-        Member follower = run.cluster.getMember(Role.COORDINATOR, (run.cluster.findLeader().index() + 1) % 3);
+        Member follower = run.cluster.getMember(
+                Role.COORDINATOR, (run.cluster.findLeader().index() + 1) % 3);
         run.injectFault(follower, NodeFault.POWER_LOSS, 1_000 * SECOND);
         run.injectFault(run.cluster.getMember(Role.PARTITION, 2), NodeFault.POWER_LOSS, 1_000 * SECOND);
         stopGroup0();

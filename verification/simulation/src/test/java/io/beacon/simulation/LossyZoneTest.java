@@ -104,7 +104,8 @@ class LossyZoneTest {
                 PairDefinition.createSessionRegistry(2),
                 PairDefinition.createDefault(PAIR_ID, "PAIR-1", 0, 1),
                 PairDefinition.createDefault(2, "PAIR-2", 0, 2));
-        Catalog catalog = ClusterPlan.spreadOverZones(ClusterPlan.createFixed().catalog().withPairs(pairs), ZONE_COUNT, 0);
+        Catalog catalog =
+                ClusterPlan.spreadOverZones(ClusterPlan.createFixed().catalog().withPairs(pairs), ZONE_COUNT, 0);
         run = new ScriptedRun(seed, TestPlans.createPlan(catalog, "coordinator: {recovery_target_millis: 0}"));
         while (run.cluster.findLeader().index() != 0) {
             run.cluster.ensemble.expireLeaderSession();
@@ -122,8 +123,9 @@ class LossyZoneTest {
         long startNanos = run.world.getMonotonicNanos();
         run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             if (Messages.getTemplateId(buffer, offset) == TakeOverPairDecoder.TEMPLATE_ID) {
-                orders.add(sender.getHost().getName() + " to " + receiver.getHost().getName() + " after "
-                        + (run.world.getMonotonicNanos() - startNanos) / MILLISECOND + " ms");
+                orders.add(
+                        sender.getHost().getName() + " to " + receiver.getHost().getName() + " after "
+                                + (run.world.getMonotonicNanos() - startNanos) / MILLISECOND + " ms");
             }
         });
     }

@@ -23,51 +23,26 @@ class NeedlessTakeoverTest {
 
     @Test
     @ExpectedToFail(
-            value = "a first stall of over 500 ms counts as a cut",
+            value = "a first stall of over 350 ms counts as a cut",
             withExceptions = BrokenPromiseException.class)
     void shouldNotMoveEveryPairAfterOneStallOfTheJournalLinks() {
-        int movedCount = countMovesAfterStall(startRun(), 700);
+        int movedCount = countMovesAfterStall(700);
 
         checkPromise(movedCount < PAIR_COUNT, "movedCount=" + movedCount);
     }
 
     @Test
     void shouldNotMoveEveryPairAfterAShortStallOfTheJournalLinks() {
-        assertThat(countMovesAfterStall(startRun(), 150)).isLessThan(PAIR_COUNT);
+        assertThat(countMovesAfterStall(150)).isLessThan(PAIR_COUNT);
     }
 
-    @Test
-    void shouldMoveNoIdlePairAfterAStallOf450Millis() {
-        assertThat(countMovesAfterStall(startRun(), 450)).isZero();
-    }
-
-    @Test
-    void shouldMoveAPairAtItsFirstCommandDuringACutAndIdlePairsWithin600Millis() {
-        ScriptedRun run = startRun();
-        Set<Integer> movedPairIds = observeTakeovers(run);
-        run.injectFault(run.source, NodeFault.CUT, 60 * SECOND, run.journals);
-        run.world.runFor(420 * MILLISECOND);
-        assertThat(movedPairIds).isEmpty();
-
-        run.sendOrders(1);
-        run.world.runFor(60 * MILLISECOND);
-        assertThat(movedPairIds).containsExactly(ScriptedRun.PAIR_ID);
-
-        run.world.runFor(120 * MILLISECOND);
-        assertThat(movedPairIds).hasSize(PAIR_COUNT);
-    }
-
-    private static ScriptedRun startRun() {
+    private int countMovesAfterStall(int stallMillis) {
         List<PairDefinition> pairs = new ArrayList<>(List.of(PairDefinition.createSessionRegistry(2)));
         IntStream.rangeClosed(1, PAIR_COUNT)
                 .forEach(pairId -> pairs.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0)));
         ScriptedRun run = new ScriptedRun(
                 1, TestPlans.createPlan(ClusterPlan.createFixed().catalog().withPairs(pairs), "{}"));
         run.world.runFor(3 * SECOND);
-        return run;
-    }
-
-    private static int countMovesAfterStall(ScriptedRun run, int stallMillis) {
         Set<Integer> movedPairIds = observeTakeovers(run);
 
         run.injectFault(run.source, NodeFault.CUT, stallMillis * MILLISECOND, run.journals);

@@ -33,9 +33,6 @@ public final class CommitStalls {
     /** A link that was only starved has timed out and reconnected by this time. */
     private static final long MAX_STARVATION_MILLIS = 5_000;
 
-    /** An idle pair's takeover gains nothing until its next command, so it waits for as long as docs/guarantees.md permits. */
-    private static final long MIN_IDLE_WAIT_NANOS = MILLISECONDS.toNanos(500);
-
     private final CoordinatorContext context;
     private final Map<Integer, Long> quorumMissingNanos = new HashMap<>();
 
@@ -58,9 +55,7 @@ public final class CommitStalls {
         NONE,
         /** The other partitions have had delays too, so the replicas may only be overloaded. */
         SUSPECTED,
-        CONFIRMED,
-        /** It is confirmed, and has lasted for MIN_IDLE_WAIT_NANOS. */
-        LASTING
+        CONFIRMED
     }
 
     private record Writer(PartitionView partition, int group) {}
@@ -110,10 +105,9 @@ public final class CommitStalls {
         }
         boolean lasting = silenceNanos >= MILLISECONDS.toNanos(MAX_STARVATION_MILLIS)
                 && context.clock.hasElapsed(outageNanos, MAX_STARVATION_MILLIS);
-        if (!lasting && context.view.partitions.stream().noneMatch(other -> isAnsweredPromptly(other, group))) {
-            return Cut.SUSPECTED;
-        }
-        return silenceNanos < MIN_IDLE_WAIT_NANOS ? Cut.CONFIRMED : Cut.LASTING;
+        return lasting || context.view.partitions.stream().anyMatch(other -> isAnsweredPromptly(other, group))
+                ? Cut.CONFIRMED
+                : Cut.SUSPECTED;
     }
 
     private boolean isAnsweredPromptly(PartitionView partition, int group) {
@@ -127,7 +121,8 @@ public final class CommitStalls {
     /** Returns whether both its probes of the pair's group and the heartbeats on its zone's links were late recently. */
     public boolean hasImpairedLinks(PartitionView partition, PairView pair) {
         Writer writer = new Writer(partition, pair.definition.journalGroup());
-        return !context.clock.hasElapsed(delayedNanosByWriter.getOrDefault(writer, RunClock.NEVER), MAX_STARVATION_MILLIS)
+        return !context.clock.hasElapsed(
+                        delayedNanosByWriter.getOrDefault(writer, RunClock.NEVER), MAX_STARVATION_MILLIS)
                 && context.coordinatorReports.hasRecentGap(partition);
     }
 
@@ -169,11 +164,6 @@ public final class CommitStalls {
                 groupUnreachableNanos.getOrDefault(group, RunClock.NEVER));
         return isCutOffAlone(successor, pair)
                 && context.clock.getNanos() - startNanos >= PROBE_SKEW_NANOS << doublingCount;
-    }
-
-    /** Returns whether owner has an uncommitted entry, or its partition has waited for so long that idle pairs count too. */
-    boolean isAffected(PairCopy owner) {
-        return owner.commitStallNanos > 0 || owner.getJournalWaitNanos() >= MIN_IDLE_WAIT_NANOS;
     }
 
     Cut getCut(PairCopy owner) {

@@ -98,7 +98,8 @@ public final class CoordinatorReports {
                 .filter(gateway -> gateway.peers.getStatus(Role.PARTITION, partition.getId()) != PeerStatus.RESPONSIVE)
                 .toList();
         return reporters.stream().allMatch(this::isInOwnZone)
-                && 2L * reporters.size() <= streamRecentNodes(Role.GATEWAY, EVIDENCE_MILLIS).count();
+                && 2L * reporters.size()
+                        <= streamRecentNodes(Role.GATEWAY, EVIDENCE_MILLIS).count();
     }
 
     private boolean hasUnwitnessedGaps() {
@@ -108,7 +109,8 @@ public final class CoordinatorReports {
                 .toList();
         return !delayed.isEmpty()
                 && delayed.stream().noneMatch(this::isInOwnZone)
-                && 2 * countZones(delayed.stream().filter(this::hasThirdZoneWitness)) > countZones(context.view.partitions.stream());
+                && 2 * countZones(delayed.stream().filter(this::hasThirdZoneWitness))
+                        > countZones(context.view.partitions.stream());
     }
 
     /** Heavy packet loss closes the connections of the partitions and witnesses too, but unlike a cut it lets some heartbeats pass. */
@@ -138,7 +140,11 @@ public final class CoordinatorReports {
     }
 
     private boolean isWitnessed(PartitionView partition, PeerStatus minStatus) {
-        return streamWitnesses().anyMatch(witness -> witness.peers.getStatus(Role.PARTITION, partition.getId()).value() >= minStatus.value());
+        return streamWitnesses()
+                .anyMatch(witness -> witness.peers
+                                .getStatus(Role.PARTITION, partition.getId())
+                                .value()
+                        >= minStatus.value());
     }
 
     /** UNREACHABLE precedes {@link #MIN_GAP_NANOS}, and is rare on a contended machine. */

@@ -40,10 +40,10 @@ public final class OwnerFaults {
             return new Fault("most gateways cannot reach it", false);
         }
         CommitStalls.Cut cut = stalls.getCut(owner);
-        if (stalls.isAffected(owner) && (cut != CommitStalls.Cut.NONE || stalls.isStalled(owner))) {
+        if (cut != CommitStalls.Cut.NONE || stalls.isStalled(owner)) {
             return new Fault(
                     "its commits stalled for " + owner.getJournalWaitNanos() / 1_000_000 + " ms",
-                    cut == CommitStalls.Cut.NONE || cut == CommitStalls.Cut.SUSPECTED);
+                    cut != CommitStalls.Cut.CONFIRMED);
         }
         if (isReplaceable(owner.partition, owner.pair) && hasWaitingCommands(owner.pair)) {
             return new Fault("the gateways get no response, so it is slow, stopped or isolated", true);

@@ -225,7 +225,9 @@ public final class PartitionVerdicts {
                 classifyHeartbeats(partition),
                 partition.probeAccepted,
                 gateways.stream()
-                        .map(gateway -> ownLinksSuspected ? PeerStatus.RESPONSIVE : gateway.peers.getStatus(Role.PARTITION, partition.getId()))
+                        .map(gateway -> ownLinksSuspected
+                                ? PeerStatus.RESPONSIVE
+                                : gateway.peers.getStatus(Role.PARTITION, partition.getId()))
                         .toList(),
                 indirectGateways.stream()
                         .map(gateway -> partition.peers.getStatus(Role.GATEWAY, gateway.member.index()))

@@ -77,7 +77,10 @@ public final class ActingLeader {
         if (!leading && (leaderDown || verdicts.hasUnresponsivePartition()) && getOwnContact() != reportedContact) {
             broadcastStatus(coordinators, false);
         }
-        if (leading || !isLeaderMissing() || context.coordinatorReports.isOwnZoneImpaired() || !(context.openingCatalogLog || isChosen())) {
+        if (leading
+                || !isLeaderMissing()
+                || context.coordinatorReports.isOwnZoneImpaired()
+                || !(context.openingCatalogLog || isChosen())) {
             ownership = null;
             warmUpOnce();
             return;
@@ -122,10 +125,12 @@ public final class ActingLeader {
                 .map(context.failures::findRunningNode)
                 .filter(replica -> replica != null && replica.getPairWriterStatus() != PeerStatus.UNREACHABLE)
                 .count();
-        return usedReplicaCount > Catalog.JOURNAL_GROUP_SIZE / 2 || context.view.partitions.stream()
-                .filter(context.failures::isRunning)
-                .anyMatch(partition -> partition.copies.stream()
-                        .anyMatch(copy -> copy.pair.definition.journalGroup() == group && copy.appliedSequence > 0));
+        return usedReplicaCount > Catalog.JOURNAL_GROUP_SIZE / 2
+                || context.view.partitions.stream()
+                        .filter(context.failures::isRunning)
+                        .anyMatch(partition -> partition.copies.stream()
+                                .anyMatch(copy ->
+                                        copy.pair.definition.journalGroup() == group && copy.appliedSequence > 0));
     }
 
     /** Returns whether the last leader's process has ended, or its zone is silent. */
@@ -170,7 +175,9 @@ public final class ActingLeader {
         if (!isLeaderMissing()) {
             return LeaderContact.HEARD;
         }
-        return context.failures.isViewReliable() && !context.coordinatorReports.isOwnZoneImpaired() ? LeaderContact.MISSING : LeaderContact.ISOLATED;
+        return context.failures.isViewReliable() && !context.coordinatorReports.isOwnZoneImpaired()
+                ? LeaderContact.MISSING
+                : LeaderContact.ISOLATED;
     }
 
     /** Returns whether a majority of coordinators hears no leader, and this is the first of them that is not isolated. */

@@ -109,8 +109,7 @@ public final class LeaderIsolation {
             return false;
         }
         long timeoutMillis = (2 * context.settings.heartbeatTimeoutMillis()) << gatewayResignationCount;
-        if (!leading
-                || !context.clock.hasElapsed(Math.max(gatewayContactNanos, termStartNanos), timeoutMillis)) {
+        if (!leading || !context.clock.hasElapsed(Math.max(gatewayContactNanos, termStartNanos), timeoutMillis)) {
             return false;
         }
         gatewayResignationCount++;
@@ -211,7 +210,8 @@ public final class LeaderIsolation {
         if (context.failures.isRunning(coordinator)) {
             return CoordinatorReports.mayHavePossibleOwner(coordinator, pair.definition.journalGroup());
         }
-        // A failed coordinator stays a candidate for the session timeout, and no successor could lead without journal group 0.
+        // A failed coordinator stays a candidate for the session timeout, and no successor could lead without journal
+        // group 0.
         boolean mayBeLastLeader = !context.failures.hasJournalQuorum(CatalogLog.JOURNAL_GROUP)
                 && context.view.firstPairsByGroup.values().stream().anyMatch(context.failures::hasPossibleOwner);
         long minSilenceMillis = mayBeLastLeader ? context.settings.zookeeperSessionTimeoutMillis() : 0;

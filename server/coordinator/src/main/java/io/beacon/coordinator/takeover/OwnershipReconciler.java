@@ -345,7 +345,8 @@ public final class OwnershipReconciler {
             PartitionView successor = Objects.requireNonNull(context.view.findPartition(partitionId));
             return !control.isDraining(successor.member) || pair.findCopy(successor) != null;
         });
-        IntPredicate unimpaired = inService.and(partitionId -> !stalls.hasImpairedLinks(Objects.requireNonNull(context.view.findPartition(partitionId)), pair));
+        IntPredicate unimpaired = inService.and(partitionId ->
+                !stalls.hasImpairedLinks(Objects.requireNonNull(context.view.findPartition(partitionId)), pair));
         int successorId = -1;
         for (IntPredicate candidates : List.of(unimpaired, inService, untried, withoutException, filter)) {
             if (successorId < 0) {
