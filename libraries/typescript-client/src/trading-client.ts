@@ -285,7 +285,10 @@ export class TradingClient extends EventEmitter<TradingEvents> {
     }
     this.#cursors.set(outcome.symbol, outcome.sequence);
     this.#cursorTimestamps.set(outcome.symbol, outcome.timestamp_nanos);
-    this.#stalledMillis = 0;
+    // A result waits for the earlier reports of its own pair only.
+    if (outcome.symbol === this.#unresolvedByRequestId.get(this.#firstUnresolvedId)?.fields.symbol) {
+      this.#stalledMillis = 0;
+    }
     return true;
   }
 

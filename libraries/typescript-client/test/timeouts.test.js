@@ -84,10 +84,12 @@ async function countConnectionsForPairList(context, fragmentCount) {
 }
 
 /** A cancel gets no result for 15 s, and the server answers readiness_check with readinessAnswer. Returns the causes of lost connections. */
-async function listLossesWhileCancelWaits(context, readinessAnswer, clientOptions = {}, recordCheck = () => undefined) {
+async function listLossesWhileCancelWaits(context, readinessAnswer, clientOptions = {}, recordCheck = () => undefined, filledSymbol = undefined) {
   const advanceTick = simulateClock(context);
   const answersByType = { list_pairs: { type: "pairs", pairs: [{ symbol: "A-B" }] }, readiness_check: readinessAnswer };
+  let sessionSocket;
   const answerRequest = (socket, request) => {
+    sessionSocket ??= socket;
     if (request.type === "readiness_check") {
       recordCheck(request);
     }
@@ -101,6 +103,10 @@ async function listLossesWhileCancelWaits(context, readinessAnswer, clientOption
   const cancel = assert.rejects(client.cancelAllOrders({ symbol: "A-B" }), { code: "closed" });
   for (let count = 0; count < 150; count++) {
     await advanceTick();
+    if (filledSymbol !== undefined && count % 30 === 29) {
+      const sequence = (count + 1) / 30;
+      sessionSocket.send(JSON.stringify({ type: "fill", symbol: filledSymbol, sequence, previous_sequence: sequence - 1, timestamp_nanos: "1" }));
+    }
   }
   client.close();
   await cancel;
@@ -113,6 +119,14 @@ test("keeps its login while a result waits and no gateway is ready", async (cont
 
 test("leaves a gateway without results once a gateway is ready", async (context) => {
   assert.match((await listLossesWhileCancelWaits(context, { type: "readiness_check" })).join(), /^[^,]*no result for \d+ ms$/);
+});
+
+test("counts only reports of the awaited pair as progress", async (context) => {
+  assert.match((await listLossesWhileCancelWaits(context, { type: "readiness_check" }, {}, undefined, "C-D")).join(), /no result for \d+ ms/);
+});
+
+test("keeps a gateway that delivers reports of the awaited pair", async (context) => {
+  assert.deepEqual(await listLossesWhileCancelWaits(context, { type: "readiness_check" }, {}, undefined, "A-B"), []);
 });
 
 test("leaves a gateway without results for one that does not know readiness_check", async (context) => {

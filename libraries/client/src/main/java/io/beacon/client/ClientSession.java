@@ -395,7 +395,10 @@ public final class ClientSession {
         }
         cursorByPairId.put(pairId, outcome.sequence());
         cursorTimestampsByPairId.put(pairId, outcome.timestampNanos());
-        link.recordProgress();
+        // An ack waits for the earlier reports of its own pair only.
+        if (!loggedIn || unresolved.getCount() == 0 || unresolved.getPairId(0) == pairId) {
+            link.recordProgress();
+        }
         if (ack) {
             listener.onAck(unresolved.removeFirst(), report);
             departure.moveIfResolved();

@@ -121,6 +121,17 @@ class ClientSessionTest {
     }
 
     @Test
+    void shouldLeaveAGatewayThatDeliversOnlyReportsOfAnotherPair() {
+        sendCancel(1, 10);
+        for (int sequence = 1; sequence <= 3; sequence++) {
+            runForSeconds(3);
+            sendReport(first, OutcomeType.FILL, 2, 0, sequence - 1, sequence);
+        }
+
+        second.awaitMessage(new StandbyDecoder(), 2000);
+    }
+
+    @Test
     void shouldKeepItsLoginIfTheResultArrivesBeforeAnotherGatewayIsReady() {
         sendCancel(1, 10);
         second.awaitMessage(new StandbyDecoder(), 11_000);

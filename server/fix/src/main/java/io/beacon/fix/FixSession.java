@@ -425,7 +425,7 @@ final class FixSession {
 
     /** Input after the Logon waits for {@link #onStateLoad}. */
     private void answerLogon(LogHistory history) {
-        store.setHistory(history);
+        store.setHistory(history.withGracePeriodPossible(history.gracePeriodPossible() || hasGracePeriod()));
         if (history.restatementDue() && logon.getValue(ResetSeqNumFlag.FIELD).equals("Y")) {
             store.reset(); // No transaction may have a new history and the old numbers, even if QuickFIX/J refuses
             // the Logon.
@@ -442,13 +442,21 @@ final class FixSession {
         if (!protocol.isLoggedOn()) {
             closeAfterOutput();
         }
-        awaitingFences = !closing && application.hasCancelOnDisconnect();
+        // The answer ends an earlier logon's grace period, which the pairs learn only after their fences.
+        awaitingFences = !closing && (application.hasCancelOnDisconnect() || history.gracePeriodPossible());
         updateSuspension();
     }
 
     void releaseLogonAnswer() {
         awaitingFences = false;
+        if (getHistory().gracePeriodPossible() && !hasGracePeriod()) {
+            store.setHistory(getHistory().withGracePeriodPossible(false));
+        }
         updateSuspension();
+    }
+
+    private boolean hasGracePeriod() {
+        return LogonChecks.getCancelGraceMillis(logon) > 0;
     }
 
     boolean isLogonAnswerReleased() {

@@ -75,7 +75,8 @@ final class HistoryCheck {
                             current.restoreCount(),
                             current.restoreCount() > 0,
                             false,
-                            LogHistory.UNKNOWN_PAIR_COUNT);
+                            LogHistory.UNKNOWN_PAIR_COUNT,
+                            false);
         }
         // A client's first message also starts a new numbering if the log has no earlier one.
         boolean explicitReset = logon.getValue(ResetSeqNumFlag.FIELD).equals("Y");

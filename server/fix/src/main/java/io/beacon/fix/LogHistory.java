@@ -10,9 +10,15 @@ package io.beacon.fix;
  * @param rolledBack whether the log may have lost requests at any time
  * @param restatementDue whether the client has not been sent its open orders since then
  * @param restatedPairCount the {@link ImportedPairs#countPairs} that the restatements since then have covered
+ * @param gracePeriodPossible whether a logon has had a grace period, and no later one without it has been accepted
  */
 record LogHistory(
-        long generation, int restoreCount, boolean rolledBack, boolean restatementDue, int restatedPairCount) {
+        long generation,
+        int restoreCount,
+        boolean rolledBack,
+        boolean restatementDue,
+        int restatedPairCount,
+        boolean gracePeriodPossible) {
     static final int ENCODED_LENGTH = Long.BYTES + Integer.BYTES;
 
     /** The restatedPairCount of a log that an earlier release wrote last. It exceeds the number of pairs of any catalog. */
@@ -24,10 +30,11 @@ record LogHistory(
     private static final int ROLLED_BACK_FLAG = 1;
     private static final int RESTATEMENT_DUE_FLAG = 2;
     private static final int RESTORE_COUNT_SHIFT = 2;
+    private static final int GRACE_PERIOD_FLAG = 1 << 15;
     private static final int PAIR_COUNT_SHIFT = 16;
 
     static LogHistory createIntact(long generation, int restoreCount) {
-        return new LogHistory(generation, restoreCount, false, false, 0);
+        return new LogHistory(generation, restoreCount, false, false, 0, false);
     }
 
     /** flags is the int32 before the sequence numbers. */
@@ -38,10 +45,11 @@ record LogHistory(
     static LogHistory decodeHistory(long generation, int flags) {
         return new LogHistory(
                 generation,
-                (flags & ((1 << PAIR_COUNT_SHIFT) - 1)) >>> RESTORE_COUNT_SHIFT,
+                (flags & (GRACE_PERIOD_FLAG - 1)) >>> RESTORE_COUNT_SHIFT,
                 (flags & ROLLED_BACK_FLAG) != 0,
                 (flags & RESTATEMENT_DUE_FLAG) != 0,
-                (flags & ~PRESENT_FLAG) >>> PAIR_COUNT_SHIFT);
+                (flags & ~PRESENT_FLAG) >>> PAIR_COUNT_SHIFT,
+                (flags & GRACE_PERIOD_FLAG) != 0);
     }
 
     void encodeHistory(RecordBuffer record) {
@@ -49,16 +57,21 @@ record LogHistory(
                 .writeInt(PRESENT_FLAG
                         | restatedPairCount << PAIR_COUNT_SHIFT
                         | restoreCount << RESTORE_COUNT_SHIFT
+                        | (gracePeriodPossible ? GRACE_PERIOD_FLAG : 0)
                         | (rolledBack ? ROLLED_BACK_FLAG : 0)
                         | (restatementDue ? RESTATEMENT_DUE_FLAG : 0));
     }
 
     LogHistory withRollback() {
-        return new LogHistory(generation, restoreCount, true, true, 0);
+        return new LogHistory(generation, restoreCount, true, true, 0, gracePeriodPossible);
     }
 
     LogHistory withRestatementDue() {
-        return new LogHistory(generation, restoreCount, rolledBack, true, restatedPairCount);
+        return new LogHistory(generation, restoreCount, rolledBack, true, restatedPairCount, gracePeriodPossible);
+    }
+
+    LogHistory withGracePeriodPossible(boolean possible) {
+        return new LogHistory(generation, restoreCount, rolledBack, restatementDue, restatedPairCount, possible);
     }
 
     /** pairCount may be from an older catalog than that of the last logon. */
@@ -68,6 +81,7 @@ record LogHistory(
                 restoreCount,
                 rolledBack,
                 false,
-                restatedPairCount == UNKNOWN_PAIR_COUNT ? pairCount : Math.max(restatedPairCount, pairCount));
+                restatedPairCount == UNKNOWN_PAIR_COUNT ? pairCount : Math.max(restatedPairCount, pairCount),
+                gracePeriodPossible);
     }
 }

@@ -294,7 +294,7 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public boolean isLoginAnswered() {
-        // Without CancelOnDisconnect, the answer precedes the fences.
+        // Without CancelOnDisconnect, the answer can precede the fences.
         return (resuming || !cancelOnDisconnect) && session.isLogonAnswerReleased();
     }
 

@@ -27,11 +27,15 @@ final class CoreClient implements SessionTransport {
     }
 
     CoreClient(SimulatedVenue venue, String apiKey, long loginNonce) {
+        this(venue, new LoginRequest(apiKey, false, 0, 0, 0, List.of(), 0), loginNonce);
+    }
+
+    CoreClient(SimulatedVenue venue, LoginRequest request, long loginNonce) {
         this.loginNonce = loginNonce;
         this.venue = venue;
         runOnGateway(() -> {
             session = venue.shards.get(venue.getGateway(1)).openSession(this);
-            session.startLogin(new LoginRequest(apiKey, false, 0, 0, 0, List.of(), 0));
+            session.startLogin(request);
         });
         venue.waitUntil(() -> accepted);
     }

@@ -1,14 +1,19 @@
 package io.beacon.fix;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
+import io.beacon.gateway.LoginRequest;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailoverTest extends VenueTest {
     private static final String ORDER = "11=3f2b8c1e-9d4a-4e7b-a6c5-0b1d2e3f4a5b|40=2|44=100|38=1|" + BUY;
@@ -134,11 +139,12 @@ class FailoverTest extends VenueTest {
 
     @Test
     void shouldEndAGracePeriodOnAHealthyPairAtAnAnsweredLogonWithoutOne() {
-        RawClient first = sendLogon(0, apiKey, 1, "|8013=Y|9010=60000");
+        RawClient first = sendLogon(0, apiKey, 1, "");
         first.expectMessage("35=A");
         placeOrder(first, "bid", BUY + "|44=99|38=1");
         placeOrder(first, "other", BUY.replace("BTC-USD", "ETH-USD") + "|44=99|38=1");
         first.disconnect();
+        startGracePeriodOverAnotherProtocol();
         venue.runForMillis(500);
         venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).pause();
         venue.getProcess(venue.catalog.findMember(Role.PARTITION, 1)).pause();
@@ -151,15 +157,55 @@ class FailoverTest extends VenueTest {
         seller.expectMessage("150=4|14=0");
     }
 
+    @Test
+    void shouldEndAGracePeriodAtALogonThatIsClosedAfterItsAnswer() {
+        RawClient first = sendLogon(0, apiKey, 1, "|8013=Y|9010=60000");
+        first.expectMessage("35=A");
+        placeOrder(first, "bid", BUY + "|44=99|38=1");
+        first.disconnect();
+
+        assertThat(fillsAfterShortLogon(first.nextNumber)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the session's log knows only the grace periods of its own logons",
+            withExceptions = BrokenPromiseException.class)
+    void shouldEndAnotherProtocolsGracePeriodAtALogonThatIsClosedAfterItsAnswer() {
+        RawClient first = logOn(1);
+        placeOrder(first, "bid", BUY + "|44=99|38=1");
+        first.disconnect();
+        startGracePeriodOverAnotherProtocol();
+
+        checkPromise(!fillsAfterShortLogon(first.nextNumber), "the bid filled after the answer to the Logon");
+    }
+
+    @Test
+    void shouldAnswerALogonBeforeItsFencesAgainOnceTheGracePeriodHasEnded() {
+        RawClient first = sendLogon(0, apiKey, 1, "|8013=Y|9010=60000");
+        first.expectMessage("35=A");
+        placeOrder(first, "bid", BUY.replace("BTC-USD", "ETH-USD") + "|44=99|38=1");
+        first.disconnect();
+        RawClient second = sendLogon(1, apiKey, first.nextNumber, "");
+        second.expectMessage("35=A");
+        second.expectMessage("11=bid|150=4|58=DISCONNECTED");
+        second.disconnect();
+        venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).pause();
+        venue.getProcess(venue.catalog.findMember(Role.PARTITION, 1)).pause();
+
+        sendLogon(0, apiKey, second.nextNumber, "").expectMessage("35=A");
+    }
+
     /** The paused owner receives the logon's fence and then the taker's order, both from gateway 1. */
     @Test
     void shouldNotFillAnOrderBehindTheFenceOfAnAnsweredLogonWithoutAGracePeriod() {
-        RawClient first = sendLogon(0, apiKey, 1, "|8013=Y|9010=60000");
+        RawClient first = sendLogon(0, apiKey, 1, "");
         first.expectMessage("35=A");
         placeOrder(first, "bid", BUY.replace("BTC-USD", "ETH-USD") + "|44=99|38=1");
         String ask = SELL.replace("BTC-USD", "ETH-USD") + "|38=1";
         placeOrder(seller, "resting", ask + "|44=100");
         first.disconnect();
+        startGracePeriodOverAnotherProtocol();
         SimulatedProcess owner = venue.getProcess(venue.catalog.findMember(Role.PARTITION, 1));
         owner.pause();
 
@@ -357,5 +403,26 @@ class FailoverTest extends VenueTest {
         venue.catalog.getMembers(Role.JOURNAL).subList(0, 2).forEach(member -> venue.getProcess(member)
                 .resume());
         client.expectMessage("11=a|150=8");
+    }
+
+    private void startGracePeriodOverAnotherProtocol() {
+        new CoreClient(venue, new LoginRequest(apiKey, true, 0, 0, 0, List.of(), 0, 0, 0, 60_000), 1).closeSession();
+        venue.runForMillis(500);
+    }
+
+    /** The logon is closed as soon as it is answered. A commit of the registry takes 20 ms. */
+    private boolean fillsAfterShortLogon(int sequenceNumber) {
+        String registryHost = venue.catalog.findMember(Role.PARTITION, 0).host();
+        venue.catalog.getMembers(Role.JOURNAL).forEach(replica -> venue.world
+                .getNetwork()
+                .setLinkDelayNanos(registryHost, replica.host(), 10_000_000));
+        RawClient second = sendLogon(0, apiKey, sequenceNumber, "");
+        second.expectMessage("35=A");
+        second.disconnect();
+        venue.runForMillis(500);
+
+        seller.sendMessage("D", "11=hit|40=2|59=3|44=99|38=1|" + SELL);
+        seller.expectMessage("150=0");
+        return seller.expectMessage("11=hit").contains("150=F");
     }
 }
