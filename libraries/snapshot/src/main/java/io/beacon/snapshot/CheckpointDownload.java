@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tries each listed copy of a pair's checkpoints once, newest first, and ends with an empty state if none loads. */
+/**
+ * Tries the listed copies of a pair's checkpoints, newest first, and ends with an empty state if each has failed. It leaves a slow
+ * copy for a faster one of the same checkpoint, and returns only if that one fails.
+ */
 final class CheckpointDownload implements CheckpointLoad {
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointDownload.class);
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -33,6 +36,7 @@ final class CheckpointDownload implements CheckpointLoad {
     private final Consumer<PairState> onLoaded;
     private final CheckpointSurvey survey;
     private final Set<Copy> triedCopies = new HashSet<>();
+    private final Set<Copy> overtakenCopies = new HashSet<>();
     private @Nullable Attempt attempt;
     private long interruptedSequence = -1;
     private boolean unanswered;
@@ -61,6 +65,7 @@ final class CheckpointDownload implements CheckpointLoad {
         if (attempt != null) {
             attempt.connection.close();
             attempt.receiver.close();
+            attempt.probe.close();
             attempt = null;
         }
     }
@@ -80,15 +85,38 @@ final class CheckpointDownload implements CheckpointLoad {
         return unanswered || interruptedSequence > appliedSequence;
     }
 
+    static void sendLoadRequest(Connection connection, CheckpointId id) {
+        MessageBuffer message = new MessageBuffer();
+        message.beginMessage(new LoadCheckpointEncoder())
+                .pairId(id.pairId())
+                .appliedSequence(id.appliedSequence())
+                .outcomeSequence(id.outcomeSequence());
+        connection.send(message.getBuffer(), message.getLength());
+    }
+
     private void startNextAttempt() {
         unanswered = survey.getAnswers().size() < CheckpointSurvey.COPY_COUNT;
         Copy copy = findNewestUntriedCopy();
         if (copy == null) {
             onLoaded.accept(new PairState(pairId, allocator));
         } else {
-            triedCopies.add(copy);
-            attempt = new Attempt(copy);
+            startAttempt(copy);
         }
+    }
+
+    private void startAttempt(Copy copy) {
+        triedCopies.add(copy);
+        attempt = new Attempt(copy);
+    }
+
+    private @Nullable Member findOtherServer(CheckpointId id) {
+        for (CheckpointSurvey.Answer answer : survey.getAnswers()) {
+            Copy copy = new Copy(answer.server(), id);
+            if (answer.checkpoints().contains(id) && !triedCopies.contains(copy) && !overtakenCopies.contains(copy)) {
+                return answer.server();
+            }
+        }
+        return null;
     }
 
     private @Nullable Copy findNewestUntriedCopy() {
@@ -111,24 +139,22 @@ final class CheckpointDownload implements CheckpointLoad {
         private final Copy copy;
         private final SnapshotReceiver receiver = new SnapshotReceiver(pairId, allocator);
         private final TransferConnection connection;
+        private final FasterCopyProbe probe;
 
         private Attempt(Copy copy) {
             this.copy = copy;
             connection = new TransferConnection(environment, copy.server(), TIMEOUT_NANOS, this);
+            probe = new FasterCopyProbe(environment, copy.id(), () -> findOtherServer(copy.id()), this::changeServer);
         }
 
         @Override
         public void onOpen(Connection opened) {
-            MessageBuffer message = new MessageBuffer();
-            message.beginMessage(new LoadCheckpointEncoder())
-                    .pairId(pairId)
-                    .appliedSequence(copy.id().appliedSequence())
-                    .outcomeSequence(copy.id().outcomeSequence());
-            opened.send(message.getBuffer(), message.getLength());
+            sendLoadRequest(opened, copy.id());
         }
 
         @Override
         public void onFrame(Connection source, DirectBuffer buffer, int offset, int length) {
+            probe.recordDownloadFrame(length);
             PairState state;
             try {
                 state = receiver.onFrame(source, buffer, offset, length);
@@ -153,6 +179,18 @@ final class CheckpointDownload implements CheckpointLoad {
         public void onFailure(String cause) {
             interruptedSequence = Math.max(interruptedSequence, copy.id().appliedSequence());
             skipCopy(cause);
+        }
+
+        private void changeServer(Member fasterServer) {
+            LOG.warn(
+                    "loading the checkpoint from a faster server: {}, slowServer={}, server={}",
+                    copy.id(),
+                    copy.server().getName(),
+                    fasterServer.getName());
+            cancel();
+            triedCopies.remove(copy);
+            overtakenCopies.add(copy);
+            startAttempt(new Copy(fasterServer, copy.id()));
         }
 
         private void skipCopy(String cause) {

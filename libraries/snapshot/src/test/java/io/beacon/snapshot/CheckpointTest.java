@@ -35,6 +35,9 @@ class CheckpointTest {
             .toList();
     private static final CheckpointSettings SETTINGS = new CheckpointSettings(2, 32 << 10, 16 << 20, 0);
 
+    /** With a socket buffer of 64 KiB, this delay limits a transfer to under 1 MB/s. */
+    private static final int SLOW_LINK_MILLIS = 100;
+
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final SimulatedProcess[] servers = new SimulatedProcess[SERVERS.size()];
     private final PageAllocator loadAllocator = new PageAllocator();
@@ -153,6 +156,53 @@ class CheckpointTest {
         assertThat(loaded.get(0).getStateHash()).isEqualTo(expectedHash);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldChangeToFasterCopyWhenServerIsSlow(boolean slowFromStart) {
+        long expectedHash = storeLargeCheckpointOnFirstTwoServers();
+        setLinkDelayMillis(0, slowFromStart ? SLOW_LINK_MILLIS : 0);
+        List<PairState> loaded = startLoadFromFirstServer();
+
+        setLinkDelayMillis(0, SLOW_LINK_MILLIS);
+
+        assertThat(world.runUntil(() -> !loaded.isEmpty(), SECONDS.toNanos(3))).isTrue();
+        assertThat(loaded.get(0).getStateHash()).isEqualTo(expectedHash);
+        loaded.get(0).close();
+        assertThat(loadAllocator.getUsedBytes()).isZero();
+    }
+
+    @Test
+    void shouldNotRestartLoadWhenBothServersAreSlow() {
+        long expectedHash = storeLargeCheckpointOnFirstTwoServers();
+        List<PairState> loaded = startLoadFromFirstServer();
+
+        setLinkDelayMillis(0, SLOW_LINK_MILLIS);
+        setLinkDelayMillis(1, SLOW_LINK_MILLIS);
+
+        long usedBytes = 0;
+        for (int stepCount = 0; loaded.isEmpty(); stepCount++) {
+            assertThat(stepCount).isLessThan(6_000);
+            assertThat(loadAllocator.getUsedBytes()).isGreaterThanOrEqualTo(usedBytes);
+            usedBytes = loadAllocator.getUsedBytes();
+            world.runFor(MILLISECONDS.toNanos(10));
+        }
+        assertThat(loaded.get(0).getStateHash()).isEqualTo(expectedHash);
+    }
+
+    @Test
+    void shouldReturnToSlowCopyWhenFasterServerFails() {
+        long expectedHash = storeLargeCheckpointOnFirstTwoServers();
+        List<PairState> loaded = startLoadFromFirstServer();
+        setLinkDelayMillis(0, SLOW_LINK_MILLIS);
+        assertThat(world.runUntil(() -> loadAllocator.getUsedBytes() == 0, SECONDS.toNanos(3)))
+                .isTrue();
+
+        servers[1].kill();
+
+        assertThat(world.runUntil(() -> !loaded.isEmpty(), SECONDS.toNanos(60))).isTrue();
+        assertThat(loaded.get(0).getStateHash()).isEqualTo(expectedHash);
+    }
+
     @Test
     void shouldReportFailureAndLoadEmptyStateWithoutServers() {
         storeNextCheckpoint();
@@ -261,6 +311,29 @@ class CheckpointTest {
 
         assertThat(loaded).hasSize(2);
         assertThat(loaded.get(1).getStateHash()).isEqualTo(expectedHash);
+    }
+
+    private long storeLargeCheckpointOnFirstTwoServers() {
+        TestBooks.addOrders(state, 200_000);
+        servers[2].kill();
+        world.getNetwork().setSocketBufferBytes(64 << 10);
+        return storeNextCheckpoint();
+    }
+
+    /** Returns after the first chunk. The list receives the loaded state. */
+    private List<PairState> startLoadFromFirstServer() {
+        List<PairState> loaded = new ArrayList<>();
+        servers[1].pause();
+        world.schedule(MILLISECONDS.toNanos(900), servers[1]::resume);
+        clientProcess.execute(() -> client.loadCheckpoint(PAIR, Long.MAX_VALUE, loaded::add));
+        assertThat(world.runUntil(() -> loadAllocator.getUsedBytes() > 0, SECONDS.toNanos(5)))
+                .isTrue();
+        return loaded;
+    }
+
+    private void setLinkDelayMillis(int serverIndex, int delayMillis) {
+        world.getNetwork()
+                .setLinkDelayNanos("client", SERVERS.get(serverIndex).host(), MILLISECONDS.toNanos(delayMillis));
     }
 
     private void startServer(int index) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of a session's chain on one pair that the client missed, read from a feed through a bounded buffer. Each
  * request asks for as many outcomes as fit, and the next follows when the buffer is empty. A feed that sent more would
- * have to regenerate them again.
+ * have to regenerate them again. The buffer doubles for each further request, as far as the {@link ReplayBudget} permits.
  */
 final class MissedOutcomes implements FeedLinks.Reader {
     /**
@@ -63,12 +63,13 @@ final class MissedOutcomes implements FeedLinks.Reader {
     private final SlotPool slotPool;
     private final int sessionId;
     private final Range range;
-    private final int maxSlotCount;
+    private final ReplayBudget budget;
     private final Runnable progressListener;
     private final FeedLinks.Read read;
     private final SlotQueue outcomes = new SlotQueue();
     private final OutcomeDecoder outcome = new OutcomeDecoder();
     private final OutcomeCodec.Decoder payload;
+    private int maxSlotCount;
     private long cursor;
     /** The outcomes that the last request has still to deliver. */
     private int requestedCount;
@@ -76,11 +77,12 @@ final class MissedOutcomes implements FeedLinks.Reader {
     private boolean suspended;
     private @Nullable String cursorError;
 
-    MissedOutcomes(ShardResources resources, int sessionId, Range range, int maxSlotCount, Runnable progressListener) {
+    MissedOutcomes(ShardResources resources, int sessionId, Range range, ReplayBudget budget, Runnable progressListener) {
         slotPool = resources.slotPool();
         this.sessionId = sessionId;
         this.range = range;
-        this.maxSlotCount = maxSlotCount;
+        this.budget = budget;
+        maxSlotCount = budget.getInitialSlotCount();
         this.progressListener = progressListener;
         cursor = range.cursorTimestampNanos() == Cursors.NO_TIMESTAMP ? range.cursor() : range.cursor() - 1;
         payload = resources.feedLinks().outcomeDecoder;
@@ -112,8 +114,10 @@ final class MissedOutcomes implements FeedLinks.Reader {
         slotPool.releaseSlot(outcomes.removeFirst());
         if (suspended && outcomes.isEmpty()) {
             suspended = false;
+            maxSlotCount += budget.acquireSlots(maxSlotCount);
             read.sendRequest();
         }
+        releaseUnneededSlots();
     }
 
     void close() {
@@ -171,12 +175,20 @@ final class MissedOutcomes implements FeedLinks.Reader {
         suspended = cursor < range.lastSequence() && requestedCount <= 0;
         if (cursor == range.lastSequence()) {
             read.close();
+            releaseUnneededSlots();
         } else if (suspended) {
             read.suspend();
         } else {
             read.recordProgress();
         }
         progressListener.run();
+    }
+
+    private void releaseUnneededSlots() {
+        if (cursor == range.lastSequence()) {
+            budget.releaseSlots(maxSlotCount - outcomes.getSlotCount());
+            maxSlotCount = outcomes.getSlotCount();
+        }
     }
 
     private @Nullable String findCursorError() {

@@ -41,9 +41,9 @@ final class ResumeReplay {
         nextRequestSequence = request.unresolvedCount() == 0 ? 1 : request.firstUnresolvedRequestSequence();
         endRequestSequence = nextRequestSequence + request.unresolvedCount();
         long totalSlotCount = resources.settings().maxSessionBufferBytes() / 4 / Slot.SIZE_BYTES;
+        ReplayBudget budget = new ReplayBudget((int) Math.min(totalSlotCount, Integer.MAX_VALUE), ranges.size());
         for (MissedOutcomes.Range range : ranges) {
-            int slotCount = (int) Math.max(1, Math.min(totalSlotCount / ranges.size(), Integer.MAX_VALUE));
-            chains.add(new MissedOutcomes(resources, session.getSessionId(), range, slotCount, progressListener));
+            chains.add(new MissedOutcomes(resources, session.getSessionId(), range, budget, progressListener));
         }
     }
 

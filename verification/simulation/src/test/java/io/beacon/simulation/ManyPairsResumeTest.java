@@ -13,24 +13,19 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A cancel-on-disconnect maker resumes, and has missed the cancellation of each of its orders. The session's buffer holds
- * 512 missed reports, so each of 40 pairs gets 12, as each of 4,000 does by default. Times are simulated.
+ * 512 missed reports, so an equal share is 12 for each of 40 pairs, as for each of 4,000 by default. Times are simulated.
  */
 class ManyPairsResumeTest {
     private static final int PAIR_COUNT = 40;
     private static final int ORDER_COUNT = 5_000;
 
     @Test
-    @ExpectedToFail(
-            value = "a long chain keeps its equal share of the buffer after the other chains have ended",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotSlowALongResumeDownForOneReportOnEachOtherPair() {
         long onePairNanos = measureResumeNanos(1);
 
