@@ -21,6 +21,12 @@ final class SessionCache {
     /** A TreeMap entry with a boxed key and value, without compressed references. */
     static final int MAP_ENTRY_BYTES = 112;
 
+    /**
+     * A held message, one request and a window of reports. Flow control cannot reduce a session's buffers below that, and open
+     * orders may have filled the budget, so each session may exceed the budget by this amount.
+     */
+    static final int MIN_BUFFER_BYTES = 16 << 10;
+
     private static final int EXPIRY_MILLIS = 60_000;
 
     /** Each load buffers a checkpoint, and has a read of up to 16,384 entries in flight. */
@@ -168,6 +174,9 @@ final class SessionCache {
             if (!discardOldest(StoredSession::isLoggedOff)
                     && !discardDetails()
                     && !discardOldest(session -> !session.isAttached())) {
+                if (usedBytes <= settings.maxMemoryBytes() + (long) MIN_BUFFER_BYTES * sessionsById.size()) {
+                    return;
+                }
                 findLargest(StoredSession::getUnadmittedBytes).discardState(formatLimitText());
             }
         }

@@ -3,12 +3,10 @@ package io.beacon.fix;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A thread has a quarter of the default memory for each of its connections, and every session cancels its orders. */
 class SmallMemoryBurstTest extends VenueTest {
@@ -20,9 +18,6 @@ class SmallMemoryBurstTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the requests of a burst leave no memory for their responses",
-            withExceptions = BrokenPromiseException.class)
     void shouldKeepEverySessionWhenAllCancelAtOnce() {
         long closedCount = countClosedSessions(0);
 
