@@ -25,7 +25,7 @@ final class SessionCache {
      * A held message, one request and a window of reports. Flow control cannot reduce a session's buffers below that, and open
      * orders may have filled the budget, so each session may exceed the budget by this amount.
      */
-    static final int MIN_BUFFER_BYTES = 16 << 10;
+    private static final int MIN_BUFFER_BYTES = 16 << 10;
 
     private static final int EXPIRY_MILLIS = 60_000;
 

@@ -206,13 +206,20 @@ final class AdmissionQueue {
 
     /** Refuses the session's queued orders that arrived at latestArrivalNanos or earlier. Returns whether there was one. */
     boolean refuseOrders(SessionPair sessionPair, long latestArrivalNanos, RefusalReason reason) {
+        return refuseCommands(sessionPair, sessionPair.refusableCommands, latestArrivalNanos, reason);
+    }
+
+    void refuseCancels(SessionPair sessionPair, long latestArrivalNanos, RefusalReason reason) {
+        refuseCommands(sessionPair, sessionPair.unrefusableCommands, latestArrivalNanos, reason);
+    }
+
+    private boolean refuseCommands(SessionPair sessionPair, SlotQueue queue, long latestArrivalNanos, RefusalReason reason) {
         boolean refused = false;
-        SlotQueue queue = sessionPair.refusableCommands;
-        for (Slot order = queue.peekFirst();
-                order != null && order.arrivalNanos <= latestArrivalNanos;
-                order = queue.peekFirst()) {
+        for (Slot command = queue.peekFirst();
+                command != null && command.arrivalNanos <= latestArrivalNanos;
+                command = queue.peekFirst()) {
             refused = true;
-            orders.queuedCount--;
+            getLane(command).queuedCount--;
             sessionPair.session.refuseCommand(queue.removeFirst(), reason);
         }
         return refused;

@@ -223,8 +223,12 @@ final class PairChannel implements PairSubscription.Listener {
         router.scheduleFlush(this);
     }
 
-    void expireUnrecordedOrders(SessionPair sessionPair, long latestArrivalNanos) {
+    /** Only a client's commands can be queued on an unrecorded pair, because a fence needs no record and no entry has been forwarded. */
+    void expireUnrecordedCommands(SessionPair sessionPair, long latestArrivalNanos, boolean includesCancels) {
         queue.refuseOrders(sessionPair, latestArrivalNanos, RefusalReason.PAIR_UNAVAILABLE);
+        if (includesCancels) {
+            queue.refuseCancels(sessionPair, latestArrivalNanos, RefusalReason.PAIR_UNAVAILABLE);
+        }
     }
 
     void removeQueuedCommands(SessionPair sessionPair) {

@@ -6,15 +6,21 @@ import java.util.ArrayDeque;
 
 /**
  * The {@link UsedPairs} of a shard that wait for the registry. Their orders wait as long as the registry commits, because that delay
- * says nothing about their own pairs.
+ * says nothing about their own pairs. Their cancels also wait for the first CANCEL_TIMEOUT_NANOS of an outage.
  */
 final class PairRecorder {
     private static final long EXPIRY_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+
+    /** Exceeds a takeover of the registry, and is below the 10 s after which a client gives up a login that it could not repeat. */
+    private static final long CANCEL_TIMEOUT_NANOS = MILLISECONDS.toNanos(3_000);
 
     private final ShardResources resources;
     private final PairChannel registryChannel;
     private final ArrayDeque<UsedPairs> sessionsToSubmit = new ArrayDeque<>();
     private final ArrayDeque<UsedPairs> sessionsToExpire = new ArrayDeque<>();
+
+    /** The consecutive timer runs that found the registry unavailable. Unlike a duration, it excludes a pause of this process. */
+    private long unavailableRunCount;
 
     PairRecorder(ShardResources resources, PairChannel registryChannel) {
         this.resources = resources;
@@ -32,6 +38,7 @@ final class PairRecorder {
             UsedPairs usedPairs = sessionsToSubmit.removeFirst();
             usedPairs.submitRequests();
             if (sessionsToExpire.isEmpty()) {
+                unavailableRunCount = 0;
                 scheduleExpiry();
             }
             if (!usedPairs.expiryScheduled) {
@@ -43,20 +50,21 @@ final class PairRecorder {
     }
 
     private void scheduleExpiry() {
-        resources.environment().schedule(EXPIRY_INTERVAL_NANOS, this::expireOrders);
+        resources.environment().schedule(EXPIRY_INTERVAL_NANOS, this::expireCommands);
     }
 
-    private void expireOrders() {
+    private void expireCommands() {
         boolean registryAvailable = registryChannel.hasOwner() && registryChannel.canCommit();
-        long latestArrivalNanos = resources.clock().getNanos()
-                - MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
+        unavailableRunCount = registryAvailable ? 0 : unavailableRunCount + 1;
+        boolean includesCancels = unavailableRunCount * EXPIRY_INTERVAL_NANOS >= CANCEL_TIMEOUT_NANOS;
+        long latestArrivalNanos = resources.clock().getNanos() - MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
         for (int remainingCount = sessionsToExpire.size(); remainingCount > 0; remainingCount--) {
             UsedPairs usedPairs = sessionsToExpire.removeFirst();
             usedPairs.expiryScheduled = usedPairs.isWaitingForRegistry();
             if (usedPairs.expiryScheduled) {
                 sessionsToExpire.addLast(usedPairs);
                 if (!registryAvailable) {
-                    usedPairs.expireOrders(latestArrivalNanos);
+                    usedPairs.expireCommands(latestArrivalNanos, includesCancels);
                 }
             }
         }

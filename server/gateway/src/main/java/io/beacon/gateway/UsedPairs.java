@@ -93,10 +93,10 @@ final class UsedPairs {
         }
     }
 
-    /** Refuses the waiting orders that arrived at latestArrivalNanos or earlier. */
-    void expireOrders(long latestArrivalNanos) {
+    /** Refuses the waiting orders, and with includesCancels all waiting commands, that arrived at latestArrivalNanos or earlier. */
+    void expireCommands(long latestArrivalNanos, boolean includesCancels) {
         waitingPairs.forEach(
-                sessionPair -> sessionPair.channel.expireUnrecordedOrders(sessionPair, latestArrivalNanos));
+                sessionPair -> sessionPair.channel.expireUnrecordedCommands(sessionPair, latestArrivalNanos, includesCancels));
     }
 
     private boolean tryReleaseCommands(SessionPair sessionPair) {

@@ -70,6 +70,35 @@ class UsedPairsTest {
     }
 
     @Test
+    void shouldRefuseACancelOnAnUnrecordedPairAfterALongOutageOfTheRegistry() {
+        client.sendOrders(1, 1);
+        client.waitForResults();
+        cluster.partitions.get(0).process.kill();
+
+        client.sendCancel(2, 1);
+        client.sendOrders(1, 1);
+        cluster.runForMillis(3_100);
+
+        assertThat(client.waitForResults()).containsExactly("PAIR_UNAVAILABLE 2 retryable", "ACCEPTED 3");
+        cluster.takeOverPair(0, ScriptedCluster.SPARE_PARTITION_ID);
+        cluster.runForMillis(500);
+        assertThat(cluster.getPair(2).countEntries(EntryType.CANCEL)).isZero();
+        client.sendCancel(2, 1);
+        assertThat(client.waitForResults()).containsExactly("REJECTED 4 UNKNOWN_ORDER");
+    }
+
+    @Test
+    void shouldKeepACancelOnAnUnrecordedPairDuringAShorterOutageOfTheRegistry() {
+        cluster.partitions.get(0).process.kill();
+        client.sendCancel(2, 1);
+        cluster.runForMillis(2_500);
+
+        cluster.takeOverPair(0, ScriptedCluster.SPARE_PARTITION_ID);
+
+        assertThat(client.waitForResults()).containsExactly("REJECTED 1 UNKNOWN_ORDER");
+    }
+
+    @Test
     void shouldNotRecordThePairOfARefusedOrder() {
         cluster.partitions.get(2).process.kill();
         cluster.runForMillis(10);

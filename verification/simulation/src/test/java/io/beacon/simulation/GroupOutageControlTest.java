@@ -59,9 +59,6 @@ class GroupOutageControlTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the registry has to record a session's first use of a pair",
-            withExceptions = BrokenPromiseException.class)
     void shouldAnswerASessionsFirstCancelOnAPairOfAnotherGroup() {
         Trader trader = run.simulation.workload.startReservedTrader(new ApiKeys.Identity(900, 900, false));
         assertThat(run.world.runUntil(trader::canSend, SECOND)).isTrue();
