@@ -450,3 +450,5 @@ The link between the replays and the resume is only their timing. A feed's read 
 again, and I first meant to add that retry. But the gateway itself moves a read to the other feed after 200 ms, and that feed logged no gap, so the retry would not
 explain 31 s. It was not built. The open questions are why the other feed did not answer, whether the wait was the session's or its shard's recovery, and why pair 2
 had no usable checkpoint. A gateway logs nothing about a slow resume, which is the first thing to add.
+
+A [later reproduction](bugs/resume-on-many-pairs-is-slow.md) showed that the gateway can read long chains at that low rate, and take that long.

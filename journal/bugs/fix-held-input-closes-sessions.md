@@ -10,5 +10,4 @@
   budget with requests, which left nothing for the responses. On a nearly full thread, a session's buffers now have a share of their own.
 - **Test:** `HeldInputTest` and `CancelBurstTest`
 - **Cost:** Up to 66 MiB of a full thread's heap, instead of 32 MiB.
-- **Limit:** The test has the default memory per connection. With a quarter of it, a burst from 900 sessions still closed some in the
-  simulator, probably because one message per session exceeds the last eighth.
+- A [third cause](fix-burst-exceeds-full-budget.md) remained on a thread that open orders have filled.

@@ -14,3 +14,6 @@
 - **Attempt:** A book was limited to a third of what the others leave, with room for a second copy of the largest. That test then passed,
   and two others failed, because an emptied book refused orders too early. It was not kept: every book loses a third of its capacity, and
   existing ones would refuse orders without any fault, to shorten a wait that needs all feeds of the pair to be down.
+- **Second attempt:** Migrating the pair to an empty partition during the wait, as an operator or the policy could. The migration completed, and the resume still waited: the book had
+  1,455,616 of 2,883,584 bytes, so a book at its limit does not fit twice even alone. A partition that does not own the pair would need only one copy, but only an epoch's owner and the feeds
+  may send its outcomes. That partition would have to become a feed.

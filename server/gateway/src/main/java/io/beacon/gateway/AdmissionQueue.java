@@ -213,7 +213,8 @@ final class AdmissionQueue {
         refuseCommands(sessionPair, sessionPair.unrefusableCommands, latestArrivalNanos, reason);
     }
 
-    private boolean refuseCommands(SessionPair sessionPair, SlotQueue queue, long latestArrivalNanos, RefusalReason reason) {
+    private boolean refuseCommands(
+            SessionPair sessionPair, SlotQueue queue, long latestArrivalNanos, RefusalReason reason) {
         boolean refused = false;
         for (Slot command = queue.peekFirst();
                 command != null && command.arrivalNanos <= latestArrivalNanos;

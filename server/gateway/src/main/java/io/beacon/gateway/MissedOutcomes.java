@@ -77,7 +77,8 @@ final class MissedOutcomes implements FeedLinks.Reader {
     private boolean suspended;
     private @Nullable String cursorError;
 
-    MissedOutcomes(ShardResources resources, int sessionId, Range range, ReplayBudget budget, Runnable progressListener) {
+    MissedOutcomes(
+            ShardResources resources, int sessionId, Range range, ReplayBudget budget, Runnable progressListener) {
         slotPool = resources.slotPool();
         this.sessionId = sessionId;
         this.range = range;

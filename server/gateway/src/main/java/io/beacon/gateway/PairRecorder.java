@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 final class PairRecorder {
     private static final long EXPIRY_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
 
-    /** Exceeds a takeover of the registry, and is below the 10 s after which a client gives up a login that it could not repeat. */
+    /** Exceeds a takeover of the registry. The session's results on all pairs wait behind such a cancel. */
     private static final long CANCEL_TIMEOUT_NANOS = MILLISECONDS.toNanos(3_000);
 
     private final ShardResources resources;
@@ -57,7 +57,8 @@ final class PairRecorder {
         boolean registryAvailable = registryChannel.hasOwner() && registryChannel.canCommit();
         unavailableRunCount = registryAvailable ? 0 : unavailableRunCount + 1;
         boolean includesCancels = unavailableRunCount * EXPIRY_INTERVAL_NANOS >= CANCEL_TIMEOUT_NANOS;
-        long latestArrivalNanos = resources.clock().getNanos() - MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
+        long latestArrivalNanos = resources.clock().getNanos()
+                - MILLISECONDS.toNanos(resources.settings().maxQueueDelayMillis());
         for (int remainingCount = sessionsToExpire.size(); remainingCount > 0; remainingCount--) {
             UsedPairs usedPairs = sessionsToExpire.removeFirst();
             usedPairs.expiryScheduled = usedPairs.isWaitingForRegistry();

@@ -95,8 +95,8 @@ final class UsedPairs {
 
     /** Refuses the waiting orders, and with includesCancels all waiting commands, that arrived at latestArrivalNanos or earlier. */
     void expireCommands(long latestArrivalNanos, boolean includesCancels) {
-        waitingPairs.forEach(
-                sessionPair -> sessionPair.channel.expireUnrecordedCommands(sessionPair, latestArrivalNanos, includesCancels));
+        waitingPairs.forEach(sessionPair ->
+                sessionPair.channel.expireUnrecordedCommands(sessionPair, latestArrivalNanos, includesCancels));
     }
 
     private boolean tryReleaseCommands(SessionPair sessionPair) {
