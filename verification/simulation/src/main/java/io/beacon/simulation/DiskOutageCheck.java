@@ -42,11 +42,17 @@ final class DiskOutageCheck {
         cluster.world.runFor(OUTAGE_NANOS);
 
         Member restarted = choices.pickElement(replicas);
+        List<Member> groupMembers = cluster.getCurrentCatalog().getJournalGroup(group);
+        boolean hadPreviousRelease = groupMembers.stream().anyMatch(cluster::runsPreviousRelease);
         cluster.getProcess(restarted).kill();
         cluster.startMember(restarted);
+        // Release 0.4.0 keeps no restart mark during a peer's disk outage. The safety checks still cover that restart.
+        boolean requiresVote = !hadPreviousRelease && !cluster.runsPreviousRelease(restarted);
         simulation.waitUntil(
                 "the vote of " + restarted.getName(),
-                () -> cluster.isJournalReady(restarted) || (stillWrites && !cluster.isJournalReady(broken))
+                () -> !requiresVote
+                                || cluster.isJournalReady(restarted)
+                                || (stillWrites && !cluster.isJournalReady(broken))
                         ? null
                         : "it is not ready");
 

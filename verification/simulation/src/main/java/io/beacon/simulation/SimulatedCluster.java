@@ -107,6 +107,10 @@ final class SimulatedCluster {
         }
     }
 
+    boolean runsPreviousRelease(Member member) {
+        return releases != null && releases.runsPrevious(member);
+    }
+
     /** Starts member with this release. */
     SimulatedProcess startProcess(Member member) {
         SimulatedProcess process = world.startProcess(member.host(), environment -> startNode(environment, member));
