@@ -13,6 +13,7 @@ The [rules](../docs/matching-rules.md#auctions) were written first, and the refe
 | The two fills | A maker's and a taker's, as in any trade | Two maker fills would be counted as two trades by every existing consumer |
 | The end time | The owner appends an ordinary `TRADING_STATUS` | The first version opened the pair with an `UNCROSS` entry, so subscribers saw no change of status |
 | An end time during an outage | The auction continues without one | The first version opened the pair at its return. An independent model-run check showed that no trader or operator could stop that uncross. |
+| An end time across a change of owner | [An epoch counts only its own probes](bugs/auction-opens-after-takeover.md), and a cutover waits for the auction's end | The log does not show when an entry committed, or whether the gateways have resent their cancels |
 | The indicative price | The feed computes it from its levels, with the matcher's class | In the matcher, it would cost each order time |
 
 Random journals showed one difference from the reference: the text did not say whether pending reports precede a `CANCEL_ALL_AFTER`.

@@ -3,6 +3,6 @@
 - **Found by:** independent model-run check, funds 5.
 - **Symptom:** The owner paused from 9 s before the end time until 0.3 s after it. The pair opened, and filled an order whose cancel was waiting.
 - **Cause:** The owner counted only the stalls of the journal, not its own pause or the time without an owner.
-- **Fix:** From 3 s before the end time, the owner journals a probe every 100 ms. A gap of 2 s between committed probes removes the end time. A new owner counts from its predecessor's last entry.
-- **Cost:** About 30 `SESSION_TIMEOUT` entries for each timed auction. Release 0.4.0 writes no probes, so replacing it in the last second of an idle auction removes the end time.
+- **Fix:** From 3 s before the end time, the owner journals a probe every 100 ms. A gap of 2 s between committed probes removes the end time. A new owner [counts only its own probes](auction-opens-after-takeover.md).
+- **Cost:** About 30 `SESSION_TIMEOUT` entries for each timed auction.
 - **Test:** `AuctionOutageTest.shouldNotOpenIfTheOwnerContinuesJustAfterTheEndTime` and `shouldNotOpenIfAnotherOwnerStartsJustBeforeTheEndTime`.

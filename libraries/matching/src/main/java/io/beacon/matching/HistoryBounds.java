@@ -14,6 +14,8 @@ public final class HistoryBounds {
     private long epochTimestampNanos = Cursors.NO_TIMESTAMP;
 
     private long generation;
+    /** No snapshot stores it, because only the owner that has applied its own EPOCH_START reads it. */
+    private boolean firstEpochOfHistory;
 
     HistoryBounds() {}
 
@@ -28,6 +30,11 @@ public final class HistoryBounds {
      */
     public long getEpochTimestampNanos() {
         return epochTimestampNanos;
+    }
+
+    /** Returns whether the last EPOCH_START that this copy has applied is the first after a restore or an accepted loss. */
+    public boolean isFirstEpochOfHistory() {
+        return firstEpochOfHistory;
     }
 
     /** Returns the bound that an EPOCH_START with the raw value historyBreak and this outcome sequence sets. */
@@ -50,6 +57,7 @@ public final class HistoryBounds {
         boolean raised = entryGeneration > generation
                 && (historyBreak == HistoryBreak.RESTORE.value() || historyBreak == HistoryBreak.ACCEPTED_LOSS.value());
         generation = raised ? entryGeneration : generation;
+        firstEpochOfHistory = raised;
         return raised;
     }
 

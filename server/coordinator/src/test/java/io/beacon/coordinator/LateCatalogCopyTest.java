@@ -132,14 +132,16 @@ class LateCatalogCopyTest {
     }
 
     @Test
-    void shouldRepeatAResumeThatThePairLogLacks() {
+    void shouldNotRepeatAResumeThatThePairLogLacks() {
         cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.OPEN));
 
         cluster.getLog(1).statusRevision--;
         cluster.getLog(1).tradingStatus = TradingStatus.HALTED;
         cluster.runMillis(2_000);
 
-        assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.OPEN);
+        assertThat(cluster.getLog(1).tradingStatus).isEqualTo(TradingStatus.HALTED);
+        assertThat(getCatalog().getTradingStatus(1)).isEqualTo(TradingStatus.HALTED);
+        assertThat(getCatalog().getStatusRevision(1)).isEqualTo(cluster.getLog(1).statusRevision);
     }
 
     @Test

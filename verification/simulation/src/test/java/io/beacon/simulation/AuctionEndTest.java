@@ -10,13 +10,13 @@ import io.beacon.coordinator.api.AdminService;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Every member of a role fails 1 s before an auction's end time. */
+/** Every member of a role fails 1 s before an auction's end time. An epoch that starts after that time never opens the pair. */
 class AuctionEndTest {
     private final ScriptedRun run = new ScriptedRun(1);
 
     @ParameterizedTest
     @CsvSource({
-        "PARTITION, KILL, 1200, OPEN",
+        "PARTITION, KILL, 1200, AUCTION",
         "PARTITION, KILL, 9000, AUCTION",
         "PARTITION, PAUSE, 9000, AUCTION",
         "JOURNAL, PAUSE, 1200, OPEN",

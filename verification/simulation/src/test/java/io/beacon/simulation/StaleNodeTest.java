@@ -98,9 +98,15 @@ class StaleNodeTest {
 
     @Test
     void shouldCancelOnDisconnectWhenRestartedShardRepeatsItsIdentifier() {
-        assertCancellationAfterShardRestart();
+        assertCancellationAfterShardRestart(2 * SECOND);
 
         assertThat(cursorAdvanceCount).isZero();
+    }
+
+    /** A shard also subscribes without a cursor after it has skipped a gap or lost its cursor, and has dropped its SESSION_END entries. */
+    @Test
+    void shouldCancelOnDisconnectWithoutATimeoutWhenAShardSubscribesWithoutACursor() {
+        assertCancellationAfterShardRestart(200 * MILLISECOND);
     }
 
     /** The replaced owner lacks the predecessor's login, and its route reaches the restarted shard first. */
@@ -113,10 +119,10 @@ class StaleNodeTest {
         run.world.startProcess("restarted-shard", environment -> {}).kill();
         others.forEach(
                 member -> run.world.getNetwork().setLinkDelayNanos("restarted-shard", member.host(), 20 * MILLISECOND));
-        assertCancellationAfterShardRestart();
+        assertCancellationAfterShardRestart(2 * SECOND);
     }
 
-    private void assertCancellationAfterShardRestart() {
+    private void assertCancellationAfterShardRestart(long maxDelayNanos) {
         Member gateway = run.cluster.getMember(Role.GATEWAY, 0);
         Trader trader = new Trader(
                 run.cluster,
@@ -151,7 +157,7 @@ class StaleNodeTest {
                                 subscription.get().advanceCursor(firstRetainedSequence - 1);
                             }
                         })));
-        run.world.runFor(2 * SECOND);
+        run.world.runFor(maxDelayNanos);
 
         assertThat(batchCount).hasPositiveValue();
         BrokenPromiseException.checkPromise(

@@ -1,6 +1,7 @@
 package io.beacon.coordinator.catalog;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.LostStatuses;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
@@ -47,7 +48,8 @@ final class TradingStatusPublisher {
                 continue;
             }
             if (owner.statusRevision < revision) {
-                context.instructions.sendTradingStatus(owner, catalog.getTradingStatus(pair.getId()), revision, 0);
+                context.instructions.sendTradingStatus(
+                        owner, LostStatuses.selectStatus(catalog.getTradingStatus(pair.getId()), status), revision, 0);
             } else if (owner.statusRevision == 0
                     && statuses.containsKey(pair.getId())
                     && !revisions.containsKey(pair.getId())) {

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how a timed auction ends. In its last seconds the owner journals probes. Each that commits shows that a cancel would have,
- * so the gaps between them reveal every outage: of the journal, of this owner, or before its epoch.
+ * so the gaps between them reveal every outage. Only this epoch's probes count: the log does not show when an earlier entry committed,
+ * so all time before the epoch is an outage. An epoch that opens the pair has therefore given the gateways a second to resend.
  */
 final class AuctionTimer {
-    /** Longer than an ordinary takeover. */
     private static final long MAX_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
     /** After an outage that ends within this window, the waiting cancels have at least a second. */
     private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -25,7 +25,7 @@ final class AuctionTimer {
     private final PairReplica replica;
     private final Sequencer sequencer;
 
-    /** The last wall clock time at which the pair is known to have served. */
+    /** The last wall clock time at which this epoch is known to have served, or 0. */
     private long servedNanos;
     /** The probe that has not committed, or 0. */
     private long probeSequence;
@@ -42,8 +42,6 @@ final class AuctionTimer {
         this.context = context;
         this.replica = replica;
         this.sequencer = sequencer;
-        servedNanos =
-                context.getEnvironment().getEpochNanos() - sequencer.getClock().getInheritedIdleNanos();
     }
 
     /** An outage before a new status does not count against its end time. */
@@ -54,13 +52,20 @@ final class AuctionTimer {
         servedAfterEnd = false;
     }
 
+    /** Returns whether the pair has an end time whose window has started. */
+    boolean isInWindow() {
+        long endNanos = replica.getAuctionEndNanos();
+        return endNanos > 0 && context.getEnvironment().getEpochNanos() >= endNanos - WINDOW_NANOS;
+    }
+
     /** Returns OPEN if the auction is over, AUCTION if it must lose its end time, and otherwise null. */
     @Nullable
-    TradingStatus checkEnd(long endNanos) {
-        long nowNanos = context.getEnvironment().getEpochNanos();
-        if (nowNanos < endNanos - WINDOW_NANOS) {
+    TradingStatus checkEnd() {
+        if (!isInWindow()) {
             return null;
         }
+        long endNanos = replica.getAuctionEndNanos();
+        long nowNanos = context.getEnvironment().getEpochNanos();
         long gapNanos = nowNanos - Math.max(servedNanos, endNanos - WINDOW_NANOS);
         if (Math.max(gapNanos, nowNanos - endNanos) > MAX_OUTAGE_NANOS
                 || context.getAccessRules().loginsSuspended()) {

@@ -8,6 +8,7 @@ import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryType;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import io.beacon.runtime.network.TransportTimeouts;
@@ -17,6 +18,7 @@ import java.util.function.IntConsumer;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,8 +50,6 @@ final class GatewayLossDetector {
     private Int2ObjectHashMap<GatewayContact> contactsByGatewayId = new Int2ObjectHashMap<>();
 
     private Int2ObjectHashMap<GatewayContact> previousContacts = new Int2ObjectHashMap<>();
-    /** The identifiers whose connection belongs to a restarted shard that {@link #admitSubscription} has refused. */
-    private final IntHashSet reusedGatewayIds = new IntHashSet();
 
     GatewayLossDetector(
             PartitionContext context,
@@ -102,9 +102,9 @@ final class GatewayLossDetector {
     }
 
     /**
-     * A restarted shard may have drawn its predecessor's identifier, and its subscription would hide the predecessor's
-     * loss. A shard that subscribes without a cursor has sent no command yet, so whatever has its identifier is the
-     * predecessor's. It is admitted once that has been applied and cancelled.
+     * A shard that subscribes without a cursor has no login that has used the pair: it has abandoned them with its cursor, or it has
+     * restarted and drawn its predecessor's identifier. No SESSION_END will arrive for them, so GATEWAY_LOST is queued at once. The
+     * shard is admitted once that has been applied.
      */
     boolean admitSubscription(int gatewayId, long cursor) {
         if (gatewayId == Records.NO_GATEWAY_ID || cursor != Records.NEWEST_CURSOR) {
@@ -113,24 +113,38 @@ final class GatewayLossDetector {
         publisher.rejectGatewaySubscription(gatewayId);
         IntHashSet pendingGatewayIds = new IntHashSet();
         replica.forEachCancelOnDisconnectGateway(pendingGatewayIds::add);
-        if (pendingGatewayIds.contains(gatewayId) || hasUnappliedEntry(gatewayId)) {
-            reusedGatewayIds.add(gatewayId);
-            return false;
+        EntryType lastType = findLastUnappliedType(gatewayId);
+        if (lastType == null && !pendingGatewayIds.contains(gatewayId)) {
+            return true;
         }
-        reusedGatewayIds.remove(gatewayId);
-        return true;
-    }
-
-    private boolean hasUnappliedEntry(int gatewayId) {
-        EntryDecoder entry = new EntryDecoder();
-        for (long sequence = replica.getAppliedSequence() + 1; sequence < entries.getNextSequence(); sequence++) {
-            if (entry.wrap(entries.getBuffer(sequence), entries.getOffset(sequence))
-                            .gatewayId()
-                    == gatewayId) {
-                return true;
-            }
+        if (lastType != EntryType.GATEWAY_LOST && replica.getDefinition().isTradingPair()) {
+            LOG.warn(
+                    "a gateway has subscribed without a cursor, so cancel-on-disconnect applies: pairId={}, gatewayId={}",
+                    replica.getPairId(),
+                    gatewayId);
+            enqueueGatewayLost(gatewayId);
         }
         return false;
+    }
+
+    /** For the first epoch of a history: the discarded entries may have ended any login. */
+    void declareAllGatewaysLost() {
+        replica.forEachCancelOnDisconnectGateway(this::enqueueGatewayLost);
+    }
+
+    private void enqueueGatewayLost(int gatewayId) {
+        sequencer.enqueueEntries(sequencer.getControlEntries().encodeGatewayLost(gatewayId), 0, 1);
+    }
+
+    private @Nullable EntryType findLastUnappliedType(int gatewayId) {
+        EntryDecoder entry = new EntryDecoder();
+        for (long sequence = entries.getNextSequence() - 1; sequence > replica.getAppliedSequence(); sequence--) {
+            entry.wrap(entries.getBuffer(sequence), entries.getOffset(sequence));
+            if (entry.gatewayId() == gatewayId) {
+                return entry.entryType();
+            }
+        }
+        return null;
     }
 
     private void checkConnection(int gatewayId) {
@@ -139,7 +153,7 @@ final class GatewayLossDetector {
         }
         GatewayContact contact = Objects.requireNonNullElseGet(previousContacts.get(gatewayId), GatewayContact::new);
         contactsByGatewayId.put(gatewayId, contact);
-        if (routes.isGatewayConnected(gatewayId) && !reusedGatewayIds.contains(gatewayId)) {
+        if (routes.isGatewayConnected(gatewayId)) {
             contact.connection.cancelRequest();
         } else {
             contact.connection.recordRequest();
@@ -164,7 +178,7 @@ final class GatewayLossDetector {
                     TimeUnit.NANOSECONDS.toMillis(contact.subscription.getWaitNanos()));
             // The connection's wait continues until the entry is applied, because a seal drops unsequenced entries.
             contact.lastLossSequence = entries.getNextSequence();
-            sequencer.enqueueEntries(sequencer.getControlEntries().encodeGatewayLost(gatewayId), 0, 1);
+            enqueueGatewayLost(gatewayId);
             contact.subscription.cancelRequest();
         }
     }

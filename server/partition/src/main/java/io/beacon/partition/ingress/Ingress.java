@@ -1,6 +1,7 @@
 package io.beacon.partition.ingress;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.LostStatuses;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
@@ -85,6 +86,9 @@ public final class Ingress {
 
     /** Runs onOpen once every entry that must precede the first command is queued, which is normally at once. */
     public void open(Runnable onOpen) {
+        if (replica.getAppliedSequence() >= epochStartSequence && replica.isFirstEpochOfHistory()) {
+            gatewayLossDetector.declareAllGatewaysLost();
+        }
         Runnable task = () -> {
             open = true;
             submitLostStatus();
@@ -101,11 +105,9 @@ public final class Ingress {
     private void submitLostStatus() {
         int pairId = replica.getDefinition().pairId();
         Catalog catalog = context.getCatalog();
+        TradingStatus status = LostStatuses.selectStatus(catalog.getTradingStatus(pairId), replica.getTradingStatus());
         // The revocations that precede the status overwrite the sequencer's buffer.
-        submitEntry(
-                new ControlEntries()
-                        .encodeTradingStatus(catalog.getTradingStatus(pairId), catalog.getStatusRevision(pairId)),
-                0);
+        submitEntry(new ControlEntries().encodeTradingStatus(status, catalog.getStatusRevision(pairId)), 0);
     }
 
     public boolean isOpen() {
@@ -269,12 +271,11 @@ public final class Ingress {
      */
     public void endAuctionIfDue() {
         long revision = replica.getStatusRevision();
-        long endNanos = replica.getAuctionEndNanos();
         boolean hasLastStatus = open
                 && replica.getAppliedSequence() >= epochStartSequence
                 && revision >= queuedStatusRevision
                 && revision > endedAuctionRevision;
-        TradingStatus status = hasLastStatus && endNanos > 0 ? auctionTimer.checkEnd(endNanos) : null;
+        TradingStatus status = hasLastStatus ? auctionTimer.checkEnd() : null;
         if (status == null || !tryEnqueueRevocationsBefore(status)) {
             return;
         }
@@ -285,6 +286,10 @@ public final class Ingress {
         }
         endedAuctionRevision = revision;
         sequencer.enqueueEntries(sequencer.getControlEntries().encodeTradingStatus(status, revision), 0, 1);
+    }
+
+    public boolean isAuctionEnding() {
+        return auctionTimer.isInWindow();
     }
 
     public Int2IntHashMap getDisconnectedMillis() {

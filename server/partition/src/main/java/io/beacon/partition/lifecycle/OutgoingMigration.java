@@ -140,6 +140,11 @@ public final class OutgoingMigration implements MigrationSource {
     }
 
     @Override
+    public boolean isAuctionEnding() {
+        return stages.ingress().isAuctionEnding();
+    }
+
+    @Override
     public void sealEpoch(int targetPartitionId, long targetIncarnation) {
         owner.markSealed();
         stages.ingress().close();

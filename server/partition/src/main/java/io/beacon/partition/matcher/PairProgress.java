@@ -29,6 +29,7 @@ final class PairProgress {
     long allowanceBytes;
     long transferBytes;
     long sizeBytes;
+    boolean firstEpochOfHistory;
     boolean hasQueuedScans;
     boolean uncrossing;
     boolean fundsCheck;
@@ -45,6 +46,7 @@ final class PairProgress {
         lastEntry = state.getLastEntryMark();
         epoch = state.getEpoch();
         firstAmbiguousSequence = state.getHistoryBounds().getFirstAmbiguousSequence();
+        firstEpochOfHistory = state.getHistoryBounds().isFirstEpochOfHistory();
         rulesVersion = state.getRulesVersion();
         rulesRevision = state.getRulesRevision();
         statusRevision = state.getStatusRevision();

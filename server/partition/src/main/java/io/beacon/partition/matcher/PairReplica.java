@@ -213,6 +213,10 @@ public final class PairReplica {
         return progress.firstAmbiguousSequence;
     }
 
+    public boolean isFirstEpochOfHistory() {
+        return progress.firstEpochOfHistory;
+    }
+
     public long getEpoch() {
         return progress.epoch;
     }

@@ -124,7 +124,7 @@ final class CatchUp {
         return Math.max(firstSequence, pair.getSequencer().getLastSequence() - MAX_TAIL_ENTRY_COUNT);
     }
 
-    /** Returns when the lag last reached a new minimum. */
+    /** Returns when the lag last reached a new minimum, or the target last waited for the end of an auction. */
     long getProgressNanos() {
         return progressNanos;
     }
@@ -149,7 +149,10 @@ final class CatchUp {
                 ? replica.getAppliedSequence() - targetSequence <= getSourceBacklogCount()
                 : drainNanos <= computeBudgetNanos(nowNanos);
         if (responseHasHash && caughtUp && tailAvailable) {
-            return Verdict.CUT_OVER;
+            if (!pair.isAuctionEnding()) {
+                return Verdict.CUT_OVER;
+            }
+            progressNanos = nowNanos;
         }
         sendProbe(pair.getSequencer().getLastSequence());
         return Verdict.CONTINUE;

@@ -28,6 +28,9 @@ public interface MigrationSource {
     /** Returns false while a checkpoint still holds a snapshot. The caller then repeats the request. */
     boolean tryRequestSnapshot(Consumer<Snapshot> onFrozen);
 
+    /** Returns whether a timed auction is in its last seconds, in which a new epoch could remove its end time. */
+    boolean isAuctionEnding();
+
     /** Appends the last entry of this epoch. Nothing is sequenced in it afterwards. */
     void sealEpoch(int targetPartitionId, long targetIncarnation);
 

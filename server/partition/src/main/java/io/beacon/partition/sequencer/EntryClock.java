@@ -20,15 +20,13 @@ public final class EntryClock {
     private static final long MAX_ERROR_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final Environment environment;
-    private final long inheritedIdleNanos;
 
     /** A timestamp less the monotonic time. */
     private long offsetNanos;
 
-    private EntryClock(Environment environment, long lastTimestampNanos, long offsetNanos) {
+    private EntryClock(Environment environment, long offsetNanos) {
         this.environment = environment;
         this.offsetNanos = offsetNanos;
-        inheritedIdleNanos = getTimestampNanos() - lastTimestampNanos;
     }
 
     /** The wall clock tells the time since lastEntry, unless the monotonic bounds contradict it. The lower bound applies then. */
@@ -36,10 +34,7 @@ public final class EntryClock {
         long wallOffsetNanos = environment.getEpochNanos() - environment.getMonotonicNanos();
         boolean wallClockAhead = wallOffsetNanos > lastEntry.timestampNanos() - lastEntry.earliestNanos();
         long minOffsetNanos = lastEntry.timestampNanos() - lastEntry.latestNanos();
-        return new EntryClock(
-                environment,
-                lastEntry.timestampNanos(),
-                wallClockAhead ? minOffsetNanos : Math.max(minOffsetNanos, wallOffsetNanos));
+        return new EntryClock(environment, wallClockAhead ? minOffsetNanos : Math.max(minOffsetNanos, wallOffsetNanos));
     }
 
     /**
@@ -54,13 +49,7 @@ public final class EntryClock {
         if (clockOffset.isKnown()) {
             offsetNanos = Math.max(clockOffset.minNanos(), Math.min(offsetNanos, clockOffset.maxNanos()));
         }
-        return new EntryClock(
-                environment, lastTimestampNanos, Math.max(offsetNanos, lastTimestampNanos - receiptNanos));
-    }
-
-    /** Returns the time from the predecessor's last entry to this clock's creation. */
-    public long getInheritedIdleNanos() {
-        return inheritedIdleNanos;
+        return new EntryClock(environment, Math.max(offsetNanos, lastTimestampNanos - receiptNanos));
     }
 
     long getOffsetNanos() {

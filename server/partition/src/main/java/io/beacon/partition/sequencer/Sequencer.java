@@ -76,10 +76,6 @@ public final class Sequencer {
         return replica.canQueueEntries(context.getSettings().maxQueuedEntryCount() - 1);
     }
 
-    public EntryClock getClock() {
-        return clock;
-    }
-
     /** Returns the current time without the forward steps of the wall clock that the pair's outcomes do not show yet. */
     public long getOutcomeClockNanos() {
         return Math.min(context.getEnvironment().getEpochNanos(), clock.getTimestampNanos() - getUnappliedStepNanos());
