@@ -61,7 +61,8 @@ public final class ZooKeeperCredentials {
         } else {
             setSaslPassword(clientPassword);
             config.setProperty(ZKClientConfig.LOGIN_CONTEXT_NAME_KEY, clientSection);
-            config.setProperty(ZKClientConfig.ZK_SASL_CLIENT_CANONICALIZE_HOSTNAME, "false");
+            // DIGEST-MD5 ignores the principal. Without one, each connection waits for a reverse lookup of the server.
+            config.setProperty(ZKClientConfig.ZOOKEEPER_SERVER_PRINCIPAL, "zookeeper/beacon");
             config.setProperty(FIPS_MODE_PROPERTY, "false");
         }
         if (tls != null) {

@@ -8,6 +8,8 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.network.FreePorts;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,8 +17,13 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryNTimes;
+import org.apache.curator.utils.ZookeeperFactory;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.Watcher.Event.KeeperState;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.StaticHostProvider;
+import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.junit.jupiter.api.Test;
@@ -57,6 +64,35 @@ class ZooKeeperCredentialsTest {
         }
     }
 
+    /** A reverse lookup blocks the client's I/O thread. InetAddress caches its result, and toString prints that. */
+    @Test
+    void shouldAuthenticateWithoutAReverseLookup(@TempDir Path directory) throws Exception {
+        Catalog catalog = new Catalog(0, List.of(member), List.of(), 1, List.of(), List.of());
+        InetAddress address = InetAddress.getByName(member.host());
+        StaticHostProvider hosts = new StaticHostProvider(
+                List.of(new InetSocketAddress(address, member.getClientAddress().port())),
+                name -> new InetAddress[] {address});
+        try (EmbeddedZooKeeper server = EmbeddedZooKeeper.start(catalog, member, directory, SECRET, null);
+                CuratorFramework client = createClientBuilder(SECRET, false, "/beacon")
+                        .zookeeperFactory(new ZookeeperFactory() {
+                            @Override
+                            public ZooKeeper newZooKeeper(String servers, int timeoutMillis, Watcher watcher, boolean readOnly) {
+                                throw new UnsupportedOperationException("the client has no ZKClientConfig");
+                            }
+
+                            @Override
+                            public ZooKeeper newZooKeeper(String servers, int timeoutMillis, Watcher watcher, boolean readOnly, ZKClientConfig config) throws IOException {
+                                return new ZooKeeper(servers, timeoutMillis, watcher, readOnly, hosts, config);
+                            }
+                        })
+                        .build()) {
+            startClient(client).create().forPath("/beacon");
+
+            assertThat(address).hasToString("/" + member.host());
+            assertThat(server.getTermination()).isNotDone();
+        }
+    }
+
     @Test
     void shouldSeparateClustersOnAnExternalEnsembleWithoutServerConfiguration(@TempDir Path directory)
             throws Exception {
@@ -80,12 +116,15 @@ class ZooKeeperCredentialsTest {
     }
 
     private CuratorFramework createClient(byte[] secret, boolean externalEnsemble, String rootPath) {
+        return createClientBuilder(secret, externalEnsemble, rootPath).build();
+    }
+
+    private CuratorFrameworkFactory.Builder createClientBuilder(byte[] secret, boolean externalEnsemble, String rootPath) {
         return new ZooKeeperCredentials(secret, externalEnsemble, null)
                 .configureClient(CuratorFrameworkFactory.builder(), rootPath)
                 .connectString(member.getClientAddress().toString())
                 .ensembleTracker(false)
-                .retryPolicy(new RetryNTimes(0, 0))
-                .build();
+                .retryPolicy(new RetryNTimes(0, 0));
     }
 
     private static CuratorFramework startClient(CuratorFramework client) throws InterruptedException {
