@@ -23,6 +23,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Evacuating a starved partition](evacuation.md)
 - [Draining a partition whose host withholds its cores](starvation-drain.md)
 - [Zones](zones.md)
+- [When ZooKeeper's leader resigns](bugs/slow-zookeeper-leader.md)
 - [A zone's loss and return on one machine](zone-return.md)
 - [Failover with thousands of pairs](failover-at-scale.md)
 

@@ -33,3 +33,5 @@ A copy permits that one problem in `status`, and has the same other checks.
 
 **A FIX reset after a restore waits for every journal group.** The mode `late` of fix_partial_restore resets sessions while group 1 is stopped, and now ends with an error there.
 A copy requires that refusal, resets the sessions after the group's start, and has the same other checks.
+
+**The drain with a hung ZooKeeper disk has a second copy.** The script freezes a follower's disk. The copy freezes that of ZooKeeper's leader, and has the same checks.

@@ -6,4 +6,11 @@
 - **Fix:** the leading coordinator writes an empty value to `ROOT/election` once a second. The write is not a record, because a failed write of a record ends the term.
 - **Test:** `HungZooKeeperDiskTest.shouldReportAnIdleFollower`.
 - **Cost:** one ZooKeeper transaction per second, as a trading cluster already has.
-- **Remaining:** ZooKeeper's own leader commits with its followers' acknowledgements, so it stays ready with a hung disk (`shouldReportTheLeader`).
+
+That fix missed ZooKeeper's own leader.
+
+- **Cause:** the leader commits with its followers' acknowledgements, and never checks its own.
+- **Fix:** `ResigningQuorumPeer` closes the followers' connections once a proposal has waited 2 s for the local sync, which is the followers' limit too.
+  ZooKeeper then stops serving, and the others elect a leader. With a frozen file system that took 2.2 s, and the member rejoined 3 s after the fault.
+- **Tests:** `HungZooKeeperDiskTest.shouldReportTheLeader`, `LeaderHealthTest`.
+- **Cost:** a single sync of over 2 s on the leader causes an election of about 0.2 s.

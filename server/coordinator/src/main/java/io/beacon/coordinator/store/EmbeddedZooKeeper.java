@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ServerConfig;
 import org.apache.zookeeper.server.ZooKeeperServerMain;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +81,12 @@ public final class EmbeddedZooKeeper implements AutoCloseable {
         }
 
         if (config.isDistributed()) {
-            QuorumPeerMain peer = new QuorumPeerMain();
+            QuorumPeerMain peer = new QuorumPeerMain() {
+                @Override
+                protected QuorumPeer getQuorumPeer() throws SaslException {
+                    return new ResigningQuorumPeer();
+                }
+            };
             return new EmbeddedZooKeeper(config, () -> peer.runFromConfig(config), peer::close);
         }
         ServerConfig serverConfig = new ServerConfig();

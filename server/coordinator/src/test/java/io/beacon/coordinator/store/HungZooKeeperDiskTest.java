@@ -2,15 +2,12 @@ package io.beacon.coordinator.store;
 
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.network.FreePorts;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The transaction log of one of three members blocks, while the leading coordinator writes no record. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -40,7 +36,6 @@ class HungZooKeeperDiskTest {
             .toList();
     private final List<EmbeddedZooKeeper> servers = new ArrayList<>();
     private ZooKeeperStore store;
-    private long maxPollNanos;
 
     @BeforeEach
     void startEnsemble(@TempDir Path directory) throws Exception {
@@ -91,14 +86,8 @@ class HungZooKeeperDiskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "ZooKeeper's leader commits with its followers' acknowledgements, and does not check its own",
-            withExceptions = BrokenPromiseException.class)
     void shouldReportTheLeader() throws Exception {
-        boolean reported = isHungMemberReported(ServerState.LEADING, 80);
-
-        assumeTrue(!reported || maxPollNanos < SECONDS.toNanos(1), "a pause of this JVM may have caused an election");
-        checkPromise(reported, "the leader with a hung disk is ready");
+        checkPromise(isHungMemberReported(ServerState.LEADING, 80), "the leader with a hung disk is ready");
     }
 
     /** Holds the monitor that each append and sync of the transaction log needs. */
@@ -115,11 +104,15 @@ class HungZooKeeperDiskTest {
         Object transactionLog = logField.get(peer.getTxnFactory());
         synchronized (transactionLog) {
             for (int pollCount = 0; pollCount < maxPollCount; pollCount++) {
-                long startNanos = System.nanoTime();
                 Thread.sleep(POLL_INTERVAL_MILLIS);
-                boolean ready = isReady(getMember(peer));
-                maxPollNanos = Math.max(maxPollNanos, System.nanoTime() - startNanos);
-                if (!ready) {
+                if (!isReady(getMember(peer))) {
+                    // The other two members serve while the disk still hangs.
+                    while (members.stream()
+                                    .filter(HungZooKeeperDiskTest::isReady)
+                                    .count()
+                            != 2) {
+                        Thread.sleep(POLL_INTERVAL_MILLIS);
+                    }
                     return true;
                 }
             }

@@ -68,7 +68,7 @@ class ZooKeeperCredentialsTest {
     @Test
     void shouldAuthenticateWithoutAReverseLookup(@TempDir Path directory) throws Exception {
         Catalog catalog = new Catalog(0, List.of(member), List.of(), 1, List.of(), List.of());
-        InetAddress address = InetAddress.getByName(member.host());
+        InetAddress address = InetAddress.getAllByName(member.host())[0];
         StaticHostProvider hosts = new StaticHostProvider(
                 List.of(new InetSocketAddress(address, member.getClientAddress().port())),
                 name -> new InetAddress[] {address});
@@ -76,12 +76,19 @@ class ZooKeeperCredentialsTest {
                 CuratorFramework client = createClientBuilder(SECRET, false, "/beacon")
                         .zookeeperFactory(new ZookeeperFactory() {
                             @Override
-                            public ZooKeeper newZooKeeper(String servers, int timeoutMillis, Watcher watcher, boolean readOnly) {
+                            public ZooKeeper newZooKeeper(
+                                    String servers, int timeoutMillis, Watcher watcher, boolean readOnly) {
                                 throw new UnsupportedOperationException("the client has no ZKClientConfig");
                             }
 
                             @Override
-                            public ZooKeeper newZooKeeper(String servers, int timeoutMillis, Watcher watcher, boolean readOnly, ZKClientConfig config) throws IOException {
+                            public ZooKeeper newZooKeeper(
+                                    String servers,
+                                    int timeoutMillis,
+                                    Watcher watcher,
+                                    boolean readOnly,
+                                    ZKClientConfig config)
+                                    throws IOException {
                                 return new ZooKeeper(servers, timeoutMillis, watcher, readOnly, hosts, config);
                             }
                         })
@@ -119,7 +126,8 @@ class ZooKeeperCredentialsTest {
         return createClientBuilder(secret, externalEnsemble, rootPath).build();
     }
 
-    private CuratorFrameworkFactory.Builder createClientBuilder(byte[] secret, boolean externalEnsemble, String rootPath) {
+    private CuratorFrameworkFactory.Builder createClientBuilder(
+            byte[] secret, boolean externalEnsemble, String rootPath) {
         return new ZooKeeperCredentials(secret, externalEnsemble, null)
                 .configureClient(CuratorFrameworkFactory.builder(), rootPath)
                 .connectString(member.getClientAddress().toString())

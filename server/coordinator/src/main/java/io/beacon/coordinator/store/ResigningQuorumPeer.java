@@ -1,0 +1,123 @@
+package io.beacon.coordinator.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.SocketAddress;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.ZooDefs.OpCode;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Election;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A ZooKeeper member that resigns as the ensemble's leader when {@link LeaderHealth} finds a fault. It only closes its
+ * followers' connections and delays its next vote, as a network fault could, so ZooKeeper's safety is unaffected.
+ */
+final class ResigningQuorumPeer extends QuorumPeer {
+    private static final Logger LOG = LoggerFactory.getLogger(ResigningQuorumPeer.class);
+    private static final long CHECK_INTERVAL_MILLIS = 100;
+    /** The others elect a leader meanwhile. This member has the newest transaction, so it would win again. */
+    private static final long VOTE_DELAY_MILLIS = 3_000;
+
+    private volatile @Nullable MonitoredLeader currentLeader;
+
+    ResigningQuorumPeer() throws SaslException {}
+
+    @Override
+    public void run() {
+        ScheduledExecutorService timer =
+                Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("zookeeper-leader-health", true));
+        var unused = timer.scheduleWithFixedDelay(this::checkLeader, 0, CHECK_INTERVAL_MILLIS, MILLISECONDS);
+        try {
+            super.run();
+        } finally {
+            timer.shutdownNow();
+        }
+    }
+
+    @Override
+    protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
+        MonitoredLeader created = new MonitoredLeader(new LeaderZooKeeperServer(log, this, getZkDb()));
+        currentLeader = created;
+        return created;
+    }
+
+    /** ZooKeeper calls this before each election. */
+    @Override
+    protected Election makeLEStrategy() {
+        MonitoredLeader previous = currentLeader;
+        currentLeader = null;
+        if (previous != null && previous.resigned) {
+            try {
+                Thread.sleep(VOTE_DELAY_MILLIS);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            }
+        }
+        return super.makeLEStrategy();
+    }
+
+    private void checkLeader() {
+        MonitoredLeader monitored = currentLeader;
+        if (monitored != null) {
+            monitored.resignIfFaulty();
+        }
+    }
+
+    private final class MonitoredLeader extends Leader {
+        private final LeaderHealth health = new LeaderHealth(
+                MILLISECONDS.toNanos((long) getTickTime() * getSyncLimit()), getQuorumSize(), System::nanoTime);
+        private volatile boolean resigned;
+
+        MonitoredLeader(LeaderZooKeeperServer server) throws IOException {
+            super(ResigningQuorumPeer.this, server);
+        }
+
+        @Override
+        public Proposal propose(Request request) throws XidRolloverException {
+            health.recordProposal(request.zxid, request.type == OpCode.closeSession);
+            return super.propose(request);
+        }
+
+        @Override
+        public synchronized void processAck(long serverId, long zxid, SocketAddress followerAddress) {
+            if (serverId == getMyId()) {
+                health.recordLocalSync(zxid);
+            }
+            super.processAck(serverId, zxid, followerAddress);
+        }
+
+        @Override
+        public synchronized boolean tryToCommit(Proposal proposal, long zxid, SocketAddress followerAddress) {
+            boolean committed = super.tryToCommit(proposal, zxid, followerAddress);
+            if (committed) {
+                health.recordCommit(zxid);
+            }
+            return committed;
+        }
+
+        /** Without followers, ZooKeeper ends the term within one tick, and stops serving before it waits for the disk. */
+        void resignIfFaulty() {
+            String fault =
+                    resigned ? null : health.findFault(getForwardingFollowers().size());
+            resigned |= fault != null;
+            if (resigned) {
+                getLearners().forEach(LearnerHandler::shutdown);
+            }
+            if (fault != null) {
+                LOG.warn("resigning as ZooKeeper's leader: server_id={}, cause={}", getMyId(), fault);
+            }
+        }
+    }
+}
