@@ -1,5 +1,7 @@
 package io.beacon.cluster;
 
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,6 +33,15 @@ class CopiedClusterKeysTest {
 
         assertThat(copy.authenticateKey(copyKey)).isEqualTo(COPY_IDENTITY);
         assertThat(original.authenticateKey(copyKey)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a key names its restore only by the second", withExceptions = BrokenPromiseException.class)
+    void shouldRefuseAKeyOfACopyThatWasRestoredInTheSameSecond() {
+        originalState = addRestore(COPY_GENERATION);
+
+        BrokenPromiseException.checkPromise(
+                original.authenticateKey(copyKey) == null, "the original accepts the copy's key");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.beacon.feed;
 
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -122,6 +124,37 @@ class TradeStatisticsTest {
         assertThat(requestStatistics().listCandles(DAYS.toNanos(1)))
                 .as("the replayed days")
                 .hasSize(1);
+    }
+
+    @Test
+    void shouldHaveTheLastTradeOfThreeDaysAgoAfterAShortGap() {
+        checkOldLastTrade(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the feed skips the part of a long gap that precedes the last 24 hours",
+            withExceptions = BrokenPromiseException.class)
+    void shouldHaveTheLastTradeOfThreeDaysAgoAfterALongGap() {
+        checkOldLastTrade(2000);
+    }
+
+    private void checkOldLastTrade(int untradedOrderCount) {
+        fixture.addEntries(100);
+        assertThat(countTrades()).isPositive();
+        fixture.addMassCancel(untradedOrderCount);
+        fixture.storeCheckpoint();
+        fixture.world.getHost("partition").setClockSkewNanos(DAYS.toNanos(3));
+        fixture.world.getHost(FeedFixture.FEED.host()).setClockSkewNanos(DAYS.toNanos(3));
+        fixture.addMassCancel(untradedOrderCount);
+        fixture.storeCheckpoint();
+        fixture.expireOwnerRetention();
+
+        fixture.startFeed();
+
+        fixture.waitUntil(() -> requestStatistics() != null);
+        BrokenPromiseException.checkPromise(
+                requestStatistics().getLastTrade() != null, "no last trade: tradeCount=" + countTrades());
     }
 
     private long countTrades() {

@@ -1,5 +1,7 @@
 package io.beacon.fix;
 
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
+import java.util.Map;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 
 import io.beacon.simulatedruntime.BrokenPromiseException;
@@ -35,6 +37,32 @@ class ImportedPairTest extends LateGroupTest {
         venue.runForMillis(5000);
 
         checkPromise(!client.hasMessage("911=0"), "the restatement omits the open order on SOL-USD");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a group of which the restored cluster knows no entry gets a new history",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRepeatTheIdentifiersOfAGroupsFirstPair() {
+        RawClient client = logOn(1);
+        SimulatedBackup backup = new SimulatedBackup(venue, 1);
+        Map<String, String> recordsAtBackup = venue.ensemble.copyRecords();
+        venue.waitUntil(
+                venue.callAdmin(admin -> admin.addPair(new AddPairRequest("SOL-USD", 1, null, null, null)))::isDone);
+        venue.runForMillis(2000);
+        client.sendMessage("D", "11=bid|40=2|44=1|38=1|55=SOL-USD|54=1|60=<TIME>");
+        String firstOrderId = RawClient.getField(client.expectMessage("150=0"), 37);
+        venue.ensemble.restoreRecords(recordsAtBackup);
+        // A simulated member keeps its copy of the catalog only while it runs.
+        backup.restoreGroupsWithout(venue.catalog.getJournalGroup(1));
+
+        client = sendLogon(0, apiKey, 1, "|141=Y");
+
+        client.expectMessage("35=A|34=1|141=Y");
+        String secondOrderId = RawClient.getField(client.expectMessage("150=0|97=Y"), 37);
+        checkPromise(
+                secondOrderId.equals(firstOrderId),
+                "firstOrderId=" + firstOrderId + ", secondOrderId=" + secondOrderId);
     }
 
     @Test

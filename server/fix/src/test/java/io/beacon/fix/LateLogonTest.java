@@ -157,6 +157,44 @@ class LateLogonTest extends VenueTest {
     }
 
     @Test
+    void shouldKeepALogonThatPrecedesTheReadOfTheDelayedOne() {
+        checkOverlappingLogons(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the delayed Logon reads the promises before the working one, and fences a replica that has missed it",
+            withExceptions = BrokenPromiseException.class)
+    void shouldKeepALogonThatFollowsTheReadOfTheDelayedOne() {
+        checkOverlappingLogons(120);
+    }
+
+    private void checkOverlappingLogons(int intervalMillis) {
+        String apiKey = venue.createKey(1, 1);
+        RawClient first = sendLogon(1, apiKey, 1, "|141=Y");
+        first.expectMessage("35=A");
+        first.disconnect();
+        venue.runForMillis(10_000);
+        venue.world.getNetwork().cut("gateway-1", "journal-0");
+        venue.world.getNetwork().setLinkDelayNanos("gateway-0", "journal-0", 40_000_000);
+        for (String replicaHost : List.of("journal-1", "journal-2")) {
+            venue.world.getNetwork().setLinkDelayNanos("gateway-0", replicaHost, 50_000_000);
+        }
+        RawClient delayed = sendLogonWithAge(apiKey, 1);
+        venue.runForMillis(intervalMillis);
+        RawClient working = sendLogon(1, apiKey, 1, "|141=Y");
+        working.expectMessage("35=A");
+        venue.runForMillis(1000);
+        assertThat(delayed.isClosed()).isTrue();
+        venue.world.getNetwork().healAll();
+
+        working.sendMessage("D", "11=bid|40=2|44=1|38=1|" + BUY);
+        venue.runForMillis(3000);
+
+        BrokenPromiseException.checkPromise(!working.isClosed(), "the refused Logon has ended the working one");
+    }
+
+    @Test
     void shouldKeepALogonThatOneReplicaHasMissed() {
         String apiKey = venue.createKey(1, 1);
         RawClient first = sendLogon(1, apiKey, 1, "|141=Y");

@@ -65,7 +65,7 @@ final class SimulatedVenue implements AutoCloseable {
     long clockOffsetMillis;
 
     private final Map<Member, SimulatedProcess> processes = new HashMap<>();
-    private final InMemoryEnsemble ensemble = new InMemoryEnsemble();
+    final InMemoryEnsemble ensemble = new InMemoryEnsemble();
     private final List<FixGateway> fixGateways = new ArrayList<>();
     private final Logger logger = (Logger) LoggerFactory.getLogger(FixGateway.class.getPackageName());
     private final ListAppender<ILoggingEvent> logEvents = new ListAppender<>();

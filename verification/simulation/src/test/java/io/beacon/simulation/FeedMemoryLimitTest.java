@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -51,10 +52,25 @@ class FeedMemoryLimitTest {
 
     @Test
     void shouldKeepAStoppedFeedsLimitAfterThePartitionsRestart() {
+        checkLimitAfterRestart(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the feed and each partition's disk have the limit",
+            withExceptions = BrokenPromiseException.class)
+    void shouldKeepAStoppedFeedsLimitOnPartitionsWithEmptyDisks() {
+        checkLimitAfterRestart(true);
+    }
+
+    private void checkLimitAfterRestart(boolean wipesDisks) {
         restartFeed(0, SMALL_LIMIT_BYTES);
         stopFeeds();
         for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
             run.injectFault(partition, NodeFault.KILL, SECOND);
+            if (wipesDisks) {
+                run.cluster.getDisk(partition).wipe();
+            }
         }
         run.world.runFor(5 * SECOND);
 

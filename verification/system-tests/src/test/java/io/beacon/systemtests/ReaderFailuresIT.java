@@ -66,7 +66,7 @@ class ReaderFailuresIT {
         cluster = new TestCluster("""
                 {gateways: 1, partitions: 1, spares: 0, journals: 3, feeds: 2, coordinators: 1, zookeepers: 1, feed_copy_count: 1,
                  pairs: [{symbol: FIRST}, {symbol: SECOND}, {symbol: LOST}, {symbol: LOCKED}, {symbol: PAGED}, {symbol: ROTATED},
-                         {symbol: STAGED}, {symbol: NEWEST}],
+                         {symbol: STAGED}, {symbol: NEWEST}, {symbol: UNCOPIED}],
                  settings: {partition: {warm_up_millis: 0}}}
                 """, clusterDirectory);
         cluster.start();
@@ -218,6 +218,26 @@ class ReaderFailuresIT {
 
         JsonNode page = api.getJson(path, null);
         checkPromise(page.requiredAt("/data/0/id").textValue().equals(lastTradeId), "page=" + page);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only the sink's tables name the pairs of an account",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReportANewPairOrEndTheStreamWhileTheSinkIsStopped() throws Exception {
+        startSink();
+        killProcesses();
+        int buyerAccountId = lastAccountId + 1;
+        try (AccountStream stream = startApi().openStream(ApiClient.createLogin(createReadOnlyKey(buyerAccountId)))) {
+            assertThat(stream.readMessage().required("type").asText()).isEqualTo("login_accepted");
+
+            executeTrades("UNCOPIED", 1);
+
+            int heartbeatCount = 0;
+            while (stream.readMessage().required("type").asText().equals("heartbeat")) {
+                checkPromise(++heartbeatCount < 8, "the stream has only heartbeats after the account's fill");
+            }
+        }
     }
 
     @Test
