@@ -139,6 +139,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [Checks that were loosened for 0.4.0 and 0.5.0](restored-checks.md)
 - [Safety review](review.md)
 - [Design review](design-review.md)
+- [The caveats and contradictions of release 0.4.0](caveats-and-contradictions.md)
 - [Suspicions about the catalog that are not bugs](suspicions-catalog.md)
 - [Settled suspicions about the coordinator](suspicions-coordinator.md)
 - [The catch blocks of the FIX gateway](suspicions-fix.md)

@@ -13,8 +13,8 @@
   then appends to logs that have lost committed entries. `OldDiskAppendTest.shouldAppendToNoLogIfTheClusterStartsWithoutZooKeeper` shows that.
 - **Not tried:** An elected coordinator has the store's `newest-entries` record, and could send that entry with each takeover order. It
   lacks the log's `known-entries`, which detects a group that a restore left out. Without ZooKeeper it has neither.
-- **Test:** `UnknownOwnerTest.shouldReplaceAnUnknownOwnerWithoutTheCatalogLog` and `shouldReplaceAnUnknownOwnerWithoutZooKeeper` are
-  expected to fail. The class's other two tests pause the owner 2 s later, and pass.
+- **Test:** `UnknownOwnerTest.shouldReplaceAnUnknownOwnerWithoutTheCatalogLog` and `shouldReplaceAnUnknownOwnerWithoutZooKeeper`
+  failed before the fix. The class's other two tests pause the owner 2 s later, and pass.
 
 ## The fix
 

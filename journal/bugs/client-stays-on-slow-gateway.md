@@ -1,5 +1,6 @@
 # The Java client stays on a slow gateway for 3 to 5 s
 
+- **Status:** Fixed by [probes every 200 ms](../gateway-failover.md#slow-gateways-and-balance). The attempts below preceded that.
 - **Found by:** a model-run review of [weakened tests](../restored-tests.md).
 - **Symptom:** A gateway answers after 150 ms, and the session has not moved after 2 s. No command is lost, and the documented 3 s hold.
 - **Cause:** A move needs three successive probes, one per second, that are ten times faster.
@@ -12,7 +13,7 @@
   | Three probes, 0.3 s apart | 1, 27, 118 | One still fails. |
   | One probe | 257, 261, 304 | Both pass, and `shouldStayWhenEveryGatewayIsSaturatedAndResponseTimesVary` fails. |
 
-- **Why it stays open:** For its first 2 s, a slow period that then ends looks like one that lasts. A rule that leaves the second also leaves the
+- **Why it stayed open:** For its first 2 s, a slow period that then ends looks like one that lasts. A rule that leaves the second also leaves the
   first, with all sessions at once, and each move adds a resume and refuses queued commands. An earlier rule of that kind caused
   [10,250 moves in 16 s](../gateway-failover.md) during a surge.
-- **Test:** `GatewaySelectorTest.shouldLeaveASlowGatewayInAboutTwoSeconds` and `shouldLeaveAnIntermittentlySlowGatewayInAboutTwoSeconds` are expected to fail.
+- **Test:** `GatewaySelectorTest.shouldLeaveASlowGatewayInAboutTwoSeconds` and `shouldLeaveAnIntermittentlySlowGatewayInAboutTwoSeconds` failed before the fix.

@@ -1,5 +1,6 @@
 # Each new leader replayed the whole catalog log
 
+- **Status:** Fixed. [Checkpoints in the log](../../docs/formats/catalog.md#checkpoints) have since removed the limit below, and its test passes.
 - **Found by:** the project's own notes, K7.
 - **Symptom:** an election took longer with every change of the catalog: 15 journal reads after 100 changes, and 124 after 1,000.
 - **Cause:** a coordinator opened the log only once it was elected.
@@ -16,5 +17,5 @@
   until a leader was 1,520 ms with and without it, after 100 and after 2,000 changes, because the replay overlaps the election. A real restart
   with 600,000 keys took 12.5 s in total (catalog-log.md). That gain did not justify a second stored copy of the key registry, in a new
   format, which every restore and exchanged disk must invalidate correctly.
-- **Test of the limit:** `RecoveryCostTest.shouldLeadAfterARestartWithoutReplayingEveryCatalogChange` is expected to fail: three
-  restarted coordinators send 59 journal reads until one leads after 100 changes, and 893 after 2,000.
+- **Test of the limit:** `RecoveryCostTest.shouldLeadAfterARestartWithoutReplayingEveryCatalogChange` failed: three
+  restarted coordinators sent 59 journal reads until one leads after 100 changes, and 893 after 2,000.

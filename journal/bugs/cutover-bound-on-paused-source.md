@@ -1,6 +1,6 @@
 # The cutover bound is missed on a source that is short of CPU time
 
-- **Status:** Two causes are fixed, and two are open.
+- **Status:** Three causes are fixed, and one is open.
 - **Found by:** the project's own notes, K2.
 - **Symptom:** A pair migrates from a saturated partition that is paused for about 20 ms at a time, as under a CPU quota. The cutover's
   p99 exceeds 50 ms.
@@ -9,11 +9,11 @@
 - **Tests of the fix:** `CutoverLatencyTest.shouldMeetBoundOnASourceThatStaysSaturatedWithACpuQuota`,
   `PairAdmissionTest.shouldNotRaiseCreditsForTheDurationOfAPause`. The first missed in 10 of 14 seeds before, with up to 1,176 ms, and
   in 1 of 100 afterwards, with 51 ms. The two heaviest cases of `ResponseBoundTest` pass 200 seeds each.
-- **Open cause 1:** Until the first saturation is measured, each shard has 8,192 credits. Such a source needs 0.6 s for what arrives
-  by then. `CutoverLatencyTest.shouldMeetBoundOnASaturatedSourceWithACpuQuota` is expected to fail: 6 of 42 seeds take 205 to 471 ms.
-  It checks 100 seeds instead of six, because its first six now pass.
-- **Open cause 2:** A trace of `weak-source` and `weak-source-saturated` shows that the late commands are those of the pairs that stay
+- **A cause that the [credit pool](../credit-pool.md) removed:** Until the first saturation was measured, each shard had 8,192 credits. Such a source needs 0.6 s for what arrives
+  by then. `CutoverLatencyTest.shouldMeetBoundOnASaturatedSourceWithACpuQuota` took 205 to 471 ms in 6 of 42 seeds, and now passes.
+- **Open cause:** A trace of `weak-source` and `weak-source-saturated` shows that the late commands are those of the pairs that stay
   on the source. They need three or four of its runs, and their sessions' results on the moved pair follow in order. No test shows this.
+  `shouldMeetBoundOnASourceThatStaysSaturatedWithACpuQuota` is expected to fail, because a command can wait for two pauses.
 - **Failed attempt:** The source stored no final checkpoint, and did not follow the moved pair for 300 ms. With 5 and 7% steal time,
   commands of the remaining pairs still took up to 71 and 112 ms, and the cutovers' p99 was 46 and 99 ms. The other runs, and all runs without
   the change, had 11 to 35% steal time, so they allow no comparison.

@@ -5,5 +5,5 @@
 - **Cause:** Only a checkpoint of a lost entry revealed the loss to the command.
 - **Fix:** After printing, the command exits with 1 if the leader reports a loss for an exported pair.
 - **Test:** `LostEntriesIT`.
-- **Cost and limits:** Without a leader, the command still exports what the journal holds.
-  It then exits with 0. This is open, and has no test.
+- **Later:** Without a leader, the command still exited with 0. It now [needs a confirmation](../export-completeness.md), and replicas with a
+  [witnessed loss](replicas-vote-after-witnessed-loss.md) serve no export.

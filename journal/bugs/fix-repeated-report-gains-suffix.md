@@ -6,7 +6,7 @@
   Its `ClOrdID` was lost with the session's log, so neither field identified it. A loss that is accepted for both groups has the same effect. `journal restore` of group 0 alone has it only for a group that got its first pair after the backup.
 - **Cause:** An identifier gets its suffix from the pair's first ambiguous sequence on. An accepted loss lowers that to 1, also for the outcomes that were reported without a suffix before. Old disks of group 0 start such a history in every group.
 - **The restore's trigger:** An independent model-run check of the fix of FIX restatements found it on real processes, in 4 of 4 runs. The fill `2-5` was repeated as `2-5-do77m4xdtijt`.
-  `LossAcceptances.requireNewHistory` stores an acceptance by itself for a group of which the restored catalog knows no entry. This trigger has no test yet: in the simulator, the group of `LateGroupTest`, which is paused during the restore, gave its repeated `OrderID` no suffix.
+  `LossAcceptances.requireNewHistory` stores an acceptance by itself for a group of which the restored catalog knows no entry. `ImportedPairTest.shouldRepeatTheIdentifiersOfAGroupsFirstPair` is expected to fail. It also needs ZooKeeper's records to lack the group's entries.
 - **Test:** `RolledBackLogTest.shouldRepeatTheIdentifiersOfAnIntactPairAfterOldDisks` is expected to fail. `shouldRepeatTheIdentifiersOfAnIntactPairAfterARestore` is the control.
 
 None of these was built:

@@ -14,5 +14,6 @@
 - **Second cause:** With clients that kept sending resting orders, the loaded books grew while one of 44 MiB loaded, and the partition
   dropped that one. It charged a takeover only for what it had loaded. The takeover order now has the pair's size, which limits the other
   books' growth. Of 12 timings of `FullRestartTest.shouldDropNoPairIfOrdersArriveDuringTheRestart`, 4 dropped the pair before, and none after.
-- **Still open:** In 2 of 24 other timings, the test's third partition, which has 352 KiB for books, dropped a pair of 177 KiB. Its reserve of 22 KiB is probably
-  smaller than the steps in which its books grow.
+- **Not reproduced since:** In 2 of 24 other timings, the test's third partition, which has 352 KiB for books, dropped a pair of 177 KiB. Its reserve of 22 KiB is probably
+  smaller than the steps in which its books grow. With the [reserve](../../docs/memory.md#the-reserve) of 0.5.0, none of 16 round delays from 0.1 to 5 ms drops a pair.
+  The original timings were not recorded.

@@ -11,5 +11,6 @@
   invalid in the copy. Requiring another secret for a copy fails when the original's secret was rotated after the backup, because the restore cannot know that secret.
 - **Cost:** A newly printed token works only on members that run 0.5.0. A member still accepts the token of the secret alone, because a new machine asks the leader for the cluster
   identifier with it, and because scrapers have it.
-- **Limit:** A generation is the second of the restore. An original and its copy whose leaders record their restores in the same second share it.
+- **Still open:** A generation is the second of the restore. An original and its copy whose leaders record their restores in the same second share it,
+  and accept each other's keys. `shouldRefuseAKeyOfACopyThatWasRestoredInTheSameSecond` is expected to fail.
 - **Test:** `CopiedClusterKeysTest`, and `ClusterIdentityIT.shouldKeepARestoredCopyOutOfTheOriginalCluster` for the tokens.

@@ -21,8 +21,8 @@
 - **Failed attempt:** draining a partition for every retry passes the test below. But in `shouldDrainOnlyOnePartitionForAPairThatCrashesEachOne`,
   whose input is the same until the fourth loss, the pair then stops 6 of 7 partitions within 120 s. The exit status would not tell the
   two apart either, because the kernel ends a process that exhausts the memory with SIGKILL too.
-- **Test of the limit:** `QuarantineTest.shouldRetryAHealthyPairWhoseFirstRetryIsKilled` is expected to fail: after four kills the pair
-  has no owner for 300 s, beside three running partitions.
+- **Test of the limit:** `QuarantineTest.shouldRetryAHealthyPairWhoseFirstRetryIsKilled` failed until the change below: after four kills the pair
+  had no owner for 300 s, beside three running partitions.
 - **Seed 55005378** (bb2fe39b) has the same effect. Three partitions pause together, the retry goes to one that is cut off from the journal, and the only
   working partition cannot be drained for it. No fix was attempted.
 

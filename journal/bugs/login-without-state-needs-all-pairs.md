@@ -1,6 +1,6 @@
 # A login without state waits for pairs that its key never used
 
-- **Status:** Open, and a known issue in the README.
+- **Status:** Fixed by the registry's [record of used pairs](../session-pairs.md). The rest of this note precedes it.
 - **Found by:** independent model-run check, protocols5-3.
 - **Symptom:** While another journal group had no quorum, a restarted client got `LOGIN_TIMEOUT` every 10 s.
 - **Cause:** Only a pair knows whether a session has used it, so such a login fences every pair before `LoginAccepted`.
@@ -18,4 +18,4 @@
 
 - **Considered, not attempted:** The previous login's gateway could report the pairs that it used. That needs this gateway to run, and a record per key there.
   After a resume it knows only the pairs that the client named, and after a restore another login can have the record's generation.
-- **Test:** `ResumeTest.shouldAcceptALoginWithoutStateWhileAnUnusedPairIsUnavailable` is expected to fail.
+- **Test:** `ResumeTest.shouldAcceptALoginWithoutStateWhileAnUnusedPairIsUnavailable` failed before the fix.

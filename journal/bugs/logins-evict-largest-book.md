@@ -1,13 +1,13 @@
 # Logins make a full partition drop its largest pair
 
-- **Status:** Open, after one failed attempt.
+- **Status:** Fixed: a login [fences only the used pairs](../session-pairs.md). The rest of this note precedes that. [First logins](new-keys-evict-largest-book.md) can still fill the registry's partition.
 - **Found by:** a model's reading of the code; reproduced in the simulator, not on real processes.
 - **Symptom:** Eight books filled a partition of 6 MiB. At the 256th key that logged in twice without state, the largest pair lost its
   owner. When three of the pairs had no session yet, the second key sufficed. The pair's journal is unaffected.
 - **Cause:** Such a login fences every pair, and a fence adds the session to the pair's table. A table starts at 64 KiB and never shrinks,
   and all tables add their pages at about the same key. Admission refuses only orders, and `PageAccounting.enforceBudget` drops a pair
   once the share is exceeded.
-- **Tests:** `FullPartitionTest.shouldKeepEveryPairWhenManyNewKeysLogIn`, expected to fail. `shouldKeepEveryPairWhenFewNewKeysLogIn` is its control.
+- **Tests:** `FullPartitionTest.shouldKeepEveryPairWhenManyNewKeysLogIn` failed before the fix. `shouldKeepEveryPairWhenFewNewKeysLogIn` is its control.
 - **Failed attempt:** An owner that was short of memory marked each fence before sequencing it. The matcher answered a marked fence of an
   unknown session that needed a page by ending that login, so a replay stayed deterministic. The pair kept its owner, but the key whose record
   needed the page could not log in, and so could not cancel on any pair. Keys that logged in once and sent mass cancels still made the partition drop

@@ -1,6 +1,6 @@
 # A new owner did not know the memory of a stopped feed
 
-- **Status:** Fixed for migrations, takeovers and feeds of different sizes. Open for a partition that starts while the feed is down.
+- **Status:** Fixed.
 - **Found by:** a model's reading of the code; reproduced by the independent model-run check, core5-5.
 - **Symptom:** A pair changed its owner while its feeds were down. Its book then outgrew feeds with less direct memory than the partitions.
   Such a feed keeps running, and `status` reports that it cannot replay the pair.
@@ -9,5 +9,4 @@
   book's limit is the minimum over the pair's feeds.
 - **Tests:** `MemoryLimitTest.shouldLimitABookToWhatItsStoppedFeedCanReplay` and `FeedMemoryLimitTest`.
 - **Cost:** A stopped feed limits its books until it restarts with more memory, or is removed.
-- **Still open:** `FeedMemoryLimitTest.shouldKeepAStoppedFeedsLimitAfterThePartitionsRestart`, expected to fail. To outlive restarts, the value
-  must be in the catalog; that was not built. Refusing orders until each feed has connected would make feeds necessary for trading.
+- **Later:** A partition that [started while the feed was down](restarted-partition-lacks-feed-limit.md) lacked the limit too.

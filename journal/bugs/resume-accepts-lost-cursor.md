@@ -1,6 +1,6 @@
 # A resume accepted the cursor of a lost outcome
 
-- **Status:** Fixed, unless the session has a new outcome with the same sequence, which is a known issue in the README.
+- **Status:** Fixed. A cursor's [timestamp](../cursor-history.md) has since covered a new outcome with the same sequence.
 - **Found by:** a model's review of the code, reproduced on the scripted cluster.
 - **Symptom:** After a restore, a binary or WebSocket resume succeeded if the session had a newer outcome beyond its lost cursor. A client that does
   not check the chain kept lost fills, and missed the reports before the cursor.

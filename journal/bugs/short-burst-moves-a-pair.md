@@ -7,8 +7,8 @@
 - **Test:** `SurgeDetectorTest.shouldIgnoreABurstOf50MillisecondsOnABusyPartition` failed without the fix.
 - **Cost:** a surge of over 300,000 commands/s that delays no command is confirmed up to one report later.
 
-## Open: a burst that delays commands
+## A burst that delays commands
 
-`SurgeDetectorTest.shouldIgnoreABurstOf50MillisecondsThatDelaysCommands` is expected to fail. For its first 50 ms, its reports equal
-those of the surge in `shouldConfirmASurgeAfterTwoReportsWithADelay`, which must be hot by then. No detector passes both. Waiting longer
+`SurgeDetectorTest.shouldIgnoreABurstOf50MillisecondsThatDelaysCommands` failed until 50eed2cd, because any delay confirmed a surge after two reports. That now
+needs a long delay. A burst with such a delay has the reports of a surge, so it [still moves its pair](../../docs/migration-policy.md#limits). Waiting longer
 would let the backlog of a real surge use up the cutover's 50 ms; a needless migration loses nothing.

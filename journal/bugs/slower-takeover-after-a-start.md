@@ -11,7 +11,7 @@
   the tests therefore replaces each owner with such a stall, while its successor is equally cold. The same holds after an earlier stall
   (bugs/takeover-of-healthy-owner.md).
 - **Tests:** `OwnerFailureTest.shouldContinueOnTheStandbySoonAfterTheClusterStarts` and
-  `CutoverRecoveryTest.shouldAbandonACutoverSoonAfterTheClusterStarts` are expected to fail.
+  `CutoverRecoveryTest.shouldAbandonACutoverSoonAfterTheClusterStarts` failed before the fix.
 
 ## The fix
 

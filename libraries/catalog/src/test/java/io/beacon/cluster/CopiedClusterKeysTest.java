@@ -1,17 +1,17 @@
 package io.beacon.cluster;
 
-import io.beacon.simulatedruntime.BrokenPromiseException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.KeyState.LostRange;
 import io.beacon.cluster.KeyState.SessionIdRange;
 import io.beacon.runtime.security.ClusterSecrets;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored copy has the original's secret, and has recorded its own restore. */
 class CopiedClusterKeysTest {

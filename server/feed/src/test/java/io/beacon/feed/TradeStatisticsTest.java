@@ -1,7 +1,5 @@
 package io.beacon.feed;
 
-import io.beacon.simulatedruntime.BrokenPromiseException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -13,6 +11,7 @@ import io.beacon.feed.statistics.Trade;
 import io.beacon.feed.statistics.TradeStatistics;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TradeStatisticsTest {
     private static final int PAIR_ID = FeedFixture.PAIR.pairId();

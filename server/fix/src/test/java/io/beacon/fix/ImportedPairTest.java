@@ -1,10 +1,10 @@
 package io.beacon.fix;
 
-import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
-import java.util.Map;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 
+import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

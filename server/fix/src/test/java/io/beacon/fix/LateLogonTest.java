@@ -163,7 +163,8 @@ class LateLogonTest extends VenueTest {
 
     @Test
     @ExpectedToFail(
-            value = "the delayed Logon reads the promises before the working one, and fences a replica that has missed it",
+            value =
+                    "the delayed Logon reads the promises before the working one, and fences a replica that has missed it",
             withExceptions = BrokenPromiseException.class)
     void shouldKeepALogonThatFollowsTheReadOfTheDelayedOne() {
         checkOverlappingLogons(120);

@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -13,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pair's two feeds have different amounts of direct memory. */
 class FeedMemoryLimitTest {

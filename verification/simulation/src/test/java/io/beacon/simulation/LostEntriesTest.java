@@ -11,6 +11,7 @@ import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.disk.DiskFile;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All three journal disks are restored from old copies, while some node holds data derived from the lost entries. */
 class LostEntriesTest extends JournalRollbackFixture {
@@ -105,6 +107,46 @@ class LostEntriesTest extends JournalRollbackFixture {
         acceptLoss();
         placeOrders(NEW_ORDER_ID + 40, 4);
         assertFeedServesOnlyNewOrders(44);
+    }
+
+    @Test
+    void shouldRouteToALowerEpochOnRestartedGateways() {
+        acceptLossOfTakeovers();
+
+        for (Member gateway : run.cluster.catalog.getMembers(Role.GATEWAY)) {
+            run.injectFault(gateway, NodeFault.KILL, SECOND);
+        }
+
+        run.simulation.waitUntilReady();
+        placeOrders(NEW_ORDER_ID, 5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a node keeps the route with the highest epoch, also that of a discarded history",
+            withExceptions = BrokenPromiseException.class)
+    void shouldRouteToALowerEpochOnRunningGateways() {
+        acceptLossOfTakeovers();
+
+        String problem = run.simulation.findClusterProblem();
+
+        BrokenPromiseException.checkPromise(problem == null, "problem=" + problem);
+    }
+
+    private void acceptLossOfTakeovers() {
+        for (int count = 0; count < 3; count++) {
+            run.injectFault(run.cluster.findOwner(PAIR_ID), NodeFault.KILL, SECOND);
+            run.world.runFor(5 * SECOND);
+            run.simulation.waitUntilReady();
+        }
+        placeOrders(LOST_ORDER_ID, 10);
+        restoreJournal(member -> member.role() == Role.GATEWAY);
+        assertStopped();
+        var acceptance = run.cluster.callAdmin(AdminService::acceptJournalLoss);
+        run.confirmRestore();
+        run.world.runFor(10 * SECOND);
+        assertThat(acceptance).isCompleted();
+        assertThat(run.cluster.findOwner(PAIR_ID)).isNotNull();
     }
 
     @Test
