@@ -53,7 +53,7 @@ C and X number those of the core, and CC and CX those of the clients. "Invariant
 | CC1, CX5 | `completeCursors` and omitted cursors | Fixed | [Every resume covers the used pairs](bugs/complete-cursors-refuses-executed-order.md). `not_sequenced` is true of an invalid command too. |
 | CC2 | The order of close logins | Open | The window is now 50 ms. FIX has equal times, and [overlapping logons](bugs/refused-fix-logon-ends-working-logon.md). |
 | CC3 | The scope of cancel-on-disconnect | Text | A login fences every pair that the key has used. Trading within a grace period is its purpose. |
-| CC4, CX8 | Deadlines and the owner's clock | Fixed | They measure [elapsed time](../docs/binary-protocol.md#accuracy-of-deadlines). After a restart of all replicas only the wall clock remains. |
+| CC4, CX8 | Deadlines and the owner's clock | Fixed | They measure [elapsed time](../docs/binary-protocol.md#accuracy-of-deadlines). After a restart of all replicas only the wall clock remains, which is a precaution. |
 | CC6 | Reused identifiers after a restore | Open | [Fixed for FIX](bugs/fix-identifiers-are-reused-after-restore.md). Nothing can name an order that only lost entries had. |
 | CC7 | Funds after a restore | Open | [No clock decides](bugs/clocks-decide-reconciliation.md) any more. A backup from before funds is a precaution. |
 | CC8 | Results of old transfers | Inherent | A pair's memory is bounded, so an old number is rejected and never applied again. The issuer's drop copy has the transfers. |
@@ -73,7 +73,7 @@ C and X number those of the core, and CC and CX those of the clients. "Invariant
 | CX3 | The relay's rejected transfer | Text | The operator corrects a row only if the pair's last number is lower. |
 | CX4 | Refused cancels | Text | No gateway refuses one for load. A key's first command on a pair, and the Java client's own queue, can get a retryable refusal. |
 | CX6 | Commands on a delisted pair | Text | The rules name the four that it rejects. |
-| CX7 | Requotes and a reused `clientOrderId` | Fixed | The API [never returns an earlier order](bugs/reused-client-order-id-finds-earlier-order.md), and the sink's page names the exception. |
+| CX7 | Requotes and a reused `clientOrderId` | Fixed | The API [no longer returns an earlier order](bugs/reused-client-order-id-finds-earlier-order.md), except after a requote from before schema 3. The sink's page names the requotes. |
 | CX9 | Pair lists after an auction | Fixed | They [stay current](bugs/pair-list-keeps-ended-auction.md) without a leader. |
 | CX10 | FIX rejects that overtake answers | Text | Only the rejection of a malformed or unsupported message does, which is no request. |
 | CX11 | A second FIX connection | Text | The binary protocol's page names that exception. |
