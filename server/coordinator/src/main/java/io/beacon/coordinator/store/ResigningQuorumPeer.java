@@ -4,12 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.SocketAddress;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
@@ -23,6 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A ZooKeeper member that resigns as the ensemble's leader when {@link LeaderHealth} finds a fault. It only closes its
  * followers' connections and delays its next vote, as a network fault could, so ZooKeeper's safety is unaffected.
+ * After a failed write of its transaction log, it reloads its data as at a start.
  */
 final class ResigningQuorumPeer extends QuorumPeer {
     private static final Logger LOG = LoggerFactory.getLogger(ResigningQuorumPeer.class);
@@ -59,13 +62,34 @@ final class ResigningQuorumPeer extends QuorumPeer {
         MonitoredLeader previous = currentLeader;
         currentLeader = null;
         if (previous != null && previous.resigned) {
-            try {
-                Thread.sleep(VOTE_DELAY_MILLIS);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
+            delayVote();
+        }
+        if (getTxnFactory() instanceof FailStopTransactionLog log && log.hasFailed()) {
+            delayVote();
+            // The tree in memory may have transactions that the log lacks. The vote loads the new database from the
+            // disk.
+            setTxnFactory(log);
+            setZKDatabase(new ZKDatabase(getTxnFactory()));
+            initConfigInZKDatabase();
         }
         return super.makeLEStrategy();
+    }
+
+    @Override
+    public void setTxnFactory(FileTxnSnapLog template) {
+        try {
+            super.setTxnFactory(new FailStopTransactionLog(template));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void delayVote() {
+        try {
+            Thread.sleep(VOTE_DELAY_MILLIS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void checkLeader() {

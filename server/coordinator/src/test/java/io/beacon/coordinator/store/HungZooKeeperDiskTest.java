@@ -2,12 +2,18 @@ package io.beacon.coordinator.store;
 
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.network.FreePorts;
+import java.io.BufferedOutputStream;
+import java.io.File;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.jute.BinaryOutputArchive;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
@@ -24,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The transaction log of one of three members blocks, while the leading coordinator writes no record. */
+/** The transaction log of one of three members blocks or fails, while the leading coordinator writes no record. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HungZooKeeperDiskTest {
     private static final byte[] SECRET = "the secret of the test cluster".getBytes(UTF_8);
@@ -90,18 +100,33 @@ class HungZooKeeperDiskTest {
         checkPromise(isHungMemberReported(ServerState.LEADING, 80), "the leader with a hung disk is ready");
     }
 
+    @Test
+    void shouldKeepTheTransactionsThatFollowAFailedWrite() throws Exception {
+        QuorumPeer peer = findPeer(ServerState.FOLLOWING);
+        failNextWrite(getTransactionLog(peer)).join();
+        long failedZxid = findPeer(ServerState.LEADING).getLastLoggedZxid();
+        while (!isReady(getMember(peer)) || getLastProcessedZxid(peer) < failedZxid + 3) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+
+        EmbeddedZooKeeper server = servers.get(getMember(peer).index());
+        server.close();
+        server.getTermination().join();
+
+        File directory = peer.getTxnFactory().getSnapDir().getParentFile();
+        assertThat(new ZKDatabase(new FileTxnSnapLog(directory, directory)).loadDataBase())
+                .isGreaterThan(failedZxid + 1);
+    }
+
+    private static long getLastProcessedZxid(QuorumPeer peer) {
+        ZooKeeperServer server = peer.getActiveServer();
+        return server == null ? 0 : server.getLastProcessedZxid();
+    }
+
     /** Holds the monitor that each append and sync of the transaction log needs. */
     private boolean isHungMemberReported(ServerState state, int maxPollCount) throws Exception {
-        QuorumPeer peer = Thread.getAllStackTraces().keySet().stream()
-                .filter(QuorumPeer.class::isInstance)
-                .map(QuorumPeer.class::cast)
-                .filter(candidate -> candidate.getPeerState() == state
-                        && getMember(candidate).port() == getPort(candidate))
-                .findAny()
-                .orElseThrow();
-        Field logField = FileTxnSnapLog.class.getDeclaredField("txnLog");
-        logField.setAccessible(true);
-        Object transactionLog = logField.get(peer.getTxnFactory());
+        QuorumPeer peer = findPeer(state);
+        Object transactionLog = getTransactionLog(peer);
         synchronized (transactionLog) {
             for (int pollCount = 0; pollCount < maxPollCount; pollCount++) {
                 Thread.sleep(POLL_INTERVAL_MILLIS);
@@ -118,6 +143,48 @@ class HungZooKeeperDiskTest {
             }
         }
         return false;
+    }
+
+    private QuorumPeer findPeer(ServerState state) {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(QuorumPeer.class::isInstance)
+                .map(QuorumPeer.class::cast)
+                .filter(candidate -> candidate.getPeerState() == state
+                        && getMember(candidate).port() == getPort(candidate))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private static Object getTransactionLog(QuorumPeer peer) throws ReflectiveOperationException {
+        return getField(FileTxnSnapLog.class, "txnLog").get(peer.getTxnFactory());
+    }
+
+    private static Field getField(Class<?> type, String name) throws NoSuchFieldException {
+        Field field = type.getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
+    }
+
+    /** The next write stores half of its bytes and throws, as on a full disk. Later writes succeed. */
+    private static CompletableFuture<Boolean> failNextWrite(Object transactionLog) throws Exception {
+        CompletableFuture<Boolean> failure = new CompletableFuture<>();
+        synchronized (transactionLog) {
+            ((FileTxnLog) transactionLog).commit();
+            OutputStream file = (OutputStream) getField(FileTxnLog.class, "fos").get(transactionLog);
+            BufferedOutputStream stream = new BufferedOutputStream(new FilterOutputStream(file) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    if (failure.complete(true)) {
+                        file.write(bytes, offset, length / 2);
+                        throw new IOException("No space left on device");
+                    }
+                    file.write(bytes, offset, length);
+                }
+            });
+            getField(FileTxnLog.class, "logStream").set(transactionLog, stream);
+            getField(FileTxnLog.class, "oa").set(transactionLog, BinaryOutputArchive.getArchive(stream));
+        }
+        return failure;
     }
 
     private Member getMember(QuorumPeer peer) {
