@@ -114,19 +114,49 @@ class LargeCommandTest {
 
         long minLatencyMillis = Long.MAX_VALUE;
         for (int index = 0; index < 3; index++) {
-            run.trader.sendCommand(new Trader.Command(
-                    ScriptedRun.PAIR_ID,
-                    EntryType.NEW_ORDER,
-                    Side.SELL,
-                    OrderType.FILL_OR_KILL,
-                    SelfTradePrevention.CANCEL_MAKER,
-                    2_000_000 + index,
-                    1,
-                    5_000,
-                    0));
+            sendFillOrKillOrder(2_000_000 + index);
             minLatencyMillis = Math.min(minLatencyMillis, flow.measureMaxLatencyMillis(2_000 * MILLISECOND));
         }
         checkPromise(minLatencyMillis < 50, "minLatencyMillis=" + minLatencyMillis);
+    }
+
+    /** Only the orders from before the owner has noticed the command's size, here those of earlyFlow, wait for its end. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRefuseTheOrdersThatArriveDuringALargeCommand(boolean fillOrKill) {
+        fillBook();
+        fillBook();
+        setRoundDelayNanos(MILLISECOND);
+        CommandFlow earlyFlow = new CommandFlow(run, 0);
+        CommandFlow lateFlow = new CommandFlow(run, 0);
+        earlyFlow.sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, 5 * MILLISECOND);
+        run.world.runFor(200 * MILLISECOND);
+
+        if (fillOrKill) {
+            sendFillOrKillOrder(2_000_000);
+        } else {
+            sendSweep();
+        }
+        run.world.runFor(40 * MILLISECOND);
+        lateFlow.sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, 5 * MILLISECOND);
+
+        assertThat(lateFlow.measureMaxLatencyMillis(2_000 * MILLISECOND)).isLessThan(50);
+        long refusalCount = lateFlow.trader.getRefusalCount();
+        assertThat(lateFlow.measureMaxLatencyMillis(500 * MILLISECOND)).isLessThan(50);
+        assertThat(lateFlow.trader.getRefusalCount()).isPositive().isEqualTo(refusalCount);
+    }
+
+    private void sendFillOrKillOrder(long clientOrderId) {
+        run.trader.sendCommand(new Trader.Command(
+                ScriptedRun.PAIR_ID,
+                EntryType.NEW_ORDER,
+                Side.SELL,
+                OrderType.FILL_OR_KILL,
+                SelfTradePrevention.CANCEL_MAKER,
+                clientOrderId,
+                1,
+                5_000,
+                0));
     }
 
     private void fillBook() {

@@ -23,7 +23,6 @@ class ScanFloodTest {
     private final CommandFlow scanner = new CommandFlow(run, 0);
 
     @Test
-    @ExpectedToFail(value = "credits count commands at their past cost", withExceptions = BrokenPromiseException.class)
     void shouldLimitASessionsScansBeforeItsFirstScanHasEnded() {
         placeRestingOrders(40_000);
         long ackCount = scanner.trader.getAckCount();

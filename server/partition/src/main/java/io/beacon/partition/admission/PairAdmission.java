@@ -43,6 +43,7 @@ public final class PairAdmission {
     private int cancelCreditLimit = MAX_CREDIT_LIMIT;
     private long expectedDelayNanos;
     private boolean refusingOrders;
+    private boolean largeCommandRunning;
     private boolean growthStepAvailable = true;
     private RefusedGrowth refusedGrowth = RefusedGrowth.NONE;
     private int maxOrderCredits = MAX_CREDIT_LIMIT;
@@ -66,6 +67,7 @@ public final class PairAdmission {
     public void endEpoch() {
         commitLatencyNanos = 0;
         refusingOrders = false;
+        largeCommandRunning = false;
         growthStepAvailable = true;
         workMeter.setUnpublishedOutcomeCount(0);
         setLimitPerSecond(0, false);
@@ -126,6 +128,17 @@ public final class PairAdmission {
         return refusingOrders;
     }
 
+    /**
+     * An unfinished command that has used the pair's whole grant delays every later one by an unknown time. Until it ends,
+     * orders stay in the gateways, which can still refuse them. Returns true at the start and at the end of that limit.
+     */
+    public boolean updateLargeCommandLimit() {
+        boolean wasRunning = largeCommandRunning;
+        long entryWork = workMeter.getCurrentEntryWork();
+        largeCommandRunning = entryWork > (wasRunning ? 0 : grantedWork);
+        return largeCommandRunning != wasRunning;
+    }
+
     /** Records whether the partition has the memory for the pair's next growth. Returns true if it is a change. */
     public boolean setGrowthStepAvailable(boolean available) {
         boolean changed = available != growthStepAvailable;
@@ -164,7 +177,7 @@ public final class PairAdmission {
 
     /** Returns how many orders each shard may have forwarded without a result, or 0 if it must refuse all. */
     public int getOrderCreditLimit() {
-        return refusingOrders ? 0 : Math.min(orderCreditLimit, maxOrderCredits);
+        return refusingOrders ? 0 : Math.min(largeCommandRunning ? 1 : orderCreditLimit, maxOrderCredits);
     }
 
     public int getCancelCreditLimit() {

@@ -22,6 +22,9 @@ public final class WorkMeter {
     private long roundWork;
     private boolean periodHasScans;
 
+    /** The work of the rounds since appliedSequence last advanced, all of which belongs to the next entry. */
+    private long currentEntryWork;
+
     private double workPerEntry = ORDINARY_ENTRY_WORK;
     private double entriesPerSecond;
     private double workPerSecond;
@@ -40,6 +43,7 @@ public final class WorkMeter {
             backlogged = newAppliedSequence < committedSequence;
             roundWork = newTotalWork - totalWork;
             periodWork += roundWork;
+            currentEntryWork = backlogged && newAppliedSequence == appliedSequence ? currentEntryWork + roundWork : 0;
             roundWork = Math.max(roundWork, drainedOutcomeCount);
             periodEntryCount += newAppliedSequence - appliedSequence;
             periodHasScans |= scanning;
@@ -56,6 +60,7 @@ public final class WorkMeter {
         started = false;
         backlogged = false;
         roundWork = 0;
+        currentEntryWork = 0;
     }
 
     /** Sets how many of an owner's outcomes still waited for the publisher at the end of a round. */
@@ -87,6 +92,10 @@ public final class WorkMeter {
 
     long getRoundWork() {
         return roundWork;
+    }
+
+    long getCurrentEntryWork() {
+        return currentEntryWork;
     }
 
     double getWorkPerEntry() {

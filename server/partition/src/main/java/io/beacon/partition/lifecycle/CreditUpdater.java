@@ -56,6 +56,7 @@ final class CreditUpdater {
                 replica.getUnusedLevelBytes(),
                 limitBytes);
         boolean changed = admission.takeMaxOrderCreditsChanged();
+        changed |= admission.updateLargeCommandLimit();
         changed |=
                 admission.updateRefusedGrowth(replica.hasFundsCheck() && checkGrantLimits(limitBytes, feedLimitBytes));
         return admission.setRefusingOrders(growthLimit.isReached()) || changed;
