@@ -115,6 +115,8 @@
     <!-- Only in the response, on the replica's monotonic clock. -->
     <field name="receiptNanos" id="2" type="int64" sinceVersion="1"/>
     <field name="replyNanos" id="3" type="int64" sinceVersion="1"/>
+    <!-- Only in the response: the duration of a write and sync on the replica's disk. -->
+    <field name="syncNanos" id="4" type="int64" sinceVersion="1"/>
   </sbe:message>
 
   <!-- Writer to replica, when no append can carry it, or from a peer that repairs a file.

@@ -10,6 +10,7 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
+import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.Random;
@@ -47,9 +48,6 @@ class OwnershipStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a partition's journal probes do not include a sync",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotRepeatAReturnToAHomePartitionWhoseQuorumHasASlowDisk() {
         ScriptedRun run = startRunWithPendingReturn();
 
@@ -57,6 +55,59 @@ class OwnershipStabilityTest {
         run.cluster.getDisk(run.journals.get(1)).setSyncLatencyNanos(60 * MILLISECOND, 70 * MILLISECOND);
 
         checkAtMostOneUnconfirmedHandoff(run);
+        run.cluster.getDisk(run.journals.get(1)).setSyncLatencyNanos(MILLISECOND, MILLISECOND);
+        run.world.runFor(15 * SECOND);
+        assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.source);
+    }
+
+    /** The handoff would be confirmed within the default timeout, but every command would then take over 50 ms. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNotReturnToAHomePartitionWhoseQuorumIsSlowerThanTheOwners(boolean slowDisk) {
+        ScriptedRun run = startRunWithPendingReturn("{}");
+        run.injectFault(run.source, NodeFault.CUT, 100 * SECOND, run.journals.subList(0, 1));
+        if (slowDisk) {
+            run.cluster.getDisk(run.journals.get(1)).setSyncLatencyNanos(60 * MILLISECOND, 70 * MILLISECOND);
+        } else {
+            run.cluster.getProcess(run.journals.get(1)).setRoundDelayNanos(60 * MILLISECOND);
+        }
+        CommandFlow flow = new CommandFlow(run, 0);
+        run.world.runFor(SECOND);
+        flow.sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, 20 * MILLISECOND);
+
+        assertThat(flow.measureMaxLatencyMillis(25 * SECOND)).isLessThan(50);
+    }
+
+    @Test
+    void shouldReturnIfTheQuorumIsEquallySlowForBothPartitions() {
+        ScriptedRun run = startRunWithPendingReturn("{}");
+        for (Member journal : run.journals) {
+            run.cluster.getDisk(journal).setSyncLatencyNanos(60 * MILLISECOND, 70 * MILLISECOND);
+        }
+
+        run.world.runFor(25 * SECOND);
+
+        assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.source);
+    }
+
+    @Test
+    void shouldNotSealAPairForATargetWhoseQuorumSyncsLongerThanTheHandoffTimeout() {
+        ScriptedRun run = new ScriptedRun(1);
+        run.injectFault(run.target, NodeFault.CUT, 100 * SECOND, run.journals.subList(0, 1));
+        run.cluster.getDisk(run.journals.get(1)).setSyncLatencyNanos(450 * MILLISECOND, 450 * MILLISECOND);
+        CommandFlow flow = new CommandFlow(run, 0);
+        run.world.runFor(SECOND);
+        flow.sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, 20 * MILLISECOND);
+        run.world.runFor(SECOND);
+
+        for (int partitionId : new int[] {0, 2}) {
+            var unused = run.cluster.callAdmin(admin -> admin.setDraining(partitionId, true));
+        }
+
+        assertThat(flow.measureMaxLatencyMillis(30 * SECOND)).isLessThan(50);
+        run.cluster.getDisk(run.journals.get(1)).setSyncLatencyNanos(MILLISECOND, MILLISECOND);
+        run.world.runFor(45 * SECOND);
+        assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.target);
     }
 
     @ParameterizedTest
@@ -88,7 +139,8 @@ class OwnershipStabilityTest {
 
     @Test
     void shouldResumeADrainWithASlowJournalAfterAnUnconfirmedHandoff() {
-        ScriptedRun run = startDrainWithSlowJournal(3 * JOURNAL_DELAY_NANOS);
+        ScriptedRun run = startDrainWithSlowJournal(JOURNAL_DELAY_NANOS);
+        run.runAtPhase(MigrationPhase.CUTOVER, () -> setJournalDelay(run, 3 * JOURNAL_DELAY_NANOS));
         run.world.runFor(8 * SECOND);
         assertThat(countUnconfirmedHandoffs(run)).isOne();
 
@@ -99,6 +151,19 @@ class OwnershipStabilityTest {
         assertThat(owner).isNotNull();
         assertThat(countUnconfirmedHandoffs(run)).isOne();
         checkPromise(run.target.equals(owner), "owner=" + owner);
+    }
+
+    @Test
+    void shouldPostponeADrainWithoutASealWhileTheJournalDelayExceedsTheHandoffTimeout() {
+        ScriptedRun run = startDrainWithSlowJournal(3 * JOURNAL_DELAY_NANOS);
+        run.world.runFor(8 * SECOND);
+        assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.source);
+
+        setJournalDelay(run, JOURNAL_DELAY_NANOS);
+        run.world.runFor(45 * SECOND);
+
+        assertThat(run.cluster.findOwner(PAIR_ID)).isEqualTo(run.target);
+        assertThat(countUnconfirmedHandoffs(run)).isZero();
     }
 
     private static ScriptedRun startDrainWithSlowJournal(long delayNanos) {
@@ -137,14 +202,17 @@ class OwnershipStabilityTest {
     }
 
     private static ScriptedRun startRunWithPendingReturn() {
+        return startRunWithPendingReturn("partition: {handoff_timeout_millis: 50}");
+    }
+
+    private static ScriptedRun startRunWithPendingReturn(String settings) {
         Catalog catalog = ClusterPlan.createFixed().catalog();
         List<Member> members = catalog.members().stream()
                 .map(member -> member.getName().equals("partition-2")
                         ? new Member(Role.PARTITION, 2, member.host(), member.port(), true)
                         : member)
                 .toList();
-        ScriptedRun run = new ScriptedRun(
-                1, TestPlans.createPlan(catalog.withMembers(members), "partition: {handoff_timeout_millis: 50}"));
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan(catalog.withMembers(members), settings));
         run.injectFault(run.target, NodeFault.KILL, 100 * SECOND); // An idle pair returns only from a spare.
         run.injectFault(run.source, NodeFault.KILL, SECOND);
         run.world.runFor(3 * SECOND);

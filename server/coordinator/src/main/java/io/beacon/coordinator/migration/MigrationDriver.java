@@ -18,6 +18,7 @@ import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.AbortReason;
 import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.CoordinatorStore;
 import io.beacon.runtime.RunClock;
 import java.util.HashSet;
@@ -72,9 +73,9 @@ public final class MigrationDriver {
         this.standbys = standbys;
         log = context.migrations;
         policy = new MigrationPolicy(context.settings.policy(), context.moveBudget, (partitionId, pairId) -> {
-            PartitionView target = context.view.findPartition(partitionId);
+            PartitionView partition = context.view.findPartition(partitionId);
             PairView pair = context.view.findPair(pairId);
-            return target != null && pair != null && target.canConfirmHandoff(pair);
+            return partition == null || pair == null ? PeerStatus.UNREACHABLE : partition.getJournalStatus(pair);
         });
         policyCycle = new DutyCycle(context.elapsedClock);
         history = new MigrationHistoryStore(store, records);

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
 import io.beacon.protocol.codec.AbortReason;
+import io.beacon.protocol.codec.PeerStatus;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,9 +17,12 @@ public final class MigrationPolicy {
     /** The explanation has the figures behind the decision. */
     public record Decision(int pairId, int targetPartitionId, Trigger trigger, String explanation) {}
 
-    /** Returns whether the partition's current round trips are short enough for a handoff of the pair. */
-    public interface HandoffPredicate {
-        boolean canConfirmHandoff(int partitionId, int pairId);
+    /**
+     * Returns how fast the partition commits to the pair's journal group. LATE is too slow for the cutover's bound, and SLOW
+     * may be too slow for the handoff timeout.
+     */
+    public interface JournalStatuses {
+        PeerStatus getStatus(int partitionId, int pairId);
     }
 
     /** A slow target may still be fast enough, which only a handoff shows, so it is retried after this many exclusion periods. */
@@ -28,7 +32,7 @@ public final class MigrationPolicy {
     final Explanations explanations = new Explanations();
 
     private final PolicySettings settings;
-    private final HandoffPredicate handoffPredicate;
+    private final JournalStatuses journalStatuses;
 
     /** The partitions that did not confirm their last handoff. Each further one would stall a pair until its timeout. */
     private final Map<Integer, Long> unconfirmedNanosByTargetId = new HashMap<>();
@@ -37,8 +41,8 @@ public final class MigrationPolicy {
 
     private final Map<Integer, PairHistory> histories = new HashMap<>();
 
-    public MigrationPolicy(PolicySettings settings, MoveBudget budget, HandoffPredicate handoffPredicate) {
-        this.handoffPredicate = handoffPredicate;
+    public MigrationPolicy(PolicySettings settings, MoveBudget budget, JournalStatuses journalStatuses) {
+        this.journalStatuses = journalStatuses;
         this.budget = budget;
         this.settings = settings;
     }
@@ -80,7 +84,13 @@ public final class MigrationPolicy {
         long slowExclusionNanos = SLOW_TARGET_PERIOD_COUNT * MILLISECONDS.toNanos(settings.targetExclusionMillis());
         return getHistory(pairId).isExcluded(partitionId, nowNanos)
                 || (unconfirmedNanosByTargetId.getOrDefault(partitionId, Long.MIN_VALUE) > nowNanos - slowExclusionNanos
-                        && !handoffPredicate.canConfirmHandoff(partitionId, pairId));
+                        && journalStatuses.getStatus(partitionId, pairId).value() >= PeerStatus.SLOW.value());
+    }
+
+    /** Returns whether the partition's commits of the pair would be too slow, while those of its owner are not. */
+    boolean hasSlowerJournal(PairLoad pair, int partitionId) {
+        return journalStatuses.getStatus(partitionId, pair.pairId()) != PeerStatus.RESPONSIVE
+                && journalStatuses.getStatus(pair.ownerPartitionId(), pair.pairId()) == PeerStatus.RESPONSIVE;
     }
 
     /** Returns whether the last migration to the partition completed. */

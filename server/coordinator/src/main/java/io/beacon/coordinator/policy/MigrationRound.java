@@ -146,7 +146,9 @@ final class MigrationRound {
             return false;
         }
         if (trigger == Trigger.RETURN) {
-            return hasRecovered(target.reported, source.reported) && isReturnWorthwhile(pair, source, target);
+            return hasRecovered(target.reported, source.reported)
+                    && !policy.hasSlowerJournal(pair, target.getId())
+                    && isReturnWorthwhile(pair, source, target);
         }
         return (source.getThroughput().saturated() || !isReversal(pair, target))
                 && !isAwaitedByLargerPair(target, pair)

@@ -147,9 +147,8 @@ public final class PartitionView extends NodeView {
         return peers.getStatus(Role.JOURNAL, group) != PeerStatus.UNREACHABLE;
     }
 
-    /** Returns whether its round trips to a quorum of the pair's group leave the time to confirm a handoff. */
-    public boolean canConfirmHandoff(PairView pair) {
-        return peers.getStatus(Role.JOURNAL, pair.definition.journalGroup()) == PeerStatus.RESPONSIVE;
+    public PeerStatus getJournalStatus(PairView pair) {
+        return peers.getStatus(Role.JOURNAL, pair.definition.journalGroup());
     }
 
     /** Any partition that reaches the journal may become the first owner, because that fences nobody. */

@@ -12,6 +12,7 @@ import io.beacon.coordinator.policy.PairLoad.CopyState;
 import io.beacon.coordinator.policy.SurgeDetector.State;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.MigrationPhase;
+import io.beacon.protocol.codec.PeerStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,7 +65,7 @@ class MigrationPolicyTest {
     private long nowNanos;
     private final MoveBudget budget = new MoveBudget(() -> nowNanos, () -> 3);
     private final MigrationPolicy policy =
-            new MigrationPolicy(PolicySettings.createDefault(), budget, (partitionId, pairId) -> true);
+            new MigrationPolicy(PolicySettings.createDefault(), budget, (partitionId, pairId) -> PeerStatus.RESPONSIVE);
     private final List<TestPair> pairs = new ArrayList<>();
     private final Map<Integer, Double> relativeSpeeds = new HashMap<>();
     private long overloadedNanos = SECONDS.toNanos(2);

@@ -32,6 +32,7 @@ public final class CommitMonitor {
     private final JournalCommitProbeEncoder probeEncoder = new JournalCommitProbeEncoder();
     private final ReplicaClock[] clocks = new ReplicaClock[Catalog.JOURNAL_GROUP_SIZE];
     private final long[] responseNanos = new long[Catalog.JOURNAL_GROUP_SIZE];
+    private final long[] syncNanos = new long[Catalog.JOURNAL_GROUP_SIZE];
     private final Map<Integer, Long> stallStartNanosByLogId = new LinkedHashMap<>();
 
     CommitMonitor(Environment environment, ReplicaLinks links) {
@@ -63,7 +64,8 @@ public final class CommitMonitor {
         probe.beginMessage(probeEncoder)
                 .requestNanos(environment.getMonotonicNanos())
                 .receiptNanos(0)
-                .replyNanos(0);
+                .replyNanos(0)
+                .syncNanos(0);
         links.sendMessage(replicaIndex, probe);
     }
 
@@ -72,9 +74,15 @@ public final class CommitMonitor {
         return clocks[replicaIndex].getOffset();
     }
 
+    /** Returns the duration of a sync that the replica last reported, or 0 without a report. */
+    long getSyncNanos(int replicaIndex) {
+        return syncNanos[replicaIndex];
+    }
+
     /** Another process, with another monotonic clock, may answer at the next connection. */
     void onLinkChange(int replicaIndex) {
         clocks[replicaIndex] = new ReplicaClock();
+        syncNanos[replicaIndex] = 0;
     }
 
     /** Returns the time since a quorum last responded. */
@@ -108,6 +116,7 @@ public final class CommitMonitor {
 
     void recordResponse(int replicaIndex, JournalCommitProbeDecoder response) {
         responseNanos[replicaIndex] = environment.getMonotonicNanos();
+        syncNanos[replicaIndex] = Math.max(0, response.syncNanos()); // The null value of release 0.4.0 is negative.
         if (response.requestNanos() != ClockOffset.UNKNOWN_NANOS) {
             clocks[replicaIndex].recordProbe(
                     response.requestNanos(),

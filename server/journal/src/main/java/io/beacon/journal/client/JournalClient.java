@@ -76,9 +76,9 @@ public final class JournalClient implements EntrySource {
         return writers.isQuorumReachable();
     }
 
-    /** Returns whether fewer than two voters answer the link probes in less than minRoundTripNanos. */
-    public boolean isQuorumSlow(long minRoundTripNanos) {
-        return writers.isQuorumSlow(minRoundTripNanos);
+    /** Returns whether fewer than two voters need less than minCommitNanos for a round trip and a sync. */
+    public boolean isQuorumSlow(long minCommitNanos) {
+        return writers.isQuorumSlow(minCommitNanos);
     }
 
     public CommitMonitor getCommitMonitor() {

@@ -260,11 +260,12 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         return connectedCount > Catalog.JOURNAL_GROUP_SIZE / 2;
     }
 
-    boolean isQuorumSlow(long minRoundTripNanos) {
+    boolean isQuorumSlow(long minCommitNanos) {
         long nowNanos = environment.getMonotonicNanos();
         int fastCount = 0;
         for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
-            fastCount += voting[index] && probeTimers[index].getRoundTripNanos(nowNanos) < minRoundTripNanos ? 1 : 0;
+            long commitNanos = probeTimers[index].getRoundTripNanos(nowNanos) + commitMonitor.getSyncNanos(index);
+            fastCount += voting[index] && commitNanos < minCommitNanos ? 1 : 0;
         }
         return fastCount <= Catalog.JOURNAL_GROUP_SIZE / 2;
     }

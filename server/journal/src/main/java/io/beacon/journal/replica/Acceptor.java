@@ -163,7 +163,8 @@ public final class Acceptor {
                 message.beginMessage(new JournalCommitProbeEncoder())
                         .requestNanos(requestNanos)
                         .receiptNanos(receiptNanos)
-                        .replyNanos(environment.getMonotonicNanos());
+                        .replyNanos(environment.getMonotonicNanos())
+                        .syncNanos(storage.getRecentSyncNanos());
                 connection.send(message.getBuffer(), message.getLength());
             });
         }

@@ -93,6 +93,8 @@ public final class JournalStorage {
     private long syncCount;
     private long syncStartNanos;
     private long totalSyncNanos;
+    private long lastSyncNanos;
+    private long recentSyncNanos;
     private ArchiveRange archiveRange;
 
     /** onDurable runs when the batch of the last {@link #writeBatch} call is durable. */
@@ -263,6 +265,11 @@ public final class JournalStorage {
         return failure == null ? null : "cannot archive or prepare a segment: " + failure;
     }
 
+    /** Returns the shorter duration of the last two syncs, so that one stall does not count. */
+    public long getRecentSyncNanos() {
+        return recentSyncNanos;
+    }
+
     /** Returns whether more entries may be stored. */
     public boolean hasCapacity() {
         return openBatch.getRecordBytes() < settings.maxBatchBytes() && hasUnarchivedCapacity();
@@ -430,12 +437,14 @@ public final class JournalStorage {
         }
         writeFailureMessage = null;
         writing = false;
+        long syncNanos = environment.getMonotonicNanos() - syncStartNanos;
+        recentSyncNanos = Math.min(syncNanos, lastSyncNanos);
+        lastSyncNanos = syncNanos;
         if (probing) {
             probing = false;
             return;
         }
         syncCount++;
-        long syncNanos = environment.getMonotonicNanos() - syncStartNanos;
         totalSyncNanos += syncNanos;
         environment.recordLatency(LatencyStage.JOURNAL_SYNC, syncNanos, 1);
         position += sealedBatch.getBuffer().position();

@@ -28,12 +28,15 @@ final class PeerMonitor {
     private static final long GATEWAY_TIMEOUT_NANOS = CoordinatorClient.OTHER_HEARTBEAT_INTERVAL_NANOS * 3 / 2;
     /** The round trips to a slow quorum vary, so each slow one is reported for this long. */
     private static final long SLOW_REPORT_NANOS = 20 * PROBE_INTERVAL_NANOS;
+    /** A command can wait for two commits, so longer ones exceed the cutover's bound of 50 ms. */
+    private static final long LATE_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private final class JournalGroup {
         final JournalClient client;
         final PeerLiveness quorum = new PeerLiveness(clock);
         private boolean probing;
         private long lastSlowProbeNanos = RunClock.NEVER;
+        private long lastLateProbeNanos = RunClock.NEVER;
 
         JournalGroup(JournalClient client) {
             this.client = client;
@@ -53,6 +56,9 @@ final class PeerMonitor {
                 if (client.isQuorumSlow(slowRoundTripNanos)) {
                     lastSlowProbeNanos = clock.getNanos();
                 }
+                if (client.isQuorumSlow(LATE_COMMIT_NANOS)) {
+                    lastLateProbeNanos = clock.getNanos();
+                }
                 probing = probeDue;
                 if (probeDue) {
                     client.probeWriterLinks();
@@ -64,7 +70,10 @@ final class PeerMonitor {
             if (!isReachable()) {
                 return PeerStatus.UNREACHABLE;
             }
-            return clock.getNanos() - lastSlowProbeNanos < SLOW_REPORT_NANOS ? PeerStatus.SLOW : PeerStatus.RESPONSIVE;
+            if (clock.getNanos() - lastSlowProbeNanos < SLOW_REPORT_NANOS) {
+                return PeerStatus.SLOW;
+            }
+            return clock.getNanos() - lastLateProbeNanos < SLOW_REPORT_NANOS ? PeerStatus.LATE : PeerStatus.RESPONSIVE;
         }
 
         /** A quorum that answers every probe late is slow, and not unreachable. */

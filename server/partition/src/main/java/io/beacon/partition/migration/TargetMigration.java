@@ -23,6 +23,7 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import io.beacon.snapshot.SnapshotReceiver;
+import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
@@ -210,10 +211,12 @@ public final class TargetMigration implements ConnectionHandler {
         }
     }
 
-    /** One replica suffices to catch up, but after a cutover without two the pair would stall until the source's timeout. */
+    /** One replica suffices to catch up, but after a cutover without two that commit in time the pair would stall until the source's timeout. */
     private boolean canAppend() {
         JournalClient journal = context.getJournal(pair.getDefinition());
-        return journal.isQuorumReachable() && journal.isQuorumAccepting(pair.getPairId());
+        return journal.isQuorumReachable()
+                && journal.isQuorumAccepting(pair.getPairId())
+                && !journal.isQuorumSlow(TimeUnit.MILLISECONDS.toNanos(context.getSettings().handoffTimeoutMillis()));
     }
 
     private boolean canServePair() {
