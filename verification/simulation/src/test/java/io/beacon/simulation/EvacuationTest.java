@@ -10,13 +10,11 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pair surges just as its partition loses most of its CPU time. */
 class EvacuationTest {
@@ -48,9 +46,6 @@ class EvacuationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the starved owner serves until its successor has replayed the log",
-            withExceptions = BrokenPromiseException.class)
     void shouldRespondWithinTheBoundUntilAPairWithoutAStandbyHasLeft() {
         ScriptedRun run = new ScriptedRun(1, TestPlans.createPlan("""
                 partition: {slice_work_units: 16, round_work_units: 16, checkpoint_entry_count: 1048576}

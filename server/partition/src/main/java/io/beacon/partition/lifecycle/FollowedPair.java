@@ -71,6 +71,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     /** The end of the journal when the takeover first knew it, or -1. */
     private long replayEndSequence = -1;
 
+    private ReplayPasses replayPasses = new ReplayPasses();
     private long announcedSequence = -1;
     private Int2IntHashMap inheritedDisconnectedMillis = new Int2IntHashMap(0);
     private EntryMark observedEntry = EntryMark.NONE;
@@ -122,6 +123,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         if (takeoverMinimumEpoch == NO_TAKEOVER) {
             LOG.info("taking over: pairId={}, observedEpoch={}", getPairId(), Epochs.formatEpoch(observedEpoch));
             takeoverMinimumEpoch = observedEpoch;
+            replayPasses = new ReplayPasses();
             inheritedDisconnectedMillis = disconnectedMillis;
             transitions.onRoleChange();
             if (migration != null) {
@@ -318,7 +320,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
 
     @Override
     public boolean needsRound() {
-        return readerPaused || !caughtUp || migration != null;
+        return readerPaused || !caughtUp || migration != null || (takeoverMinimumEpoch != NO_TAKEOVER && writer == null);
     }
 
     @Override
@@ -338,6 +340,9 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
             }
         }
         if (writer == null || writerEvents == null) {
+            if (!takingBack && shouldReplayBeforeFence(current)) {
+                return false;
+            }
             EntryMark lastEntry = current.getLastEntryMark();
             EntryMark required = observedEntry.sequence() > lastEntry.sequence() ? observedEntry : lastEntry;
             writerEvents = new WriterEvents(this, required.sequence(), () -> reportLoss(required, "a takeover"));
@@ -377,6 +382,17 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                 inheritedDisconnectedMillis,
                 () -> {}));
         return true;
+    }
+
+    /** A stalled reader does not delay the fence, because its entries may become readable only through the takeover's commit. */
+    private boolean shouldReplayBeforeFence(PairReplica current) {
+        boolean readerStalled = current.getAppliedSequence() == current.getCommittedSequence()
+                && context.getEnvironment().getMonotonicNanos() - lastReceiptNanos > PartitionContext.TICK_NANOS;
+        return !readerStalled
+                && !replayPasses.checkCompletion(
+                        current.getAppliedSequence(),
+                        getKnownCommittedSequence(),
+                        context.getSettings().roundWorkUnits());
     }
 
     @Override
