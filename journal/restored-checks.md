@@ -31,7 +31,7 @@ three largest books did not suffice. A second test requires the first order afte
 
 `CapacityMonitor` assumed two rounds per entry, and [now assumes three](liveness-check.md#an-overload-that-is-not-proven). By the earlier bound, an owner with rounds of 10 ms and
 4 unapplied entries serves 200 commands/s. Offered 190 a second for 5 s, it falls behind by 321 commands. `CapacityMonitorTest` now requires such a backlog wherever it expects an overload.
-Seeds 7112431, 53116609 and 55083481 pass on 0.5.0, but their scenarios have changed, so that shows no fix.
+Seeds 7112431, 53116609 and 55083481 pass on 0.5.0, but their scenarios have changed, so that shows no fix. The faults of the first are now [a test](bugs/repeated-return-with-a-slow-quorum.md).
 
 ## Expected failures
 

@@ -67,3 +67,6 @@ Two delays did not affect the latency:
 
 **Not fixed.** With FIX and WebSocket sessions, the gateway steps had worst windows of 0.2 to 1.3 s on an overloaded machine. A FIX logon replays its session's log, and a gateway's warm-up
 covers only the binary protocol. Neither cause has been measured alone.
+
+**The drain in the simulator.** A partition with one hot pair, or with ten small ones, was drained while all 21 pairs traded, with and without standbys. No command took over 8 ms, against 6 before the drain,
+in eight runs. Neither the order of a drain's moves nor its admission therefore explains the slow cutovers. The simulator has no compiler and no shared cores, so those suspects remain.

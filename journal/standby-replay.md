@@ -37,3 +37,14 @@ The changes were timed on real processes only together. These are three alternat
 One shortened run without standbys had a response of 45 ms, and refused 0.03% just after its cutover. Its snapshot took 211 ms and its catch-up 177.
 
 A standby on a partition without spare time now lags instead of delaying orders. Once it has loaded, its replay counts toward that partition's utilization, so the coordinator moves it.
+
+## The refusals that remain
+
+One later run of `choke` refused 0.96%, while its virtual CPUs waited for the host. In the simulator, an owner at 80% of its capacity was paused once, in three seeds for each duration:
+
+| Pause, ms | 10, 20 or 30 | 40 | 60 | 100 |
+|---|---|---|---|---|
+| Refused orders, in ms of the demand | 0 | 19 to 29 | 33 to 49 | 90 to 96 |
+| Slowest result, ms | up to 38 | 48 | 68 | 111 |
+
+Refusals start where the pause approaches the bound, stay below the demand of the pause itself, and cause no lasting backlog. One pause of the host of about 100 ms would therefore explain that run. It has no trace that could confirm this.

@@ -12,3 +12,6 @@
 - **Cancels:** No fix keeps both promises. Cancels that arrive faster than they are matched, and are never refused, wait without a bound.
 - **Failed attempt for the journal:** Entries that the writer could not stream to a quorum counted as a backlog. The p99 fell from
   132 to 160 ms to 32 to 102 ms, but 12 of 14 seeds still missed, and about a quarter fewer commands were accepted. It was undone.
+- **Second failed attempt:** Each shard had one order credit while a commit took 12 ms more than twice the epoch's shortest one. In three seeds, the slowest result of each 50 ms fell
+  from 68 to 130 ms to 22 to 52, but the first 200 ms still had 97 to 99, and the cutover test still missed. A quarter fewer commands were accepted, and every stall of a disk would
+  have stopped a steady flow. It was undone.

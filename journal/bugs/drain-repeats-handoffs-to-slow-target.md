@@ -1,6 +1,6 @@
 # A drain repeated handoffs to a slow target
 
-- **Status:** Fixed, except for [slow disks](repeated-return-with-a-slow-quorum.md).
+- **Status:** Fixed. A [later fix](repeated-return-with-a-slow-quorum.md) covers slow disks, and checks the whole timeout before the seal.
 - **Found by:** `LivenessCheck`, seed 53116014 at cc83a2d3. Its one-way cut was irrelevant.
 - **Symptom:** The only target of a drain needed 42 ms per round, and `handoff_timeout_millis` was 50. Each attempt sealed a pair, stalled
   it for that timeout, and ended in `HANDOFF_UNCONFIRMED`.

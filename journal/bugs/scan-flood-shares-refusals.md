@@ -16,4 +16,5 @@
 
   The last exempts every session that sends rarely from the removal of a standing queue, which is most sessions in a surge. None affects commands that already have a credit.
 - **Why it is open:** it needs a cost per session in the gateway, which [the admission controller](../admission.md) replaced.
-- **Tests:** `ScanFloodTest`, of which two are expected to fail.
+- **Partly fixed:** the first symptom [is gone](orders-forwarded-behind-large-command.md).
+- **Tests:** `ScanFloodTest`, of which one is expected to fail.

@@ -1,6 +1,6 @@
 # One large command stalls its pair
 
-- **Status:** Open; no fix keeps both the matching rules and the throughput.
+- **Status:** Open; no fix keeps both the matching rules and the throughput. Orders that arrive once the command's size is known [are refused](orders-forwarded-behind-large-command.md).
 - **Found by:** the project's own notes, K21.
 - **Symptom:** One order trades with, or passes over, hundreds of thousands of orders. The pair's later commands wait for it, about 100
   ms, and longer on a larger book.

@@ -78,6 +78,21 @@ class OwnershipStabilityTest {
         assertThat(flow.measureMaxLatencyMillis(25 * SECOND)).isLessThan(50);
     }
 
+    /** Seed 7112431 of release 0.4.0 had 53 ms. A status request can see only a part of a round, and an append needs two. */
+    @ParameterizedTest
+    @ValueSource(ints = {28, 40, 53})
+    void shouldNotSealATradingPairForAReturnOverAReplicaWithLongRounds(int roundMillis) {
+        ScriptedRun run = startRunWithPendingReturn();
+        run.injectFault(run.source, NodeFault.CUT, 100 * SECOND, run.journals.subList(0, 1));
+        run.cluster.getProcess(run.journals.get(1)).setRoundDelayNanos(roundMillis * MILLISECOND);
+        CommandFlow flow = new CommandFlow(run, 0);
+        run.world.runFor(SECOND);
+        flow.sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, 5 * MILLISECOND);
+
+        assertThat(flow.measureMaxLatencyMillis(20 * SECOND)).isLessThan(50);
+        assertThat(countUnconfirmedHandoffs(run)).isZero();
+    }
+
     @Test
     void shouldReturnIfTheQuorumIsEquallySlowForBothPartitions() {
         ScriptedRun run = startRunWithPendingReturn("{}");

@@ -32,6 +32,7 @@ public final class CommitMonitor {
     private final JournalCommitProbeEncoder probeEncoder = new JournalCommitProbeEncoder();
     private final ReplicaClock[] clocks = new ReplicaClock[Catalog.JOURNAL_GROUP_SIZE];
     private final long[] responseNanos = new long[Catalog.JOURNAL_GROUP_SIZE];
+    private final long[] roundTripNanos = new long[Catalog.JOURNAL_GROUP_SIZE];
     private final long[] syncNanos = new long[Catalog.JOURNAL_GROUP_SIZE];
     private final Map<Integer, Long> stallStartNanosByLogId = new LinkedHashMap<>();
 
@@ -74,14 +75,15 @@ public final class CommitMonitor {
         return clocks[replicaIndex].getOffset();
     }
 
-    /** Returns the duration of a sync that the replica last reported, or 0 without a report. */
-    long getSyncNanos(int replicaIndex) {
-        return syncNanos[replicaIndex];
+    /** An append takes a round trip and a sync, and at least as long as the last probe, which waited for the earlier writes. */
+    long estimateAppendNanos(int replicaIndex, long linkRoundTripNanos) {
+        return Math.max(linkRoundTripNanos + syncNanos[replicaIndex], roundTripNanos[replicaIndex]);
     }
 
     /** Another process, with another monotonic clock, may answer at the next connection. */
     void onLinkChange(int replicaIndex) {
         clocks[replicaIndex] = new ReplicaClock();
+        roundTripNanos[replicaIndex] = 0;
         syncNanos[replicaIndex] = 0;
     }
 
@@ -118,6 +120,7 @@ public final class CommitMonitor {
         responseNanos[replicaIndex] = environment.getMonotonicNanos();
         syncNanos[replicaIndex] = Math.max(0, response.syncNanos()); // The null value of release 0.4.0 is negative.
         if (response.requestNanos() != ClockOffset.UNKNOWN_NANOS) {
+            roundTripNanos[replicaIndex] = responseNanos[replicaIndex] - response.requestNanos();
             clocks[replicaIndex].recordProbe(
                     response.requestNanos(),
                     response.receiptNanos(),

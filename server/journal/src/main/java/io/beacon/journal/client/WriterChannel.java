@@ -264,7 +264,7 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         long nowNanos = environment.getMonotonicNanos();
         int fastCount = 0;
         for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
-            long commitNanos = probeTimers[index].getRoundTripNanos(nowNanos) + commitMonitor.getSyncNanos(index);
+            long commitNanos = commitMonitor.estimateAppendNanos(index, probeTimers[index].getRoundTripNanos(nowNanos));
             fastCount += voting[index] && commitNanos < minCommitNanos ? 1 : 0;
         }
         return fastCount <= Catalog.JOURNAL_GROUP_SIZE / 2;

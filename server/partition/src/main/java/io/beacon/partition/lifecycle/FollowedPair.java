@@ -320,7 +320,10 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
 
     @Override
     public boolean needsRound() {
-        return readerPaused || !caughtUp || migration != null || (takeoverMinimumEpoch != NO_TAKEOVER && writer == null);
+        return readerPaused
+                || !caughtUp
+                || migration != null
+                || (takeoverMinimumEpoch != NO_TAKEOVER && writer == null);
     }
 
     @Override

@@ -216,7 +216,8 @@ public final class TargetMigration implements ConnectionHandler {
         JournalClient journal = context.getJournal(pair.getDefinition());
         return journal.isQuorumReachable()
                 && journal.isQuorumAccepting(pair.getPairId())
-                && !journal.isQuorumSlow(TimeUnit.MILLISECONDS.toNanos(context.getSettings().handoffTimeoutMillis()));
+                && !journal.isQuorumSlow(
+                        TimeUnit.MILLISECONDS.toNanos(context.getSettings().handoffTimeoutMillis()));
     }
 
     private boolean canServePair() {
