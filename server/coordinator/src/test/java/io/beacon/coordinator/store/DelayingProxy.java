@@ -3,6 +3,7 @@ package io.beacon.coordinator.store;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -45,9 +46,20 @@ final class DelayingProxy implements AutoCloseable {
 
     private long forwardConnection(Socket source, int targetPort) throws Exception {
         try (source;
-                Socket target = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
+                Socket target = connectTarget(targetPort)) {
             startTask(() -> forwardBytes(target, source));
             return forwardBytes(source, target);
+        }
+    }
+
+    /** A follower retries a refused connection to a new leader, but not one that the proxy has accepted and closed. */
+    private static Socket connectTarget(int targetPort) throws IOException, InterruptedException {
+        while (true) {
+            try {
+                return new Socket(InetAddress.getLoopbackAddress(), targetPort);
+            } catch (ConnectException e) {
+                Thread.sleep(20);
+            }
         }
     }
 
