@@ -33,6 +33,13 @@ three largest books did not suffice. A second test requires the first order afte
 4 unapplied entries serves 200 commands/s. Offered 190 a second for 5 s, it falls behind by 321 commands. `CapacityMonitorTest` now requires such a backlog wherever it expects an overload.
 Seeds 7112431, 53116609 and 55083481 pass on 0.5.0, but their scenarios have changed, so that shows no fix. The faults of the first are now [a test](bugs/repeated-return-with-a-slow-quorum.md).
 
+## Replaced after a fix changed their premise
+
+- `PairTransitionTest` required one request for a checkpoint, to show that a slow load is not repeated. A slow download now probes the other copy, so it requires one request to each server.
+- `FeedScaleTest` required that a resume still waits when both feeds continue after 4 s. That depended on the seed: if a read times out while the links to the feeds reconnect, the owners serve it.
+  A new case with 2.4 s requires the wait, and that only feeds are read. The case with 4 s keeps its bound.
+- In `RolledBackLogTest`, the reset whose restatement a disconnect prevents no longer gets its answer first, because that answer [now waits for the pairs](bugs/short-fix-logon-leaves-grace-period.md).
+
 ## Expected failures
 
 Five accepted any `AssertionError`, also from their set-up: one each in `CommandCostTest`, `SnapshotTest` and `DelayedLoginTest`, and two in `UsedPairsTest`. They now accept only

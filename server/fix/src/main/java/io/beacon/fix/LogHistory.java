@@ -62,8 +62,9 @@ record LogHistory(
                         | (restatementDue ? RESTATEMENT_DUE_FLAG : 0));
     }
 
+    /** The lost entries may include a logon with a grace period. */
     LogHistory withRollback() {
-        return new LogHistory(generation, restoreCount, true, true, 0, gracePeriodPossible);
+        return new LogHistory(generation, restoreCount, true, true, 0, true);
     }
 
     LogHistory withRestatementDue() {

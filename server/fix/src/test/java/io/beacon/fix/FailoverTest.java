@@ -181,6 +181,25 @@ class FailoverTest extends VenueTest {
     }
 
     @Test
+    void shouldNotAnswerALogonThatEndsAGracePeriodWhileAPairIsUnavailable() {
+        RawClient first = sendLogon(0, apiKey, 1, "|8013=Y|9010=60000");
+        first.expectMessage("35=A");
+        placeOrder(first, "bid", BUY.replace("BTC-USD", "ETH-USD") + "|44=99|38=1");
+        first.disconnect();
+        SimulatedProcess owner = venue.getProcess(venue.catalog.findMember(Role.PARTITION, 1));
+        venue.getProcess(venue.catalog.findMember(Role.COORDINATOR, 0)).pause();
+        owner.pause();
+
+        RawClient second = sendLogon(1, apiKey, first.nextNumber, "");
+        venue.runForMillis(300);
+        assertThat(second.hasMessage("35=A")).isFalse();
+        owner.resume();
+
+        second.expectMessage("35=A");
+        second.expectMessage("11=bid|150=4|58=DISCONNECTED");
+    }
+
+    @Test
     void shouldAnswerALogonBeforeItsFencesAgainOnceTheGracePeriodHasEnded() {
         RawClient first = sendLogon(0, apiKey, 1, "|8013=Y|9010=60000");
         first.expectMessage("35=A");

@@ -3,6 +3,7 @@ package io.beacon.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.journal.client.JournalClient;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
@@ -54,6 +55,30 @@ class RolledBackLogTest extends VenueTest {
         client = sendLogon(1, apiKey, client.nextNumber, "");
         client.expectMessage("35=A|34=4");
         client.expectNoMessage();
+    }
+
+    @Test
+    void shouldEndAGracePeriodAtAResetThatIsClosedAfterItsAnswer() {
+        RawClient client = sendLogon(0, apiKey, 1, "|8013=Y|9010=60000");
+        client.expectMessage("35=A");
+        placeOrder(client, "bid", BUY + "|44=3|38=1");
+        client.disconnect();
+        new SimulatedBackup(venue, 2).restoreGroups();
+        RawClient seller = sendLogon(0, venue.createKey(2, 2), 1, "");
+        seller.expectMessage("35=A");
+        seller.expectMessage(RESTATEMENT_END + 0);
+        for (Member partition : venue.catalog.getMembers(Role.PARTITION)) {
+            for (Member replica : venue.catalog.getMembers(Role.JOURNAL)) {
+                venue.world.getNetwork().setLinkDelayNanos(partition.host(), replica.host(), 10_000_000);
+            }
+        }
+
+        resetSession().disconnect();
+        venue.runForMillis(500);
+
+        seller.sendMessage("D", "11=hit|40=2|59=3|44=3|38=1|" + SELL);
+        seller.expectMessage("150=0");
+        seller.expectMessage("150=4|14=0");
     }
 
     @Test
@@ -222,7 +247,7 @@ class RolledBackLogTest extends VenueTest {
         new SimulatedBackup(venue, 2).restoreGroups();
         List<Member> pairReplicas = venue.catalog.getJournalGroup(1);
         pairReplicas.forEach(member -> venue.getProcess(member).pause());
-        RawClient client = resetSession();
+        RawClient client = sendLogon(0, apiKey, 1, "|141=Y");
         client.expectNoMessage();
         client.disconnect();
         pairReplicas.forEach(member -> venue.getProcess(member).resume());

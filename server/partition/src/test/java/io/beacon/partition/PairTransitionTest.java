@@ -8,8 +8,9 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.LoadCheckpointDecoder;
 import io.beacon.protocol.codec.MigrationPhase;
 import io.beacon.simulatedruntime.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -165,10 +166,10 @@ class PairTransitionTest {
         cluster.getJournals().forEach(SimulatedProcess::pause);
         cluster.followPair(1);
         cluster.runUntilSettled();
-        AtomicInteger loadCount = new AtomicInteger();
+        List<String> loadingServers = new ArrayList<>();
         cluster.getWorld().getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             if (Messages.getTemplateId(buffer, offset) == LoadCheckpointDecoder.TEMPLATE_ID) {
-                loadCount.incrementAndGet();
+                loadingServers.add(receiver.getHost().getName());
             }
         });
 
@@ -178,7 +179,8 @@ class PairTransitionTest {
         cluster.getPartition(1).setRoundDelayNanos(0);
         cluster.takeOverPair(1, cluster.getEpoch(0));
 
-        assertThat(loadCount).hasValue(1);
+        // The slow download makes the partition probe the other copy. A second download would ask one server again.
+        assertThat(loadingServers).hasSize(2).doesNotHaveDuplicates();
         assertThat(cluster.takeRoles(1)).endsWith("OWNER");
     }
 

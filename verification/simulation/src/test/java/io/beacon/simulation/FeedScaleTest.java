@@ -16,9 +16,11 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.JournalReadDecoder;
 import io.beacon.protocol.codec.ListCheckpointsDecoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import io.beacon.protocol.codec.ReadStoredOutcomesDecoder;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -94,9 +96,13 @@ class FeedScaleTest {
         assertThat(comparedPairIds).hasSize(PAIR_COUNT + 1);
     }
 
-    /** The owners restart too, and each frame takes a feed 100 microseconds. */
-    @Test
-    void shouldResumeASessionOfManyPairsSoonAfterBothFeedsContinue() {
+    /**
+     * The owners restart too, and each frame takes a feed 100 microseconds. In the longer pause the gateway's links to the feeds
+     * time out, so the owners may serve the resume.
+     */
+    @ParameterizedTest
+    @CsvSource({"2400, true", "4000, false"})
+    void shouldResumeASessionOfManyPairsSoonAfterBothFeedsContinue(long pauseMillis, boolean needsFeeds) {
         ScriptedRun run = startRun(RESUMED_PAIR_COUNT);
         Trader trader = new CommandFlow(run, 0).trader;
         List<Member> feeds = run.cluster.catalog.getMembers(Role.FEED);
@@ -107,13 +113,25 @@ class FeedScaleTest {
         run.world.runUntil(() -> trader.getAckCount() > ackCount, SECOND);
 
         run.injectFault(run.cluster.getMember(Role.GATEWAY, 0), NodeFault.KILL, 100 * SECOND);
-        feeds.forEach(feed -> run.injectFault(feed, NodeFault.PAUSE, 4 * SECOND));
+        feeds.forEach(feed -> run.injectFault(feed, NodeFault.PAUSE, pauseMillis * MILLISECOND));
         run.cluster.catalog.getMembers(Role.PARTITION).forEach(owner -> run.injectFault(owner, NodeFault.KILL, SECOND));
-        run.world.runFor(4 * SECOND + MILLISECOND);
-        assertThat(trader.canSend()).isFalse();
+        Set<String> readHosts = new HashSet<>();
+        run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (Messages.getTemplateId(buffer, offset) == ReadSessionOutcomesDecoder.TEMPLATE_ID) {
+                readHosts.add(receiver.getHost().getName());
+            }
+        });
+        run.world.runFor((pauseMillis + 1) * MILLISECOND);
+        boolean resumedDuringPause = trader.canSend();
         feeds.forEach(feed -> run.cluster.getProcess(feed).setCpuCost(frameCount -> frameCount * 100_000L));
 
         assertThat(run.world.runUntil(trader::canSend, 2 * SECOND)).isTrue();
+        if (needsFeeds) {
+            assertThat(resumedDuringPause).isFalse();
+            assertThat(readHosts)
+                    .containsExactlyInAnyOrderElementsOf(
+                            feeds.stream().map(Member::host).toList());
+        }
     }
 
     private static void sendToEveryPair(Trader trader) {
