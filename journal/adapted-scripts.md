@@ -35,3 +35,5 @@ A copy permits that one problem in `status`, and has the same other checks.
 A copy requires that refusal, resets the sessions after the group's start, and has the same other checks.
 
 **The drain with a hung ZooKeeper disk has a second copy.** The script freezes a follower's disk. The copy freezes that of ZooKeeper's leader, and has the same checks.
+
+**The auction with a full entry queue has a second copy.** The script reads the status 1 s after the end time, just before the delayed opening. The copy waits for 2 s, and has the same checks.

@@ -255,8 +255,16 @@ final class EntryProcessor {
             case SESSION_USE -> registry.applyUse(entry);
             case SESSION_FENCE -> sessionProcessor.applyFence(entry);
             case SESSION_END -> sessionProcessor.applyEnd(entry);
-            case GATEWAY_LOST -> sessionProcessor.applyGatewayLost(entry);
-            default -> outcomes.appendControl(entry, startPairEntry(type, entry));
+            default -> startOwnerEntry(type, entry);
+        }
+    }
+
+    private void startOwnerEntry(EntryType type, long entry) {
+        controls.historyBounds.recordOwnerEntry(outcomes.getEntrySequence());
+        if (type == EntryType.GATEWAY_LOST) {
+            sessionProcessor.applyGatewayLost(entry);
+        } else {
+            outcomes.appendControl(entry, startPairEntry(type, entry));
         }
     }
 
@@ -282,7 +290,8 @@ final class EntryProcessor {
             case FUNDS_RULES -> funds.applyRules(entry);
             case EPOCH_START -> {
                 controls.applyEpochStart(entry);
-                if (controls.historyBounds.tryRaiseGeneration(entry) && funds.isEnabled()) {
+                if (controls.historyBounds.tryRaiseGeneration(entry, outcomes.getEntrySequence())
+                        && funds.isEnabled()) {
                     controls.requireReconciliation();
                 }
                 controls.historyBounds.applyEpochStart(

@@ -14,8 +14,8 @@ public final class HistoryBounds {
     private long epochTimestampNanos = Cursors.NO_TIMESTAMP;
 
     private long generation;
-    /** No snapshot stores it, because only the owner that has applied its own EPOCH_START reads it. */
-    private boolean firstEpochOfHistory;
+    /** The last of the consecutive entries that start this history and that no gateway has sent, or -1. No snapshot stores it. */
+    private long historyStartSequence = -1;
 
     HistoryBounds() {}
 
@@ -32,9 +32,16 @@ public final class HistoryBounds {
         return epochTimestampNanos;
     }
 
-    /** Returns whether the last EPOCH_START that this copy has applied is the first after a restore or an accepted loss. */
-    public boolean isFirstEpochOfHistory() {
-        return firstEpochOfHistory;
+    /** Returns whether this copy has applied a restore or an accepted loss, and no gateway's entry from there to appliedSequence. */
+    public boolean isAtHistoryStart(long appliedSequence) {
+        return historyStartSequence == appliedSequence;
+    }
+
+    /** Call it for each entry that no gateway has sent. */
+    void recordOwnerEntry(long entrySequence) {
+        if (historyStartSequence == entrySequence - 1) {
+            historyStartSequence = entrySequence;
+        }
     }
 
     /** Returns the bound that an EPOCH_START with the raw value historyBreak and this outcome sequence sets. */
@@ -51,13 +58,13 @@ public final class HistoryBounds {
     }
 
     /** Returns whether the EPOCH_START at entry is the first after a restore or an accepted loss. */
-    boolean tryRaiseGeneration(long entry) {
+    boolean tryRaiseGeneration(long entry, long entrySequence) {
         int historyBreak = NativeMemory.getUnsignedByte(entry + EpochEntryDecoder.historyBreakEncodingOffset());
         long entryGeneration = NativeMemory.getLong(entry + EpochEntryDecoder.historyGenerationEncodingOffset());
         boolean raised = entryGeneration > generation
                 && (historyBreak == HistoryBreak.RESTORE.value() || historyBreak == HistoryBreak.ACCEPTED_LOSS.value());
         generation = raised ? entryGeneration : generation;
-        firstEpochOfHistory = raised;
+        historyStartSequence = raised ? entrySequence : historyStartSequence;
         return raised;
     }
 

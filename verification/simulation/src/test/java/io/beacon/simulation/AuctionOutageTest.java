@@ -217,7 +217,7 @@ class AuctionOutageTest {
         return getTradingStatus();
     }
 
-    private static boolean isOpeningAppend(DirectBuffer buffer, int offset, int length) {
+    static boolean isOpeningAppend(DirectBuffer buffer, int offset, int length) {
         if (Messages.getTemplateId(buffer, offset) != JournalAppendDecoder.TEMPLATE_ID) {
             return false;
         }

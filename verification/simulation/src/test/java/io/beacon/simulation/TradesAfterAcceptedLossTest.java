@@ -21,6 +21,8 @@ import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,13 +83,71 @@ class TradesAfterAcceptedLossTest {
         assertThat(lossNanos.get(0) - startNanos.get(0)).isLessThan(50 * MILLISECOND);
     }
 
+    @Test
+    void shouldApplyCancelOnDisconnectAtOnceIfTheFirstOwnerOfANewHistoryFails() {
+        Trader maker = placeOrder(77, Side.SELL, true);
+        List<SimulatedDisk.Image> images = copyDisks();
+        maker.stopProcess(false);
+        run.world.runFor(3 * SECOND);
+        restoreDisks(images);
+        run.cluster
+                .catalog
+                .getMembers(Role.GATEWAY)
+                .forEach(gateway -> run.injectFault(gateway, NodeFault.KILL, SECOND));
+        run.world.runFor(3 * SECOND);
+        List<Long> startNanos = recordTimestamps(EntryType.EPOCH_START);
+        List<Long> lossNanos = recordTimestamps(EntryType.GATEWAY_LOST);
+        AtomicBoolean killed = new AtomicBoolean();
+        run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (!lossNanos.isEmpty() && !killed.getAndSet(true)) {
+                run.cluster.catalog.getMembers(Role.PARTITION).stream()
+                        .filter(partition ->
+                                partition.host().equals(sender.getHost().getName()))
+                        .forEach(owner -> run.injectFault(owner, NodeFault.KILL, 5 * SECOND));
+            }
+        });
+
+        acceptLoss();
+
+        assertThat(getRestingOrderCount()).isZero();
+        long lastLossNanos = lossNanos.get(lossNanos.size() - 1);
+        assertThat(lastLossNanos).as("the successor's GATEWAY_LOST").isGreaterThan(lossNanos.get(0));
+        assertThat(startNanos)
+                .anyMatch(nanos -> nanos > lossNanos.get(0) && Math.abs(lastLossNanos - nanos) < 50 * MILLISECOND);
+    }
+
+    @Test
+    void shouldNotEndALoginOfTheNewHistoryAtATakeover() {
+        Trader maker = placeOrder(77, Side.SELL, true);
+        List<SimulatedDisk.Image> images = copyDisks();
+        maker.stopProcess(false);
+        run.world.runFor(3 * SECOND);
+        restoreDisks(images);
+        acceptLoss();
+        placeOrder(78, Side.SELL, true);
+        List<Long> startNanos = recordTimestamps(EntryType.EPOCH_START);
+
+        for (Member partition : run.cluster.catalog.getMembers(Role.PARTITION)) {
+            run.injectFault(partition, NodeFault.KILL, SECOND);
+            run.world.runFor(5 * SECOND);
+        }
+
+        assertThat(startNanos).isNotEmpty();
+        assertThat(getRestingOrderCount()).isOne();
+    }
+
     private Trader placeOrder(int accountId, Side side, boolean cancelOnDisconnect) {
+        return placeOrder(accountId, side, cancelOnDisconnect, 0);
+    }
+
+    private Trader placeOrder(int accountId, Side side, boolean cancelOnDisconnect, int cancelGraceMillis) {
         Trader trader = new Trader(
                 run.cluster,
                 run.simulation.workload.history.createWriter(),
                 accountId,
                 new ApiKeys.Identity(accountId, accountId, false),
                 cancelOnDisconnect,
+                cancelGraceMillis,
                 List.of(run.cluster.getMember(Role.GATEWAY, 0).getClientAddress()));
         run.simulation.waitUntil("a login", () -> trader.canSend() ? null : "it is pending");
         trader.sendCommand(new Trader.Command(

@@ -187,6 +187,11 @@ public final class CheckpointSchedule {
         replica.requestSnapshot(snapshot -> {
             if (runningStore == null) {
                 replica.closeSnapshot(snapshot);
+            } else if (replica.hasLoginsOfPreviousHistory()) {
+                // A successor that loaded this snapshot could not tell those logins from current ones.
+                replica.closeSnapshot(snapshot);
+                endStore();
+                postponeStore();
             } else {
                 onFrozen.run();
                 uploadSnapshot(replica, snapshot);

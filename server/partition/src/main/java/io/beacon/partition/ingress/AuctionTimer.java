@@ -21,6 +21,9 @@ final class AuctionTimer {
     /** After a longer gap the pair serves for another interval before it opens, so that the waiting cancels are first. */
     private static final long MAX_LAST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** The time that a shard has to subscribe again and resend after a COMMAND_GAP. */
+    private static final long RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final PartitionContext context;
     private final PairReplica replica;
     private final Sequencer sequencer;
@@ -35,7 +38,9 @@ final class AuctionTimer {
     private long uncommittedNanos;
 
     private long nextProbeNanos;
-    /** Whether a probe from the end time or later has committed. The next one follows a further interval, however slow the commits are. */
+    /** The wall clock time until which a shard may resend a dropped cancel, or 0. */
+    private long resendEndNanos;
+    /** Whether a probe from the opening time or later has committed. The next one follows a further interval, however slow the commits are. */
     private boolean servedAfterEnd;
 
     AuctionTimer(PartitionContext context, PairReplica replica, Sequencer sequencer) {
@@ -50,6 +55,11 @@ final class AuctionTimer {
         probeSequence = 0;
         nextProbeNanos = 0;
         servedAfterEnd = false;
+    }
+
+    /** Call it from the drop of a batch until the rejection of its subscription. */
+    void recordCommandGap() {
+        resendEndNanos = context.getEnvironment().getEpochNanos() + RESEND_NANOS;
     }
 
     /** Returns whether the pair has an end time whose window has started. */
@@ -76,14 +86,15 @@ final class AuctionTimer {
             return null;
         }
         if (probeSequence != 0) {
-            if (probeNanos >= endNanos && (gapNanos <= MAX_LAST_GAP_NANOS || servedAfterEnd)) {
+            long openingNanos = Math.max(endNanos, resendEndNanos);
+            if (probeNanos >= openingNanos && (gapNanos <= MAX_LAST_GAP_NANOS || servedAfterEnd)) {
                 return TradingStatus.OPEN;
             }
-            servedAfterEnd = probeNanos >= endNanos;
+            servedAfterEnd = probeNanos >= openingNanos;
             probeSequence = 0;
             servedNanos = uncommittedNanos;
             nextProbeNanos = gapNanos <= MAX_LAST_GAP_NANOS
-                    ? Math.min(nowNanos + PROBE_INTERVAL_NANOS, endNanos)
+                    ? Math.min(nowNanos + PROBE_INTERVAL_NANOS, openingNanos)
                     : nowNanos + PROBE_INTERVAL_NANOS;
         }
         if (nowNanos >= nextProbeNanos) {

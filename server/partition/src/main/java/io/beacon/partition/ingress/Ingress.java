@@ -86,7 +86,7 @@ public final class Ingress {
 
     /** Runs onOpen once every entry that must precede the first command is queued, which is normally at once. */
     public void open(Runnable onOpen) {
-        if (replica.getAppliedSequence() >= epochStartSequence && replica.isFirstEpochOfHistory()) {
+        if (replica.getAppliedSequence() >= epochStartSequence && replica.hasLoginsOfPreviousHistory()) {
             gatewayLossDetector.declareAllGatewaysLost();
         }
         Runnable task = () -> {
@@ -166,6 +166,7 @@ public final class Ingress {
                 || !canQueueBatch(subscription, length)
                 || (access != null && access.hasPendingRestore())) {
             gapSubscriptions.add(subscription);
+            auctionTimer.recordCommandGap();
             return;
         }
         int entryCount = Sequencer.getEntryCount(length);
@@ -222,6 +223,7 @@ public final class Ingress {
             access.advanceScan();
         }
         if (!gapSubscriptions.isEmpty()) {
+            auctionTimer.recordCommandGap();
             gapSubscriptions.removeIf(this::tryEndSubscription);
         }
     }

@@ -29,7 +29,7 @@ final class PairProgress {
     long allowanceBytes;
     long transferBytes;
     long sizeBytes;
-    boolean firstEpochOfHistory;
+    boolean atHistoryStart;
     boolean hasQueuedScans;
     boolean uncrossing;
     boolean fundsCheck;
@@ -46,7 +46,7 @@ final class PairProgress {
         lastEntry = state.getLastEntryMark();
         epoch = state.getEpoch();
         firstAmbiguousSequence = state.getHistoryBounds().getFirstAmbiguousSequence();
-        firstEpochOfHistory = state.getHistoryBounds().isFirstEpochOfHistory();
+        atHistoryStart = state.getHistoryBounds().isAtHistoryStart(appliedSequence);
         rulesVersion = state.getRulesVersion();
         rulesRevision = state.getRulesRevision();
         statusRevision = state.getStatusRevision();

@@ -213,8 +213,9 @@ public final class PairReplica {
         return progress.firstAmbiguousSequence;
     }
 
-    public boolean isFirstEpochOfHistory() {
-        return progress.firstEpochOfHistory;
+    /** Returns whether cancel-on-disconnect logins from before a restore or an accepted loss have yet to get their GATEWAY_LOST. */
+    public boolean hasLoginsOfPreviousHistory() {
+        return progress.atHistoryStart && !progress.cancelOnDisconnectGatewayIds.isEmpty();
     }
 
     public long getEpoch() {
