@@ -25,7 +25,8 @@ came within 40 to 350 ms, for the verdict `PAUSED`: an overdue heartbeat and the
 - A long retransmission outlasts the 1.2 s for which the leader spares an owner that it does not hear. A coordinator with gaps from most zones that no witness
   shares therefore resigns, and does not act. If all links lose packets, the witnesses share the gaps, and nobody resigns for this reason.
   The evidence expires after 5 s and needs open connections, so a lasting cut is left to the earlier rules. On real processes, the resigned coordinator still
-  ordered takeovers in 1 of 10 faults. The state therefore now lasts while silences of other zones' nodes keep ending, and another coordinator could act.
+  ordered takeovers in 1 of 10 faults. Once the state has begun, a closed connection therefore counts as a gap, and one witness is sufficient.
+  A separate condition for its end [left the cluster without a leader](bugs/past-packet-loss-leaves-no-leader.md).
 - A leader resigns for a group without a possible owner only if another coordinator may hear one.
 - Two sides of a cut share only ZooKeeper, so each candidate publishes there how many gateways and partitions it hears. A record that a resigning leader
   writes was rejected: it cannot show that the other side hears more later.

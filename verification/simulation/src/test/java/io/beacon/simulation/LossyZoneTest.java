@@ -67,10 +67,7 @@ class LossyZoneTest {
         startTrading(1);
         setPacketLoss((first, second) -> !first.equals(second), 0.2);
         run.world.runFor(4 * SECOND);
-        Member owner = run.cluster.catalog.getMembers(Role.PARTITION).stream()
-                .filter(partition -> partition.host().equals(run.simulation.monitor.getOwnerHost(PAIR_ID)))
-                .findFirst()
-                .orElseThrow();
+        Member owner = getOwner();
 
         run.injectFault(owner, NodeFault.KILL, 60 * SECOND);
         run.world.runFor(3 * SECOND);
@@ -87,6 +84,52 @@ class LossyZoneTest {
         run.injectFault(run.cluster.getMember(Role.PARTITION, 1), NodeFault.PAUSE, 60 * SECOND);
 
         assertThat(flows.get(0).measureMaxLatencyMillis(SECOND)).isLessThan(120);
+    }
+
+    /** The pauses of the feed are unrelated to the links of zones 1 and 2. */
+    @Test
+    void shouldReplaceAPausedLeaderAfterPacketLossInBothOtherZonesHasEnded() {
+        startTrading(1);
+        run.pausePeriodically(run.cluster.getMember(Role.FEED, 0), 700 * MILLISECOND, 3 * SECOND);
+        losePacketsTemporarily(1, 3 * SECOND);
+        losePacketsTemporarily(2, 15 * SECOND);
+
+        assertThat(pauseLeaderAndKillOwner()).isNotEqualTo(getOwner());
+        assertThat(run.cluster.findLeader().index()).isNotZero();
+    }
+
+    @Test
+    void shouldReplaceAPausedLeaderAfterPacketLossHasMovedToAnotherZone() {
+        startTrading(1);
+        losePacketsTemporarily(1, 3 * SECOND);
+        setPacketLoss((first, second) -> first == 2 && second != 2, 0.3);
+        run.world.runFor(12 * SECOND);
+
+        assertThat(pauseLeaderAndKillOwner()).isNotEqualTo(getOwner());
+    }
+
+    private void losePacketsTemporarily(int zoneIndex, long recoveryNanos) {
+        setPacketLoss((first, second) -> first == zoneIndex && second != zoneIndex, 0.3);
+        run.world.runFor(8 * SECOND);
+        setPacketLoss((first, second) -> true, 0);
+        run.world.runFor(recoveryNanos);
+    }
+
+    /** Returns the killed owner, 3 s after its failure. */
+    private Member pauseLeaderAndKillOwner() {
+        Member owner = getOwner();
+        run.injectFault(run.cluster.getMember(Role.COORDINATOR, 0), NodeFault.PAUSE, 60 * SECOND);
+        run.world.runFor(3 * SECOND);
+        run.injectFault(owner, NodeFault.KILL, 60 * SECOND);
+        run.world.runFor(3 * SECOND);
+        return owner;
+    }
+
+    private Member getOwner() {
+        return run.cluster.catalog.getMembers(Role.PARTITION).stream()
+                .filter(partition -> partition.host().equals(run.simulation.monitor.getOwnerHost(PAIR_ID)))
+                .findFirst()
+                .orElseThrow();
     }
 
     private void setPacketLoss(BiPredicate<Integer, Integer> isLossyBetweenZones, double probability) {

@@ -29,8 +29,6 @@ public final class CoordinatorReports {
     /** Exceeds the transport's silence timeout, because packet loss also closes connections. */
     private static final long EVIDENCE_MILLIS = 5_000;
 
-    private static final long MAX_SUBSTITUTE_SILENCE_MILLIS = 30_000;
-
     private final CoordinatorContext context;
     private final PeerStatuses statuses = new PeerStatuses();
     private boolean ownZoneImpaired;
@@ -51,7 +49,9 @@ public final class CoordinatorReports {
                     Role.PARTITION,
                     partition.getId(),
                     partition.connection == null ? PeerStatus.UNREACHABLE : classifySilence(silenceNanos));
-            if (partition.connection != null && silenceNanos >= MIN_GAP_NANOS) {
+            // Lasting packet loss closes connections. Only an earlier gap on an open connection distinguishes it from a
+            // cut.
+            if ((partition.connection != null || ownZoneImpaired) && silenceNanos >= MIN_GAP_NANOS) {
                 partition.gapNanos = context.clock.getNanos();
             }
             if (isWitnessed(partition, PeerStatus.UNREACHABLE)) {
@@ -61,7 +61,7 @@ public final class CoordinatorReports {
         if (changed) {
             broadcastReport(coordinators);
         }
-        ownZoneImpaired = (hasUnwitnessedGaps() || (ownZoneImpaired && hasIntermittentContact())) && hasSubstitute();
+        ownZoneImpaired = hasUnwitnessedGaps() && hasSubstitute();
     }
 
     public void broadcastReport(CoordinatorClient coordinators) {
@@ -98,10 +98,10 @@ public final class CoordinatorReports {
                 .filter(gateway -> gateway.peers.getStatus(Role.PARTITION, partition.getId()) != PeerStatus.RESPONSIVE)
                 .toList();
         return reporters.stream().allMatch(this::isInOwnZone)
-                && 2L * reporters.size()
-                        <= streamRecentNodes(Role.GATEWAY, EVIDENCE_MILLIS).count();
+                && 2L * reporters.size() <= streamRecentNodes(Role.GATEWAY).count();
     }
 
+    /** Coordinators with gaps from most zones witness each other's gaps, so this lasts in at most one zone. */
     private boolean hasUnwitnessedGaps() {
         List<PartitionView> delayed = context.view.partitions.stream()
                 .filter(partition -> !context.clock.hasElapsed(partition.gapNanos, EVIDENCE_MILLIS)
@@ -109,21 +109,16 @@ public final class CoordinatorReports {
                 .toList();
         return !delayed.isEmpty()
                 && delayed.stream().noneMatch(this::isInOwnZone)
-                && 2 * countZones(delayed.stream().filter(this::hasThirdZoneWitness))
+                && 2
+                                * countZones(delayed.stream()
+                                        .filter(partition -> ownZoneImpaired || hasThirdZoneWitness(partition)))
                         > countZones(context.view.partitions.stream());
-    }
-
-    /** Heavy packet loss closes the connections of the partitions and witnesses too, but unlike a cut it lets some heartbeats pass. */
-    private boolean hasIntermittentContact() {
-        return context.view.nodes.stream()
-                .anyMatch(node -> !context.clock.hasElapsed(node.resumedNanos, EVIDENCE_MILLIS) && !isInOwnZone(node));
     }
 
     /** Returns whether a coordinator of another zone could order every takeover, according to its last reports. */
     private boolean hasSubstitute() {
-        return streamRecentNodes(Role.COORDINATOR, MAX_SUBSTITUTE_SILENCE_MILLIS)
-                .anyMatch(node -> isWitness(node)
-                        && node.leaderContact != LeaderContact.ISOLATED
+        return streamWitnesses()
+                .anyMatch(node -> node.leaderContact != LeaderContact.ISOLATED
                         && context.view.firstPairsByGroup.keySet().stream()
                                 .allMatch(group -> mayHavePossibleOwner(node, group)));
     }
@@ -155,20 +150,17 @@ public final class CoordinatorReports {
         return silenceNanos < 2 * PartitionVerdicts.OVERDUE_NANOS ? PeerStatus.UNRESPONSIVE : PeerStatus.UNREACHABLE;
     }
 
+    /** A witness is a coordinator of another zone that sends reports. */
     private Stream<NodeView> streamWitnesses() {
-        return streamRecentNodes(Role.COORDINATOR, EVIDENCE_MILLIS).filter(this::isWitness);
-    }
-
-    private boolean isWitness(NodeView coordinator) {
-        return coordinator.hasReportedPeers && !isInOwnZone(coordinator);
+        return streamRecentNodes(Role.COORDINATOR).filter(node -> node.hasReportedPeers && !isInOwnZone(node));
     }
 
     /** Includes a node that has become silent, because the cause may be this zone's links. Omits one whose process has ended. */
-    private Stream<NodeView> streamRecentNodes(Role role, long maxSilenceMillis) {
+    private Stream<NodeView> streamRecentNodes(Role role) {
         return context.view.nodes.stream()
                 .filter(node -> node.member.role() == role
                         && (node.connection != null || node.closedAfterTimeout)
-                        && node.heartbeats.getSilenceNanos() < MILLISECONDS.toNanos(maxSilenceMillis));
+                        && node.heartbeats.getSilenceNanos() < MILLISECONDS.toNanos(EVIDENCE_MILLIS));
     }
 
     private boolean isInOwnZone(NodeView node) {

@@ -76,9 +76,6 @@ public final class FailureDetector {
             }
             contactNanos = nowNanos;
         }
-        if (node.heartbeats.hasResponded() && node.heartbeats.getSilenceNanos() >= minTimeoutNanos) {
-            node.resumedNanos = nowNanos;
-        }
         node.heartbeats.recordResponse();
         node.notReadyReason = notReadyReason;
     }

@@ -38,9 +38,6 @@ public class NodeView {
 
     public long connectedNanos = RunClock.NEVER;
 
-    /** When a heartbeat last ended a silence that exceeded the shortest heartbeat timeout. */
-    public long resumedNanos = RunClock.NEVER;
-
     public long catalogVersion;
 
     /** What its last connected process ran, or null if none has connected. */
