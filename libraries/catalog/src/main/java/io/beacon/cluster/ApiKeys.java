@@ -1,5 +1,6 @@
 package io.beacon.cluster;
 
+import static io.beacon.cluster.KeyState.LostRange.NO_RESTORE_ID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.runtime.security.ClusterIdentity;
@@ -50,6 +51,12 @@ public final class ApiKeys {
 
     /** During a rotation, the nonce ends with this many bytes of a signature under the outgoing secret. It grants no access. */
     private static final int ROTATION_TAG_LENGTH = 2;
+
+    /** The last bytes of an issued key, which also sign the restoreId of its generation if that has one. */
+    private static final int RESTORE_TAG_LENGTH = 8;
+
+    /** The Base64 characters that encode those bytes. */
+    private static final int RESTORE_TAG_CHARACTER_COUNT = 11;
 
     /** Precedes the signed claims of an issued key. Release 0.2.0 signed them without a prefix. */
     private static final String SIGNATURE_PREFIX = "2:";
@@ -133,8 +140,12 @@ public final class ApiKeys {
         loadSecrets();
         return getGeneration(nonce) > stateSource.get().getKeyGeneration(Integer.MAX_VALUE)
                 && macs.stream()
-                        .anyMatch(
-                                mac -> isEqualKey(signKey(mac, SIGNATURE_PREFIX, decodeIdentity(matcher), nonce), key));
+                        .map(mac -> signKey(mac, SIGNATURE_PREFIX, decodeIdentity(matcher), nonce, NO_RESTORE_ID))
+                        .anyMatch(expectedKey -> isEqualKey(removeRestoreTag(expectedKey), removeRestoreTag(key)));
+    }
+
+    private static String removeRestoreTag(String key) {
+        return key.substring(0, key.length() - RESTORE_TAG_CHARACTER_COUNT);
     }
 
     /** Returns whether a refused key may be valid, because the catalog or the key shows a staged secret that this machine lacks. */
@@ -172,14 +183,15 @@ public final class ApiKeys {
      * Creates a key with a nonce, for the registry.
      *
      * @param keyGeneration from {@link KeyState#getKeyGeneration}; it is the nonce's first 4 bytes
+     * @param restoreId from {@link KeyState#getRestoreId}
      */
-    public synchronized String issueKey(Identity identity, long keyGeneration, RandomGenerator nonceSource) {
+    public synchronized String issueKey(Identity identity, long keyGeneration, long restoreId, RandomGenerator nonceSource) {
         byte[] nonce = new byte[NONCE_LENGTH];
         nonceSource.nextBytes(nonce);
         ByteBuffer.wrap(nonce).putInt((int) keyGeneration);
         loadSecrets();
         return signKey(
-                macs.get(0), SIGNATURE_PREFIX, identity, macs.size() > 1 ? addRotationTag(macs.get(1), nonce) : nonce);
+                macs.get(0), SIGNATURE_PREFIX, identity, macs.size() > 1 ? addRotationTag(macs.get(1), nonce) : nonce, restoreId);
     }
 
     /** Returns the key's identity, or null if this cluster did not create it. The caller checks revocation. */
@@ -238,11 +250,12 @@ public final class ApiKeys {
     private boolean isSignedBy(Mac mac, KeyState state, Identity identity, byte[] nonce, String key) {
         boolean acceptsLegacySignature = !state.legacyKeysListed()
                 || state.unregisteredRanges().stream().anyMatch(range -> range.containsSession(identity.sessionId()));
+        long generation = getGeneration(nonce);
         // A restored copy has the same secret, and its keys name its own restore.
-        return (isEqualKey(signKey(mac, SIGNATURE_PREFIX, identity, nonce), key)
-                        && state.includesKeyGeneration(getGeneration(nonce)))
+        return (isEqualKey(signKey(mac, SIGNATURE_PREFIX, identity, nonce, state.getRestoreId(generation)), key)
+                        && state.includesKeyGeneration(generation))
                 || isDerivedKey(mac, identity, key)
-                || (acceptsLegacySignature && isEqualKey(signKey(mac, LEGACY_SIGNATURE_PREFIX, identity, nonce), key));
+                || (acceptsLegacySignature && isEqualKey(signKey(mac, LEGACY_SIGNATURE_PREFIX, identity, nonce, NO_RESTORE_ID), key));
     }
 
     private static Identity decodeIdentity(Matcher matcher) {
@@ -288,10 +301,15 @@ public final class ApiKeys {
                         .getBytes(UTF_8)));
     }
 
-    private static String signKey(Mac mac, String prefix, Identity identity, byte[] nonce) {
+    private static String signKey(Mac mac, String prefix, Identity identity, byte[] nonce, long restoreId) {
         String claims = formatClaims(identity);
         mac.update((prefix + claims).getBytes(UTF_8));
         byte[] signature = mac.doFinal(nonce);
+        if (restoreId != NO_RESTORE_ID) {
+            mac.update(("restore:" + restoreId + ":").getBytes(UTF_8));
+            byte[] restoreTag = mac.doFinal(signature);
+            System.arraycopy(restoreTag, 0, signature, signature.length - RESTORE_TAG_LENGTH, RESTORE_TAG_LENGTH);
+        }
         System.arraycopy(nonce, 0, signature, 0, NONCE_LENGTH);
         return formatKey(claims, signature);
     }

@@ -44,6 +44,9 @@ public enum Feature {
     /** The keys of commands that name their cluster, which a gateway or feed of release 0.4.0 would refuse. */
     NAMED_TOOL_KEYS(3),
 
+    /** {@link KeyState.LostRange#restoreId}, whose keys a node of release 0.4.0 would refuse. */
+    RESTORE_IDS(3),
+
     /** Version 2 of a journal replica's witness, which names its disk generation. */
     WITNESS_2(3),
 

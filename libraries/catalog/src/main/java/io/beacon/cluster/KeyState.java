@@ -62,8 +62,20 @@ public record KeyState(
     /**
      * No key in sessionIds is valid. An issued key above them is valid only if it names at least keyGeneration, because
      * an earlier restore of the same backup continued above them too.
+     *
+     * @param restoreId is random and signed into the keys of keyGeneration, which another cluster's restore in the same second
+     *     shares. It is NO_RESTORE_ID for a restore without {@link Feature#RESTORE_IDS}.
      */
-    public record LostRange(SessionIdRange sessionIds, long keyGeneration) {}
+    public record LostRange(
+            SessionIdRange sessionIds,
+            long keyGeneration,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long restoreId) {
+        public static final long NO_RESTORE_ID = 0;
+
+        public LostRange(SessionIdRange sessionIds, long keyGeneration) {
+            this(sessionIds, keyGeneration, NO_RESTORE_ID);
+        }
+    }
 
     /** No key in sessionIds that names keyGeneration is valid, because a registered key has its session. */
     public record DuplicateRange(SessionIdRange sessionIds, long keyGeneration) {}
@@ -86,6 +98,15 @@ public record KeyState(
     /** Returns whether this state has recorded the restore that started keyGeneration. Generation 0 precedes every restore. */
     public boolean includesKeyGeneration(long keyGeneration) {
         return keyGeneration == 0 || lostRanges.stream().anyMatch(known -> known.keyGeneration() == keyGeneration);
+    }
+
+    /** Returns the restoreId of the restore that started keyGeneration, or NO_RESTORE_ID. */
+    public long getRestoreId(long keyGeneration) {
+        return lostRanges.stream()
+                .filter(range -> range.keyGeneration() == keyGeneration)
+                .mapToLong(LostRange::restoreId)
+                .findFirst()
+                .orElse(LostRange.NO_RESTORE_ID);
     }
 
     /** Returns whether this state has recorded the restore that skipped range. */

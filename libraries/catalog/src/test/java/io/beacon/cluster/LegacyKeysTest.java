@@ -27,7 +27,7 @@ class LegacyKeysTest {
         state = Json.parseJson(Json.formatJson(upgraded), KeyState.class);
 
         assertThat(KEYS).filteredOn(this::isKeyValid).containsExactly(UNREGISTERED_KEY, REGISTERED_KEY);
-        assertThat(isKeyValid(apiKeys.issueKey(new ApiKeys.Identity(300, 1, false), 0, new Random(1))))
+        assertThat(isKeyValid(apiKeys.issueKey(new ApiKeys.Identity(300, 1, false), 0, 0, new Random(1))))
                 .isTrue();
     }
 

@@ -17,7 +17,7 @@ class SecretRotationTest {
     private KeyState state = KeyState.EMPTY.withSessionIdLimit(100).withUnregisteredRange(1);
     private final ApiKeys apiKeys = new ApiKeys(secrets, () -> state);
     private final String unregisteredKey = apiKeys.createKey(UNREGISTERED);
-    private final String registeredKey = apiKeys.issueKey(REGISTERED, 0, new Random(1));
+    private final String registeredKey = apiKeys.issueKey(REGISTERED, 0, 0, new Random(1));
 
     @Test
     void shouldKeepKeysAcrossRotationsAndRefuseNewKeysOfOldSecrets() {

@@ -93,7 +93,7 @@ class LoginTest {
 
     @Test
     void shouldRefuseAKeyOfAnUnknownRestoreAsRetryable() {
-        client.apiKey = cluster.apiKeys.issueKey(new ApiKeys.Identity(1, 1, false), 5_000, new Random(1));
+        client.apiKey = cluster.apiKeys.issueKey(new ApiKeys.Identity(1, 1, false), 5_000, 0, new Random(1));
 
         client.logIn(0);
 
@@ -326,6 +326,6 @@ class LoginTest {
         ClusterSecrets secrets =
                 new ClusterSecrets(List.of(new byte[] {1}, currentSecret.getBytes(StandardCharsets.UTF_8)));
         return new ApiKeys(secrets, () -> KeyState.EMPTY)
-                .issueKey(new ApiKeys.Identity(1, 1, false), 0, new SplittableRandom(1));
+                .issueKey(new ApiKeys.Identity(1, 1, false), 0, 0, new SplittableRandom(1));
     }
 }

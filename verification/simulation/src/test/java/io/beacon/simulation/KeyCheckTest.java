@@ -45,7 +45,7 @@ class KeyCheckTest implements ConnectionHandler {
         for (long keyGeneration : new long[] {5_000, 0}) {
             message.beginMessage(new CheckKeyEncoder())
                     .requestId(keyGeneration)
-                    .apiKey(run.cluster.apiKeys.issueKey(IDENTITY, keyGeneration, new Random(1)));
+                    .apiKey(run.cluster.apiKeys.issueKey(IDENTITY, keyGeneration, 0, new Random(1)));
             connection.send(message.getBuffer(), message.getLength());
         }
     }

@@ -69,7 +69,7 @@ class CatalogIT {
                 assertThat(rotated.admin.getStatus().policyEnabled()).isFalse();
                 assertLoginFails(rotated, revoked.key(), "KEY_REVOKED");
                 ApiKeys.Identity identity = new ApiKeys.Identity(seller.sessionId(), 5, false);
-                assertLoginFails(rotated, oldSecret.issueKey(identity, 0, new Random(1)), "AUTHENTICATION_FAILED");
+                assertLoginFails(rotated, oldSecret.issueKey(identity, 0, 0, new Random(1)), "AUTHENTICATION_FAILED");
                 assertLoginFails(rotated, oldSecret.createKey(identity), "AUTHENTICATION_FAILED");
 
                 String buyerKey = rotated.admin.createKey(7, false).key();

@@ -77,8 +77,10 @@ public final class KeyIssuer {
         CatalogAdditions.requireCapacity("keys", log.getKeys().getKeyCount(), KeyRegistry.MAX_KEY_COUNT);
         ApiKeys.Identity identity = new ApiKeys.Identity(
                 sessionId, request.accountId(), request.privileged(), request.readOnly(), request.transfer());
+        KeyState keys = log.getCatalog().keys();
+        long keyGeneration = keys.getKeyGeneration(sessionId);
         return new CreatedKey(
-                apiKeys.issueKey(identity, log.getCatalog().keys().getKeyGeneration(sessionId), nonceSource),
+                apiKeys.issueKey(identity, keyGeneration, keys.getRestoreId(keyGeneration), nonceSource),
                 sessionId,
                 request.accountId(),
                 request.privileged(),

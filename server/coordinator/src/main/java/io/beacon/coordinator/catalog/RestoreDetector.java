@@ -87,7 +87,10 @@ final class RestoreDetector {
         int base = Math.max(first, KeyRegistry.computeClockSessionId(epochNanos));
         int limit = Math.min(base + KeyRegistry.MAX_KEY_COUNT, KeyRegistry.MAX_ID + 1);
         long keyGeneration = Math.max(keys.getKeyGeneration(first) + 1, TimeUnit.NANOSECONDS.toSeconds(epochNanos));
-        LostRange range = new LostRange(new SessionIdRange(first, limit), keyGeneration);
+        long restoreId = catalog.isEnabled(Feature.RESTORE_IDS)
+                ? context.keyNonceSource.nextLong(1, Long.MAX_VALUE)
+                : LostRange.NO_RESTORE_ID;
+        LostRange range = new LostRange(new SessionIdRange(first, limit), keyGeneration, restoreId);
         return catalog.withKeys(keys.withLostRange(range).withLoginsSuspended(true))
                 .skipLostPairIds();
     }

@@ -215,7 +215,7 @@ class CatalogImportTest {
 
     private static boolean isKeyValid(Catalog catalog, int sessionId, long keyGeneration) {
         ApiKeys apiKeys = new ApiKeys(new ClusterSecrets(new byte[] {1}), catalog::keys);
-        String key = apiKeys.issueKey(new ApiKeys.Identity(sessionId, 1, false), keyGeneration, new Random(1));
+        String key = apiKeys.issueKey(new ApiKeys.Identity(sessionId, 1, false), keyGeneration, 0, new Random(1));
         return apiKeys.authenticateKey(key) != null;
     }
 
