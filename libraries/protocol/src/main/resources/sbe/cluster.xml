@@ -124,6 +124,9 @@
     <field name="gatewayLossMillis" id="4" type="int32"/>
     <!-- The revision of the status if the sender owns the pair and that status is OPEN, or 0. An auction's end repeats the route. -->
     <field name="openRevision" id="5" type="int64" sinceVersion="1"/>
+    <!-- That of the pair's journal group in the epoch. A higher one replaces a route whatever the epochs are, because a new
+         history reuses those of lost entries. -->
+    <field name="historyGeneration" id="6" type="int64" sinceVersion="1"/>
   </sbe:message>
 
   <!-- Partition to consumer, before the first Route and after each change. The payload is int32 values: revokedCount
@@ -202,6 +205,8 @@
     <field name="partitionId" id="4" type="int32"/>
     <field name="epoch" id="5" type="int64"/>
     <field name="firstRetainedSequence" id="6" type="int64"/>
+    <!-- As in Route. -->
+    <field name="historyGeneration" id="7" type="int64" sinceVersion="1"/>
   </sbe:message>
 
   <!-- Gateway to feed. The answer is one OutcomeBatch with subscriptionId = requestId, sent once the feed can

@@ -52,8 +52,15 @@ public final class PartitionLinks {
         void onOwnerHeartbeat(int partitionId, long maxAgeNanos, IntHashSet stalledGroups, IntHashSet stalledPairIds);
     }
 
-    /** The owner of a pair in the highest epoch that any partition has named. */
-    record Route(int partitionId, long epoch) {}
+    /** The owner of a pair in the newest epoch that any partition has named. Release 0.4.0 names no historyGeneration. */
+    record Route(int partitionId, long epoch, long historyGeneration) {
+        /** A new history reuses the epochs of lost entries. Newer disks that are put back continue a lower generation. */
+        boolean isNewerThan(Route other) {
+            return epoch > other.epoch
+                    || (other.historyGeneration != RouteDecoder.historyGenerationNullValue()
+                            && historyGeneration > other.historyGeneration);
+        }
+    }
 
     /** Observes every frame from a partition, as evidence that it runs. */
     public interface FrameListener {
@@ -360,12 +367,12 @@ public final class PartitionLinks {
     }
 
     /** Returns true if the route is newer than the stored one. */
-    private boolean storeRoute(int pairId, int partitionId, long epoch) {
+    private boolean storeRoute(int pairId, Route route) {
         Route stored = routesByPairId.get(pairId);
-        if (partitionId < 0 || (stored != null && epoch <= stored.epoch())) {
+        if (route.partitionId() < 0 || (stored != null && !route.isNewerThan(stored))) {
             return false;
         }
-        routesByPairId.put(pairId, new Route(partitionId, epoch));
+        routesByPairId.put(pairId, route);
         return true;
     }
 
@@ -523,8 +530,9 @@ public final class PartitionLinks {
         private void onRoute(RouteDecoder route) {
             gatewayLossMillis = route.gatewayLossMillis();
             accessListsConfirmed = true;
-            boolean newer = storeRoute(route.pairId(), route.partitionId(), route.epoch());
-            if (new Route(partitionId, route.epoch()).equals(findRoute(route.pairId()))) {
+            boolean newer = storeRoute(route.pairId(), new Route(route.partitionId(), route.epoch(), route.historyGeneration()));
+            Route stored = findRoute(route.pairId());
+            if (stored != null && stored.partitionId() == partitionId && stored.epoch() == route.epoch()) {
                 openedAuctions.recordStatus(route.pairId(), route.openRevision());
             }
             OwnerConfirmations confirmations = confirmationsByPairId.get(route.pairId());
@@ -543,7 +551,7 @@ public final class PartitionLinks {
         }
 
         private void onRejection(SubscriptionRejectedDecoder rejection) {
-            boolean newer = storeRoute(rejection.pairId(), rejection.partitionId(), rejection.epoch());
+            boolean newer = storeRoute(rejection.pairId(), new Route(rejection.partitionId(), rejection.epoch(), rejection.historyGeneration()));
             PairSubscription subscription = subscriptionsByPairId.get(rejection.pairId());
             if (subscription == null) {
                 return;

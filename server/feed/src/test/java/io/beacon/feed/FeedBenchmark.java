@@ -163,7 +163,8 @@ public final class FeedBenchmark {
             message.beginMessage(new RouteEncoder())
                     .pairId(pairId)
                     .partitionId(0)
-                    .epoch(1);
+                    .epoch(1)
+                    .historyGeneration(0);
             connection.send(message.getBuffer(), message.getLength());
         }
     }

@@ -198,6 +198,7 @@ final class TestPartition implements LogWriter.Listener {
                 .reason(SubscriptionRejection.CURSOR_NOT_RETAINED)
                 .partitionId(member.index())
                 .epoch(epoch)
+                .historyGeneration(0)
                 .firstRetainedSequence(firstRetainedSequence);
         feed.send(message.getBuffer(), message.getLength());
         firstRetainedSequence += retentionAdvancing ? 1 : 0;
@@ -215,7 +216,8 @@ final class TestPartition implements LogWriter.Listener {
             message.beginMessage(new RouteEncoder())
                     .pairId(pairId)
                     .partitionId(member.index())
-                    .epoch(epoch);
+                    .epoch(epoch)
+                    .historyGeneration(0);
             feed.send(message.getBuffer(), message.getLength());
         }
     }

@@ -96,6 +96,7 @@ final class ScriptedPartition {
                 .reason(reason)
                 .partitionId(ownerPartitionId)
                 .epoch(epoch)
+                .historyGeneration(0)
                 .firstRetainedSequence(subscription.pair.firstRetainedSequence);
         subscription.connection.send(message.getBuffer(), message.getLength());
     }
@@ -125,6 +126,7 @@ final class ScriptedPartition {
                 .pairId(pairId)
                 .partitionId(ownerPartitionId)
                 .epoch(epoch)
+                .historyGeneration(0)
                 .gatewayLossMillis(1000);
         connection.send(message.getBuffer(), message.getLength());
     }

@@ -11,7 +11,6 @@ import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.disk.Disk;
 import io.beacon.runtime.disk.DiskFile;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
@@ -27,7 +26,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All three journal disks are restored from old copies, while some node holds data derived from the lost entries. */
 class LostEntriesTest extends JournalRollbackFixture {
@@ -111,7 +109,7 @@ class LostEntriesTest extends JournalRollbackFixture {
 
     @Test
     void shouldRouteToALowerEpochOnRestartedGateways() {
-        acceptLossOfTakeovers();
+        acceptLossOfTakeovers(Role.GATEWAY);
 
         for (Member gateway : run.cluster.catalog.getMembers(Role.GATEWAY)) {
             run.injectFault(gateway, NodeFault.KILL, SECOND);
@@ -121,26 +119,24 @@ class LostEntriesTest extends JournalRollbackFixture {
         placeOrders(NEW_ORDER_ID, 5);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a node keeps the route with the highest epoch, also that of a discarded history",
-            withExceptions = BrokenPromiseException.class)
-    void shouldRouteToALowerEpochOnRunningGateways() {
-        acceptLossOfTakeovers();
+    @ParameterizedTest
+    @EnumSource(names = {"GATEWAY", "FEED"})
+    void shouldRouteToALowerEpochOnRunningNodes(Role runningRole) {
+        acceptLossOfTakeovers(runningRole);
 
-        String problem = run.simulation.findClusterProblem();
-
-        BrokenPromiseException.checkPromise(problem == null, "problem=" + problem);
+        assertThat(run.simulation.findClusterProblem()).isNull();
+        placeOrders(NEW_ORDER_ID, 5);
+        assertFeedServesOnlyNewOrders(5);
     }
 
-    private void acceptLossOfTakeovers() {
+    private void acceptLossOfTakeovers(Role runningRole) {
         for (int count = 0; count < 3; count++) {
             run.injectFault(run.cluster.findOwner(PAIR_ID), NodeFault.KILL, SECOND);
             run.world.runFor(5 * SECOND);
             run.simulation.waitUntilReady();
         }
         placeOrders(LOST_ORDER_ID, 10);
-        restoreJournal(member -> member.role() == Role.GATEWAY);
+        restoreJournal(member -> member.role() == runningRole);
         assertStopped();
         var acceptance = run.cluster.callAdmin(AdminService::acceptJournalLoss);
         run.confirmRestore();

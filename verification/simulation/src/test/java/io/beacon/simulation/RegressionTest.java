@@ -303,7 +303,8 @@ class RegressionTest {
                 message.beginMessage(new RouteEncoder())
                         .pairId(ScriptedRun.PAIR_ID)
                         .partitionId(0)
-                        .epoch(1);
+                        .epoch(1)
+                        .historyGeneration(0);
             } else {
                 SubscribeDecoder request = Messages.wrapMessage(new SubscribeDecoder(), buffer, offset);
                 cursors.add(request.cursor());
@@ -316,6 +317,7 @@ class RegressionTest {
                         .reason(SubscriptionRejection.CURSOR_NOT_RETAINED)
                         .partitionId(0)
                         .epoch(1)
+                        .historyGeneration(0)
                         .firstRetainedSequence(100);
             }
             connection.send(message.getBuffer(), message.getLength());

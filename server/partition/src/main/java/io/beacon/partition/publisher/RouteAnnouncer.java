@@ -19,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Remembers the newest route of each pair that this partition has held, and tells gateways and feeds about it. */
 public final class RouteAnnouncer {
-    private record KnownRoute(int partitionId, long epoch, long openRevision) {}
+    private record KnownRoute(int partitionId, long epoch, long historyGeneration, long openRevision) {}
 
     private record Consumer(Connection connection, int gatewayId) {}
 
-    private static final KnownRoute UNKNOWN = new KnownRoute(-1, Epochs.NONE, 0);
+    private static final KnownRoute UNKNOWN = new KnownRoute(-1, Epochs.NONE, 0, 0);
 
     private final Int2ObjectHashMap<KnownRoute> routes = new Int2ObjectHashMap<>();
     private final List<Consumer> consumers = new ArrayList<>();
@@ -104,12 +104,13 @@ public final class RouteAnnouncer {
         return false;
     }
 
-    /** Sends the route to every consumer, unless a newer one is known. openRevision is that of Route. */
-    public void announceRoute(int pairId, int partitionId, long epoch, long openRevision) {
-        if (epoch < getRoute(pairId).epoch()) {
+    /** Sends the route to every consumer, unless a newer one is known. historyGeneration and openRevision are those of Route. */
+    public void announceRoute(int pairId, int partitionId, long epoch, long historyGeneration, long openRevision) {
+        KnownRoute known = getRoute(pairId);
+        if (epoch < known.epoch() && historyGeneration <= known.historyGeneration()) {
             return;
         }
-        routes.put(pairId, new KnownRoute(partitionId, epoch, openRevision));
+        routes.put(pairId, new KnownRoute(partitionId, epoch, historyGeneration, openRevision));
         for (int index = 0; index < consumers.size(); index++) {
             sendRoute(consumers.get(index).connection(), pairId);
         }
@@ -149,6 +150,7 @@ public final class RouteAnnouncer {
                 .pairId(pairId)
                 .partitionId(route.partitionId())
                 .epoch(route.epoch())
+                .historyGeneration(route.historyGeneration())
                 .gatewayLossMillis(gatewayLossMillis)
                 .openRevision(route.openRevision());
         connection.send(message.getBuffer(), message.getLength());
@@ -167,6 +169,7 @@ public final class RouteAnnouncer {
                 .reason(reason)
                 .partitionId(route.partitionId())
                 .epoch(route.epoch())
+                .historyGeneration(route.historyGeneration())
                 .firstRetainedSequence(firstRetainedSequence);
         connection.send(message.getBuffer(), message.getLength());
     }
