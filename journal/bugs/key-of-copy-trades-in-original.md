@@ -11,6 +11,7 @@
   invalid in the copy. Requiring another secret for a copy fails when the original's secret was rotated after the backup, because the restore cannot know that secret.
 - **Cost:** A newly printed token works only on members that run 0.5.0. A member still accepts the token of the secret alone, because a new machine asks the leader for the cluster
   identifier with it, and because scrapers have it.
-- **Still open:** A generation is the second of the restore. An original and its copy whose leaders record their restores in the same second share it,
-  and accept each other's keys. `shouldRefuseAKeyOfACopyThatWasRestoredInTheSameSecond` is expected to fail.
-- **Test:** `CopiedClusterKeysTest`, and `ClusterIdentityIT.shouldKeepARestoredCopyOutOfTheOriginalCluster` for the tokens.
+- **Restores in the same second:** A generation is the second of the restore, so an original and its copy could share it, and accepted each other's keys. A model-run reading of the manual's caveats found that.
+  From feature level 3 on, a restore has a random `restore_id`, which the last 8 bytes of each of its keys also sign. The nonce keeps its random bytes, and the first 8 bytes of the signature still decide whether a refusal is retryable.
+  Release 0.4.0 would refuse such keys, so two restores below that level still need different seconds or secrets. Random bits in the generation were no option: it has 32 bits, and release 0.4.0 orders restores by it.
+- **Test:** `CopiedClusterKeysTest`, `LateCatalogCopyTest.shouldSignTheRestoreIdIntoNewKeys`, and `ClusterIdentityIT.shouldKeepARestoredCopyOutOfTheOriginalCluster` for the tokens.

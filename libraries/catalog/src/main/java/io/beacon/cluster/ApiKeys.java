@@ -185,13 +185,18 @@ public final class ApiKeys {
      * @param keyGeneration from {@link KeyState#getKeyGeneration}; it is the nonce's first 4 bytes
      * @param restoreId from {@link KeyState#getRestoreId}
      */
-    public synchronized String issueKey(Identity identity, long keyGeneration, long restoreId, RandomGenerator nonceSource) {
+    public synchronized String issueKey(
+            Identity identity, long keyGeneration, long restoreId, RandomGenerator nonceSource) {
         byte[] nonce = new byte[NONCE_LENGTH];
         nonceSource.nextBytes(nonce);
         ByteBuffer.wrap(nonce).putInt((int) keyGeneration);
         loadSecrets();
         return signKey(
-                macs.get(0), SIGNATURE_PREFIX, identity, macs.size() > 1 ? addRotationTag(macs.get(1), nonce) : nonce, restoreId);
+                macs.get(0),
+                SIGNATURE_PREFIX,
+                identity,
+                macs.size() > 1 ? addRotationTag(macs.get(1), nonce) : nonce,
+                restoreId);
     }
 
     /** Returns the key's identity, or null if this cluster did not create it. The caller checks revocation. */
@@ -255,7 +260,8 @@ public final class ApiKeys {
         return (isEqualKey(signKey(mac, SIGNATURE_PREFIX, identity, nonce, state.getRestoreId(generation)), key)
                         && state.includesKeyGeneration(generation))
                 || isDerivedKey(mac, identity, key)
-                || (acceptsLegacySignature && isEqualKey(signKey(mac, LEGACY_SIGNATURE_PREFIX, identity, nonce, NO_RESTORE_ID), key));
+                || (acceptsLegacySignature
+                        && isEqualKey(signKey(mac, LEGACY_SIGNATURE_PREFIX, identity, nonce, NO_RESTORE_ID), key));
     }
 
     private static Identity decodeIdentity(Matcher matcher) {

@@ -530,7 +530,8 @@ public final class PartitionLinks {
         private void onRoute(RouteDecoder route) {
             gatewayLossMillis = route.gatewayLossMillis();
             accessListsConfirmed = true;
-            boolean newer = storeRoute(route.pairId(), new Route(route.partitionId(), route.epoch(), route.historyGeneration()));
+            boolean newer = storeRoute(
+                    route.pairId(), new Route(route.partitionId(), route.epoch(), route.historyGeneration()));
             Route stored = findRoute(route.pairId());
             if (stored != null && stored.partitionId() == partitionId && stored.epoch() == route.epoch()) {
                 openedAuctions.recordStatus(route.pairId(), route.openRevision());
@@ -551,7 +552,9 @@ public final class PartitionLinks {
         }
 
         private void onRejection(SubscriptionRejectedDecoder rejection) {
-            boolean newer = storeRoute(rejection.pairId(), new Route(rejection.partitionId(), rejection.epoch(), rejection.historyGeneration()));
+            boolean newer = storeRoute(
+                    rejection.pairId(),
+                    new Route(rejection.partitionId(), rejection.epoch(), rejection.historyGeneration()));
             PairSubscription subscription = subscriptionsByPairId.get(rejection.pairId());
             if (subscription == null) {
                 return;

@@ -77,7 +77,8 @@ class CopiedClusterKeysTest {
         Catalog catalog = Catalog.EMPTY.withClusterId("c0c0c0c0c0c0c0c0").withMinFeatureLevel(Feature.NEWEST_LEVEL);
         String key = ApiKeys.createForTool(secrets.getNewest(), catalog).createKey(COPY_IDENTITY);
 
-        assertThat(new ApiKeys(secrets, () -> addRestore(COPY_GENERATION, COPY_RESTORE_ID), catalog.clusterId()).authenticateKey(key))
+        assertThat(new ApiKeys(secrets, () -> addRestore(COPY_GENERATION, COPY_RESTORE_ID), catalog.clusterId())
+                        .authenticateKey(key))
                 .isEqualTo(COPY_IDENTITY);
         assertThat(new ApiKeys(secrets, () -> backupState, "0123456789abcdef").authenticateKey(key))
                 .isNull();

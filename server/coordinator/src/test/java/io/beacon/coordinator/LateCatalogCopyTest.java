@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.KeyState;
@@ -24,6 +25,7 @@ import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.coordinator.catalog.Membership;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
+import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -102,6 +104,26 @@ class LateCatalogCopyTest {
         assertThat(lists.isRevoked(sessionId - 1)).isTrue();
         assertThat(isRevokedByCommand(sessionId)).isEqualTo(!command.equals("none"));
         assertThat(isRevokedByCommand(sessionId - 1)).isEqualTo(command.equals("revoke-unregistered"));
+    }
+
+    @Test
+    void shouldSignTheRestoreIdIntoNewKeys() throws IOException {
+        KeyState backupKeys = getCatalog().keys();
+        cluster.markJournalRestored();
+        cluster.confirmRestore();
+
+        String key = cluster.completeRequest(admin -> admin.createKey(ACCOUNT_ID, false))
+                .key();
+
+        KeyState keys = getCatalog().keys();
+        LostRange range = keys.lostRanges().get(0);
+        KeyState otherClusterKeys = backupKeys.withLostRange(
+                new LostRange(range.sessionIds(), range.keyGeneration(), range.restoreId() + 1));
+        ClusterSecrets secrets = new ClusterSecrets(ScriptedCluster.SECRET);
+        assertThat(range.restoreId()).isNotEqualTo(LostRange.NO_RESTORE_ID);
+        assertThat(new ApiKeys(secrets, () -> keys).authenticateKey(key)).isNotNull();
+        assertThat(new ApiKeys(secrets, () -> otherClusterKeys).authenticateKey(key))
+                .isNull();
     }
 
     @Test

@@ -29,7 +29,8 @@ final class KeyImport {
             if (unknownRestore || range.limit() > storedLimit) {
                 result = result.withLostRange(new LostRange(
                         new SessionIdRange(Math.max(range.first(), storedLimit), Math.max(range.limit(), storedLimit)),
-                        lost.keyGeneration(), lost.restoreId()));
+                        lost.keyGeneration(),
+                        lost.restoreId()));
             }
             // Two restores of one backup continue at similar identifiers, and two keys must not share a session.
             if (unknownRestore && range.limit() < storedLimit) {

@@ -161,7 +161,14 @@ public final class OutgoingMigration implements MigrationSource {
         if (owner.isActive()) {
             stages.publisher().publishOutcomes(true);
         }
-        services.publishing().getRoutes().announceRoute(getReplica().getPairId(), partitionId, laterEpoch, stages.writer().getHistoryGeneration(), 0);
+        services.publishing()
+                .getRoutes()
+                .announceRoute(
+                        getReplica().getPairId(),
+                        partitionId,
+                        laterEpoch,
+                        stages.writer().getHistoryGeneration(),
+                        0);
         stages.publisher().rejectAllSubscriptions();
     }
 

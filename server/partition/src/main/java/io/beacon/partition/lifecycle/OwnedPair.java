@@ -133,7 +133,10 @@ public final class OwnedPair implements HostedPair, WriterEvents.Receiver {
 
     private void announceRoute() {
         long openRevision = replica.getTradingStatus() == TradingStatus.OPEN ? replica.getStatusRevision() : 0;
-        services.publishing().getRoutes().announceRoute(getPairId(), context.getPartitionId(), epoch, writer.getHistoryGeneration(), openRevision);
+        services.publishing()
+                .getRoutes()
+                .announceRoute(
+                        getPairId(), context.getPartitionId(), epoch, writer.getHistoryGeneration(), openRevision);
     }
 
     /** Without a leader, pair lists learn of an auction's end only from the route. */
