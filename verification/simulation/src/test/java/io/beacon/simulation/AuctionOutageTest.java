@@ -157,6 +157,7 @@ class AuctionOutageTest {
 
         assertThat(run.trader.getAckCount()).isEqualTo(ackCount + 1);
         assertThat(openedBeforeAck).isFalse();
+        assertThat(getTradingStatus()).isEqualTo("AUCTION");
     }
 
     /** The successor adopts a probe from 1.3 s before the end time, which had not committed. */
