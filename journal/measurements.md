@@ -673,3 +673,21 @@ The sink's catch-up on d010a617, three times each at a load average of about 55:
 
 Single runs of 552cd97b on the Xeon machine, the first of them beside a test cluster, had no violation or unresolved command. `websocket-capacity` had a worst window of 696 at 16% of steal time,
 and `fix-capacity` one of 183 at none; both ramp to find a limit, and I did not record their steps. `capacity` held only 1.0M/s at 11% of steal time, and refused 19% of all commands.
+
+## Before 0.5.0, alternately with 0.4.0
+
+Each pair of rows is of three alternating runs on one otherwise idle 32-core AMD EPYC machine, with `tools/run_scenarios.py`. No run had a violation. Times are in ms.
+
+| Scenario | Build | Response at the slowest cutover | Settled p50 | Refused, % | Steal time, % |
+|---|---|---|---|---|---|
+| `choke` | 212989dc | 40.2, 14.6, 30.6 | 7.55, 5.09, 6.27 | 0, 0, 0.145 | 4, 0, 4 |
+| | d3b2b90f | 63.2, 23.9, 14.9 | 12.2, 6.33, 5.73 | 0.304, 0, 0 | 14, 0, 0 |
+| `weak-source` | 212989dc | 63.7, 27.1, 66 | 2.21, 1.74, 1.79 | 0, 0, 0.004 | 2, 0, 9 |
+| | d3b2b90f | 143, 47.1, 41.7 | 11.1, 2.45, 6.75 | 0.176, 0, 0 | 28, 0, 8 |
+| `weak-source` without standbys | 212989dc | 232, 96.8, 140 | 2.7, 1.89, 1.92 | 4.27, 2.33, 4.17 | 3, 0, 0 |
+| | cf1cb808 | 166, 179, 94.7 | 2.4, 2.35, 2.53 | 2.7, 2.31, 0.216 | 0, 0, 0 |
+| `slice` | 212989dc | 8.03, 6.08, 5.25 | 3.17, 2.3, 2.16 | 0, 0, 0 | 2, 0, 0 |
+| | cf1cb808 | 6.78, 8.1, 22.1 | 2.72, 3.06, 3.12 | 0, 0, 0 | 0, 0, 0 |
+
+With standbys, both builds missed 50 ms only in runs with steal time. Without standbys, every run missed it, so the [earlier replay](bugs/takeover-fences-before-replay.md) shows no gain in the response.
+In the runs without steal time, the newer builds' p50 is 0.4 to 1.2 ms higher. The cause of that cost is not known.

@@ -1,6 +1,6 @@
 # A takeover fenced a serving owner before the end of its replay
 
-- **Status:** Fixed in the simulator. `weak-source` without standbys has not been measured since.
+- **Status:** Fixed in the simulator. On real processes, `weak-source` without standbys [still misses the bound](../measurements.md#before-050-alternately-with-040), and shows no gain in the response.
 - **Found by:** the project's own notes, K22, and a trace of its expected failure in steps of 50 ms.
 - **Symptom:** a pair without a standby left a starved partition, and responses took about 260 ms. The test blamed the starved owner, which
   mostly answered within 50 ms. The long wait began at the fence.
