@@ -42,6 +42,7 @@ final class FaultScenario {
     private boolean badReplicaIsPermanent;
 
     private boolean faultsStopped;
+    private boolean periodicRestartsSuspended;
     private int faultPercent;
     private int takeoverPercent;
 
@@ -286,18 +287,32 @@ final class FaultScenario {
             disk.setCapacityBytes(disk.getUsedBytes());
         }
         writer.commitEntries(random.nextBoolean() ? 0 : random.nextInt(5000));
-        // A full disk takes writes until its segment ends. If that is during a restart, the outage has lasted less than
-        // 30 s.
-        boolean stillWrites = !hangs && group.isReady(brokenIndex);
-        BooleanSupplier hasNewOutage = () -> stillWrites && !group.isReady(brokenIndex);
-        world.runFor(36_000 * MILLISECOND);
+        world.runFor(1000 * MILLISECOND);
+        // A full disk takes writes until its segment ends, so its outage starts with the first failed write.
+        BooleanSupplier hasFailed = () -> hangs || !group.isReady(brokenIndex);
+        boolean peersSawOutage = false;
         for (int remainingCount = random.nextInt(1, 4); remainingCount > 0; remainingCount--) {
+            if (!peersSawOutage && hasFailed.getAsBoolean()) {
+                world.runFor(36_000 * MILLISECOND);
+                peersSawOutage = true;
+            }
             writer.appendEntries(random.nextInt(1, 20));
             world.runFor(random.nextLong(2 * MILLISECOND));
-            group.restartReplica((brokenIndex + random.nextInt(1, 3)) % 3);
+            int restartedIndex = (brokenIndex + random.nextInt(1, 3)) % 3;
+            group.killReplica(restartedIndex);
+            periodicRestartsSuspended = true;
+            world.runFor(random.nextBoolean() ? 0 : random.nextLong(3000 * MILLISECOND));
+            periodicRestartsSuspended = false;
+            group.startReplica(restartedIndex);
             writer.appendEntries(1);
+            // Only a first failed write within 2 ms before the kill, or after it, permits a stall.
+            boolean permitsStall = !peersSawOutage;
             group.waitUntil(
-                    "the entries commit", () -> writer.getUncommittedCount() == 0 || hasNewOutage.getAsBoolean());
+                    "the entries commit",
+                    () -> writer.getUncommittedCount() == 0 || (permitsStall && hasFailed.getAsBoolean()));
+            if (writer.getUncommittedCount() > 0) {
+                break;
+            }
             world.runFor(1000 * MILLISECOND);
         }
         disk.setHung(false);
@@ -350,7 +365,9 @@ final class FaultScenario {
     }
 
     private void restartPeriodically() {
-        group.startStoppedReplicas();
+        if (!periodicRestartsSuspended) {
+            group.startStoppedReplicas();
+        }
         world.schedule(50 * MILLISECOND, this::restartPeriodically);
     }
 

@@ -95,10 +95,15 @@ class TwoReplicaAvailabilityTest {
         checkCommit();
     }
 
-    /** The last restart needs the mark of a process that has recovered without journal-2. */
+    /**
+     * The last restart needs the mark of a process that has recovered without journal-2. During each downtime, journal-2 creates
+     * a mark of its own, whose withdrawal raises its writeNumber without a write.
+     */
     private void checkCommitsAfterRestarts() {
         for (int replicaIndex : new int[] {1, 0, 1}) {
-            group.restartReplica(replicaIndex);
+            group.killReplica(replicaIndex);
+            group.world.runFor(SECOND);
+            group.startReplica(replicaIndex);
             checkCommit();
             group.world.runFor(SECOND);
         }

@@ -36,17 +36,19 @@ final class DiskOutageCheck {
         }
         cluster.world.runFor(choices.drawPercent(50) ? 0 : SECOND);
         simulation.workload.stopSending();
-        // A full disk takes writes until its segment ends. If that is during the restart, the outage has lasted less
-        // than 30 s.
-        boolean stillWrites = !hangs && cluster.isJournalReady(broken);
-        cluster.world.runFor(OUTAGE_NANOS);
+        // A full disk takes writes until its segment ends, so its outage starts with the first failed write.
+        boolean stillWrites = !hangs && !cluster.world.runUntil(() -> !cluster.isJournalReady(broken), OUTAGE_NANOS);
+        if (!stillWrites) {
+            cluster.world.runFor(OUTAGE_NANOS);
+        }
 
         Member restarted = choices.pickElement(replicas);
-        List<Member> groupMembers = cluster.getCurrentCatalog().getJournalGroup(group);
-        boolean hadPreviousRelease = groupMembers.stream().anyMatch(cluster::runsPreviousRelease);
+        // Release 0.4.0 keeps no restart mark during a peer's disk outage, and does not notice its own while it is idle.
+        // The sponsor may run either release.
+        boolean hadPreviousRelease = cluster.runsPreviousRelease(restarted) || cluster.runsPreviousRelease(broken);
         cluster.getProcess(restarted).kill();
+        cluster.world.runFor(choices.drawPercent(50) ? 0 : SECOND);
         cluster.startMember(restarted);
-        // Release 0.4.0 keeps no restart mark during a peer's disk outage. The safety checks still cover that restart.
         boolean requiresVote = !hadPreviousRelease && !cluster.runsPreviousRelease(restarted);
         simulation.waitUntil(
                 "the vote of " + restarted.getName(),

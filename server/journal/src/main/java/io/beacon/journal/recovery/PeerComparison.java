@@ -66,7 +66,7 @@ public final class PeerComparison {
         private boolean respondedOnLink;
         /** Whether its last request came from a voter. A response of release 0.4.0 does not say so. */
         private boolean requestedAsVoter;
-        /** Whether its last request showed no new batch while its response was overdue, as with a hung or full disk. */
+        /** Whether its last request arrived while its response was overdue, as with a hung or full disk. */
         private boolean requestedWhileStalled;
         /** When the peer counts as down, unless it responds first. */
         private long outageStartNanos = SILENT_OUTAGE_NANOS;
@@ -294,9 +294,8 @@ public final class PeerComparison {
         for (Peer peer : peers) {
             if (peer.member.index() == request.memberIndex()) {
                 peer.incoming.recordResponse();
-                peer.requestedWhileStalled = peer.outgoing.getWaitNanos() >= RESPONSE_TIMEOUT_NANOS
-                        && request.writeNumber()
-                                <= mark.getPeerWriteNumber(request.memberIndex() % Catalog.JOURNAL_GROUP_SIZE);
+                // A higher writeNumber shows no write, because the withdrawal of a mark also raises it.
+                peer.requestedWhileStalled = peer.outgoing.getWaitNanos() >= RESPONSE_TIMEOUT_NANOS;
                 if (!peer.requestedWhileStalled) {
                     peer.recordRequestTime(clock.getNanos());
                     withdrawMark(peers.indexOf(peer));
