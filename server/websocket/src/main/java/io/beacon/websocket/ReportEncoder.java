@@ -67,7 +67,7 @@ public final class ReportEncoder {
     JsonOutput writeRefusal(long requestSequence, RefusalReason reason, boolean retryable) {
         String message =
                 switch (reason) {
-                    case OVERLOADED -> "the command waited too long for the capacity of its pair";
+                    case OVERLOADED -> "the pair has no capacity or no memory for the command";
                     case PAIR_UNAVAILABLE -> "the command waited too long for an owner of its pair";
                     case NOT_SEQUENCED -> "the command did not reach its pair before the connection ended";
                     case RATE_LIMIT -> "the session is above max_orders_per_second";
