@@ -23,11 +23,13 @@
       <validValue name="TRUE">1</validValue>
     </enum>
     <!-- The commands that a gateway must refuse whatever its credits, because they add records that a pair never frees.
-         ALL: grants, recalls that add a transfer record, and a session's first command on the pair. -->
+         GRANTS_AND_SESSIONS: grants, and a session's first command on the pair.
+         ALL: those, and recalls that add a transfer record. -->
     <enum name="RefusedGrowth" encodingType="uint8">
       <validValue name="NONE">0</validValue>
       <validValue name="GRANTS">1</validValue>
       <validValue name="ALL">2</validValue>
+      <validValue name="GRANTS_AND_SESSIONS">3</validValue>
     </enum>
     <!-- MISSING: no LEADING status has arrived for the ZooKeeper session timeout. ISOLATED: the same, and the
          sender cannot order takeovers, because it hears no partition or is in its grace period. -->
@@ -491,6 +493,8 @@
   <!-- Partition to each coordinator: loading or applying this pair threw an exception, so its copy was dropped. -->
   <sbe:message name="PairFailure" id="160">
     <field name="pairId" id="1" type="int32"/>
+    <!-- TRUE if nothing was thrown: the partition refuses a takeover because it has no memory for another pair. -->
+    <field name="refused" id="151" type="BooleanType" sinceVersion="1"/>
     <data name="cause" id="2" type="varString"/>
   </sbe:message>
 

@@ -267,7 +267,10 @@ public final class ScriptedPartition implements CoordinatorClient.Listener {
 
     void reportFailure(int pairId, String cause) {
         copies.remove(pairId);
-        message.beginMessage(new PairFailureEncoder()).pairId(pairId).cause(cause);
+        message.beginMessage(new PairFailureEncoder())
+                .pairId(pairId)
+                .refused(BooleanType.FALSE)
+                .cause(cause);
         client.broadcast(message.getBuffer(), message.getLength());
     }
 

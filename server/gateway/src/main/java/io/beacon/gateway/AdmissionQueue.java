@@ -343,11 +343,12 @@ final class AdmissionQueue {
         }
         EntryDecoder entry = new EntryDecoder().wrap(slot.record, 0);
         CommandType type = CommandType.findForEntry(entry.entryType());
-        if (refused == RefusedGrowth.GRANTS) {
-            return type == CommandType.GRANT_FUNDS;
+        if (type == null) {
+            return false;
         }
-        return type != null
-                && (sessionPair.recordState == RecordState.UNRECORDED || type.canAddFundsRecord(entry.clientOrderId()));
+        return type == CommandType.GRANT_FUNDS
+                || (refused != RefusedGrowth.GRANTS && sessionPair.recordState == RecordState.UNRECORDED)
+                || (refused == RefusedGrowth.ALL && type.canAddFundsRecord(entry.clientOrderId()));
     }
 
     private static SessionPair removeFirstSession(Lane lane) {

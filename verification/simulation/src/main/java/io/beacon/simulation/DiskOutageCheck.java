@@ -43,7 +43,8 @@ final class DiskOutageCheck {
         }
 
         Member restarted = choices.pickElement(replicas);
-        // Release 0.4.0 keeps no restart mark during a peer's disk outage, and does not notice its own while it is idle.
+        // Release 0.4.0 keeps no restart mark during a peer's disk outage, and does not notice its own while it is
+        // idle.
         // The sponsor may run either release.
         boolean hadPreviousRelease = cluster.runsPreviousRelease(restarted) || cluster.runsPreviousRelease(broken);
         cluster.getProcess(restarted).kill();

@@ -25,21 +25,7 @@ class AddedPairsHeapTest {
     @Test
     void shouldOwnNoMorePairsThanTheHeapHolds() {
         List<Member> partitions = run.cluster.catalog.getMembers(Role.PARTITION);
-        for (Member partition : partitions) {
-            run.world.getHost(partition.host()).setHeapLimitBytes(HEAP_BYTES);
-            run.cluster.getProcess(partition).kill();
-            run.cluster.startMember(partition);
-        }
-        run.world.runFor(3 * SECOND);
-        run.simulation.waitUntilReady();
-
-        // A refusal of an addition is a correct result.
-        for (int index = 0; index < ADDED_PAIR_COUNT; index++) {
-            AddPairRequest request = new AddPairRequest("ADDED-" + index, null, null, null, null);
-            run.cluster.callAdmin(admin -> admin.addPair(request));
-            run.world.runFor(10 * MILLISECOND);
-        }
-        run.world.runFor(SECOND);
+        addPairsToSmallHeaps();
         partitions.stream().skip(1).forEach(partition -> run.injectFault(partition, NodeFault.KILL, 100 * SECOND));
         run.world.runFor(5 * SECOND);
 
@@ -50,5 +36,47 @@ class AddedPairsHeapTest {
         checkPromise(
                 ownedCount * MIN_PAIR_HEAP_BYTES <= HEAP_BYTES,
                 "ownedCount=" + ownedCount + ", heapBytes=" + HEAP_BYTES);
+    }
+
+    /** The pairs never had an owner, so the leader does not know their sizes. */
+    @Test
+    void shouldAssignRefusedPairsAsSoonAsAPartitionHasHeapForThem() {
+        addPairsToSmallHeaps();
+        run.world.runFor(15 * SECOND);
+        assertThat(countPairsWithoutOwner()).isGreaterThan(ADDED_PAIR_COUNT / 2);
+        assertThat(run.cluster.callAdmin(AdminService::getStatus).toString())
+                .doesNotContain("quarantined")
+                .contains("no ready partition has enough memory");
+
+        restartWithHeap(run.cluster.catalog.getMembers(Role.PARTITION).get(0), 256 << 20);
+        run.world.runFor(3 * SECOND);
+
+        assertThat(countPairsWithoutOwner()).isZero();
+    }
+
+    private long countPairsWithoutOwner() {
+        return run.cluster.callAdmin(AdminService::getStatus).pairs().stream()
+                .filter(pair -> run.cluster.findOwner(pair.pairId()) == null)
+                .count();
+    }
+
+    private void restartWithHeap(Member partition, long heapBytes) {
+        run.world.getHost(partition.host()).setHeapLimitBytes(heapBytes);
+        run.cluster.getProcess(partition).kill();
+        run.cluster.startMember(partition);
+    }
+
+    private void addPairsToSmallHeaps() {
+        run.cluster.catalog.getMembers(Role.PARTITION).forEach(partition -> restartWithHeap(partition, HEAP_BYTES));
+        run.world.runFor(3 * SECOND);
+        run.simulation.waitUntilReady();
+
+        // A refusal of an addition is a correct result.
+        for (int index = 0; index < ADDED_PAIR_COUNT; index++) {
+            AddPairRequest request = new AddPairRequest("ADDED-" + index, null, null, null, null);
+            run.cluster.callAdmin(admin -> admin.addPair(request));
+            run.world.runFor(10 * MILLISECOND);
+        }
+        run.world.runFor(SECOND);
     }
 }

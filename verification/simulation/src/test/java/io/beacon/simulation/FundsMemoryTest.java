@@ -29,6 +29,7 @@ class FundsMemoryTest {
     private static final int EMPTY_PAIR_ID = 2;
     private static final int GRANT_COUNT = 36_000;
     private static final int RECALL_COUNT = 2_000;
+    private static final int MAX_SESSION_COUNT = 3_000;
 
     private final SmallPartitionFixture fixture = new SmallPartitionFixture();
     private final ScriptedRun run = fixture.run;
@@ -82,6 +83,79 @@ class FundsMemoryTest {
                         .isTrue();
             }
         }
+    }
+
+    @Test
+    void shouldTakeOverAPairThatTheRecallsOfManyIssuersHaveFilled() {
+        enableFundsCheck(EMPTY_PAIR_ID);
+        fixture.fillBook(EMPTY_PAIR_ID);
+
+        int issuerId = 2_000;
+        while (trySendAllRecalls(issuerId)) {
+            issuerId++;
+        }
+
+        assertThat(issuerId).as("the first issuer with a refused recall").isGreaterThan(2_000);
+        assertThat(fixture.trySendCommands(EMPTY_PAIR_ID, EntryType.CANCEL, 1)).isTrue();
+        Member owner = run.cluster.findOwner(EMPTY_PAIR_ID);
+        run.injectFault(owner, NodeFault.KILL, 100 * SECOND);
+        run.world.runFor(3 * SECOND);
+        assertThat(run.cluster.findOwner(EMPTY_PAIR_ID)).isNotNull().isNotEqualTo(owner);
+    }
+
+    @Test
+    void shouldRefuseNewSessionsButNotOneIssuersRecallsOnAPairAboveItsLimit() {
+        enableFundsCheck(EMPTY_PAIR_ID);
+        fixture.fillBook(EMPTY_PAIR_ID);
+
+        int sessionCount = 0;
+        while (sessionCount < MAX_SESSION_COUNT && tryAddSession(10_000 + sessionCount)) {
+            sessionCount++;
+        }
+
+        assertThat(sessionCount).isBetween(100, MAX_SESSION_COUNT - 1);
+        assertThat(fixture.trySendCommands(EMPTY_PAIR_ID, EntryType.CANCEL, 1)).isTrue();
+        while (transferNumbers[EMPTY_PAIR_ID] <= Records.RETAINED_TRANSFER_COUNT) {
+            assertThat(trySendCommands(
+                            EMPTY_PAIR_ID, EntryType.RECALL_FUNDS, 250, index -> run.trader.identity.accountId()))
+                    .as("transferNumber=%d", transferNumbers[EMPTY_PAIR_ID])
+                    .isTrue();
+        }
+    }
+
+    /** Returns false if the first command of a new key is refused. */
+    private boolean tryAddSession(int sessionId) {
+        Trader trader = startTrader(new ApiKeys.Identity(sessionId, sessionId, false));
+        trader.sendCommand(Trader.Command.createWithoutOrder(EMPTY_PAIR_ID, EntryType.CANCEL, Side.NONE, 1));
+        run.world.runFor(10 * MILLISECOND);
+        trader.stopProcess(false);
+        return trader.getRefusalCount() == 0;
+    }
+
+    /** Returns whether every recall of a new issuer that adds a transfer record was accepted. */
+    private boolean trySendAllRecalls(int issuerId) {
+        Trader newIssuer = startTrader(ApiKeys.Identity.createIssuer(issuerId, issuerId));
+        for (int number = 1; number <= Records.RETAINED_TRANSFER_COUNT && newIssuer.getRefusalCount() == 0; number++) {
+            newIssuer.sendCommand(FundsWorkload.createCommand(
+                    EMPTY_PAIR_ID, EntryType.RECALL_FUNDS, number, run.trader.identity.accountId(), 1, 0));
+            // A full book queues no recall behind a key's first command.
+            if (number == 1 || number % 128 == 0) {
+                long sentCount = number;
+                assertThat(run.world.runUntil(
+                                () -> newIssuer.getAckCount() + newIssuer.getRefusalCount() == sentCount, 2 * SECOND))
+                        .isTrue();
+            }
+        }
+        assertThat(newIssuer.getRejectionCounts().isEmpty() || newIssuer.getRefusalCount() > 0)
+                .as("rejectionCounts=%s", newIssuer.getRejectionCounts())
+                .isTrue();
+        return newIssuer.getRefusalCount() == 0;
+    }
+
+    private Trader startTrader(ApiKeys.Identity identity) {
+        Trader trader = run.simulation.workload.startReservedTrader(identity);
+        assertThat(run.world.runUntil(trader::canSend, 2 * SECOND)).isTrue();
+        return trader;
     }
 
     @Test

@@ -65,9 +65,15 @@ public final class PairQuarantine {
         }
     }
 
+    /** A takeover that the partition has refused for lack of memory. It is no failure of the pair. */
+    private record Refusal(PartitionView partition, long refusedNanos) {}
+
     private final int pairId;
     private final RunClock clock;
     private final List<Failure> failures = new ArrayList<>();
+    /** The last refusal of each partition. */
+    private final List<Refusal> refusals = new ArrayList<>();
+
     private long firstLossNanos = RunClock.NEVER;
     private int maxBatchSize = 1;
 
@@ -101,6 +107,21 @@ public final class PairQuarantine {
                 true,
                 Verdict.HEALTHY,
                 clock.getNanos()));
+    }
+
+    public void recordRefusal(PartitionView partition) {
+        refusals.removeIf(refusal -> refusal.partition() == partition);
+        refusals.add(new Refusal(partition, clock.getNanos()));
+    }
+
+    /** Returns whether the partition has refused the pair, and reports no memory. An unknown size of 0 would fit in that. */
+    public boolean isRefusedBy(int partitionId) {
+        for (Refusal refusal : refusals) {
+            if (refusal.partition().getId() == partitionId && refusal.partition().ownerAvailableBytes == 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Records that the copy's process has ended or hangs. */
@@ -198,7 +219,11 @@ public final class PairQuarantine {
 
     boolean hasFailedOn(int partitionId, long sinceNanos) {
         return failures.stream()
-                .anyMatch(failure -> failure.partition().getId() == partitionId && failure.failedNanos() > sinceNanos);
+                        .anyMatch(failure ->
+                                failure.partition().getId() == partitionId && failure.failedNanos() > sinceNanos)
+                || refusals.stream()
+                        .anyMatch(refusal ->
+                                refusal.partition().getId() == partitionId && refusal.refusedNanos() > sinceNanos);
     }
 
     public boolean hasThrownOn(int partitionId) {
@@ -208,6 +233,9 @@ public final class PairQuarantine {
 
     /** Returns whether the partition may receive a copy without an operator's request. */
     public boolean isPartitionAllowed(int partitionId) {
+        if (isRefusedBy(partitionId)) {
+            return false;
+        }
         if (retryCount < 0) {
             return true;
         }

@@ -139,8 +139,13 @@ public final class NodeConnections {
                     PairFailureDecoder failure = Messages.wrapMessage(new PairFailureDecoder(), buffer, offset);
                     PairView pair = context.view.findPair(failure.pairId());
                     if (partition != null && pair != null) {
-                        pair.quarantine.recordException(partition, failure.cause());
-                        context.view.failedPairs.add(pair);
+                        if (failure.refused() == BooleanType.TRUE) {
+                            partition.ownerAvailableBytes = 0; // Its last report may precede the shortage.
+                            pair.quarantine.recordRefusal(partition);
+                        } else {
+                            pair.quarantine.recordException(partition, failure.cause());
+                            context.view.failedPairs.add(pair);
+                        }
                         onChange.run();
                     }
                 }

@@ -104,8 +104,9 @@ public final class PairView {
 
     /** Returns null if the partition has a copy of the pair, or the memory for one. */
     public @Nullable String describeMissingMemory(PartitionView partition) {
-
-        return findCopy(partition) != null || getRequiredBytes() <= partition.ownerAvailableBytes
+        return findCopy(partition) != null
+                        || (getRequiredBytes() <= partition.ownerAvailableBytes
+                                && !quarantine.isRefusedBy(partition.getId()))
                 ? null
                 : "it lacks memory: requiredBytes=" + getRequiredBytes() + ", availableBytes="
                         + partition.ownerAvailableBytes;

@@ -147,9 +147,8 @@ public final class PairAdmission {
     }
 
     /** Returns true if {@link #getRefusedGrowth} has changed. */
-    public boolean updateRefusedGrowth(boolean refusingGrants) {
+    public boolean updateRefusedGrowth(RefusedGrowth ownRefusal) {
         RefusedGrowth previous = refusedGrowth;
-        RefusedGrowth ownRefusal = refusingGrants ? RefusedGrowth.GRANTS : RefusedGrowth.NONE;
         refusedGrowth = growthStepAvailable ? ownRefusal : RefusedGrowth.ALL;
         return refusedGrowth != previous;
     }

@@ -6,6 +6,7 @@ import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.memory.FeedLimits;
 import io.beacon.partition.memory.GrowthLimit;
 import io.beacon.partition.memory.MemoryBudget;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.RefusedGrowth;
 
 /** Feeds an owned pair's commit latency and size to its admission controller, which derives the gateways' credits. */
@@ -32,7 +33,8 @@ final class CreditUpdater {
     boolean isOutOfMemory() {
         return growthLimit.isReached()
                 || admission.getOrderCreditLimit() == 0
-                || admission.getRefusedGrowth() == RefusedGrowth.ALL;
+                || admission.getRefusedGrowth() == RefusedGrowth.ALL
+                || admission.getRefusedGrowth() == RefusedGrowth.GRANTS_AND_SESSIONS;
     }
 
     /** No event of this pair reports that memory has become free. */
@@ -57,9 +59,24 @@ final class CreditUpdater {
                 limitBytes);
         boolean changed = admission.takeMaxOrderCreditsChanged();
         changed |= admission.updateLargeCommandLimit();
-        changed |=
-                admission.updateRefusedGrowth(replica.hasFundsCheck() && checkGrantLimits(limitBytes, feedLimitBytes));
+        changed |= admission.updateRefusedGrowth(computeRefusedGrowth(limitBytes, feedLimitBytes));
         return admission.setRefusingOrders(growthLimit.isReached()) || changed;
+    }
+
+    /** The session registry has no command to refuse. One issuer's transfer records are exempt from the pair's own limit. */
+    private RefusedGrowth computeRefusedGrowth(long limitBytes, long feedLimitBytes) {
+        // Other books lower limitBytes, but do not change what an idle partition or a feed can load.
+        long maxLimitBytes = Math.min(MemoryBudget.computeConsumerLimit(budget.pageBytes(), 0, 0), feedLimitBytes);
+        long tableBytes = replica.getSessionBytes() + replica.getTransferBytes();
+        if (replica.getPairId() != Records.SESSION_REGISTRY_PAIR_ID
+                && GrowthLimit.exceedsTableLimit(replica.getSizeBytes(), tableBytes, maxLimitBytes)) {
+            return replica.getTransferBytes() > MemoryBudget.ISSUER_BYTES
+                    ? RefusedGrowth.ALL
+                    : RefusedGrowth.GRANTS_AND_SESSIONS;
+        }
+        return replica.hasFundsCheck() && checkGrantLimits(limitBytes, feedLimitBytes)
+                ? RefusedGrowth.GRANTS
+                : RefusedGrowth.NONE;
     }
 
     /** Returns true if grants must be refused. Without free pages, the order credits stand for records that a grant cannot reuse. */

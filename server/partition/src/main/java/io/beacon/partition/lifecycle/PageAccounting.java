@@ -55,7 +55,7 @@ public final class PageAccounting {
 
     /** Call it for a pair without {@link #hasHeapForOwner}. */
     public void refuseTakeover(PairLifecycle pair) {
-        pair.failPair("the pair does not fit in heap_mebibytes: maxCopyCount=" + maxCopyCount);
+        pair.refuseTakeover("the pair does not fit in heap_mebibytes: maxCopyCount=" + maxCopyCount);
     }
 
     private long computeAvailableBytes(boolean chargesStandbys) {

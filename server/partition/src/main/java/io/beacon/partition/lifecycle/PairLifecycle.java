@@ -11,6 +11,7 @@ import io.beacon.partition.migration.TargetMigration;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
 import io.beacon.protocol.codec.PairFailureEncoder;
 import io.beacon.protocol.codec.PairRole;
@@ -320,10 +321,21 @@ public final class PairLifecycle {
     /** Drops a copy that cannot continue here, and tells the coordinators. The other pairs are unaffected. */
     void failPair(String cause) {
         LOG.error("dropped a pair: pairId={}, role={}, cause={}", definition.pairId(), role, cause);
+        releaseAndReport(cause, BooleanType.FALSE);
+    }
+
+    /** Unlike {@link #failPair}, it does not count toward the pair's quarantine. */
+    void refuseTakeover(String cause) {
+        LOG.warn("refused a takeover: pairId={}, cause={}", definition.pairId(), cause);
+        releaseAndReport(cause, BooleanType.TRUE);
+    }
+
+    private void releaseAndReport(String cause, BooleanType refused) {
         release();
         services.context()
                 .beginMessage(new PairFailureEncoder())
                 .pairId(definition.pairId())
+                .refused(refused)
                 .cause(cause);
         services.context().broadcastToCoordinators();
     }

@@ -72,6 +72,16 @@ public final class GrowthLimit {
         }
     }
 
+    /**
+     * Returns whether the pair's sessions and transfers, of tableBytes, must stop growing. They may take the pair as far beyond
+     * limitBytes as orders can. A book that orders have taken there still gets 1/64 of limitBytes, which a feed can replay.
+     */
+    public static boolean exceedsTableLimit(long sizeBytes, long tableBytes, long limitBytes) {
+        long overshootBytes = limitBytes / MAX_OVERSHOOT_DIVISOR;
+        return sizeBytes - limitBytes > limitBytes / LEVEL_ALLOWANCE_DIVISOR + overshootBytes
+                && tableBytes > overshootBytes;
+    }
+
     public boolean isFundsLimitReached() {
         return fundsLimitReached;
     }

@@ -24,7 +24,7 @@ public record MemoryBudget(long pageBytes, long entryCount, long outcomeCount, l
     private static final int FINAL_RESERVE_DIVISOR = 4;
 
     /** The 17 pages of one issuer's last transfers, and the 2 pages of their index. */
-    private static final long ISSUER_BYTES = 19 * (16 << 10);
+    public static final long ISSUER_BYTES = 19 * (16 << 10);
 
     /** Orders leave at most this part of pageBytes to the transfer records of future recalls. */
     private static final int MAX_RECALL_RESERVE_DIVISOR = 4;
