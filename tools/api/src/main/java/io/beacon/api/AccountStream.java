@@ -46,6 +46,7 @@ public final class AccountStream implements Session.Listener {
     private @Nullable String apiKey;
     private long queuedBytes;
     private boolean paused;
+    private boolean sinkRunning = true;
     private boolean closed;
 
     AccountStream(StreamServices services) {
@@ -161,12 +162,21 @@ public final class AccountStream implements Session.Listener {
                 () -> services.listPositions(services.access.authenticateKey(key), knownPairIds, true),
                 positions -> {
                     positions.forEach(this::subscribeToPair);
+                    reportSinkState();
                     if (queuedBytes == 0) {
                         sendMessage(services.output.beginMessage("heartbeat"));
                     }
                     services.environment.schedule(REFRESH_INTERVAL_NANOS, this::refreshPairs);
                 },
                 this::disconnect);
+    }
+
+    /** Only the sink's tables name a new pair of the account. The other pairs need no sink, so the stream continues. */
+    private void reportSinkState() {
+        if (services.pollSinkRunning() != sinkRunning) {
+            sinkRunning = !sinkRunning;
+            sendMessage(services.output.beginMessage(sinkRunning ? "new_pairs_resumed" : "new_pairs_delayed"));
+        }
     }
 
     private void subscribeToPair(Position position) {

@@ -6,6 +6,7 @@ import com.zaxxer.hikari.HikariDataSource;
 import io.beacon.api.HistoryVerifier.StoredPosition;
 import io.beacon.client.Pair;
 import io.beacon.sink.Database;
+import io.beacon.sink.SinkHeartbeat;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -89,10 +90,23 @@ final class HistoryDatabase implements AutoCloseable {
             query.readRows(connection, handler);
 
         } catch (SQLException e) {
-            LOG.warn("a query failed: sqlState={}: {}", e.getSQLState(), e.getMessage());
-            throw ApiException.createUnavailable("the database is unavailable, or the sink has not prepared it");
+            throw convertFailure(e);
         }
         return verifier.get().verifyPositions(storedPositions).thenApply(unused -> sequences);
+    }
+
+    /** Blocks. */
+    boolean isSinkRunning() {
+        try (Connection connection = pool.getConnection()) {
+            return SinkHeartbeat.isEveryShardRunning(connection);
+        } catch (SQLException e) {
+            throw convertFailure(e);
+        }
+    }
+
+    private static ApiException convertFailure(SQLException failure) {
+        LOG.warn("a query failed: sqlState={}: {}", failure.getSQLState(), failure.getMessage());
+        return ApiException.createUnavailable("the database is unavailable, or the sink has not prepared it");
     }
 
     @Override

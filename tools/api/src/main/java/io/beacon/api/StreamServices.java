@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -26,6 +27,7 @@ final class StreamServices implements AutoCloseable {
     record Position(DecimalPair pair, long sequence, long timestampNanos) {}
 
     private static final int WORKER_COUNT = 8;
+    private static final long SINK_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     final NettyEnvironment environment = NettyEnvironment.start("account-streams");
     final ClientContext context = new ClientContext(environment, ClientSettings.createDefault());
@@ -37,6 +39,8 @@ final class StreamServices implements AutoCloseable {
     private final ExecutorService workers = Executors.newFixedThreadPool(WORKER_COUNT);
     private final PairDirectory pairs;
     private final HistoryDatabase database;
+    private boolean sinkRunning = true;
+    private boolean sinkCheckPending;
 
     StreamServices(FeedConnections feeds, AccessControl access, PairDirectory pairs, HistoryDatabase database) {
         this.feeds = feeds;
@@ -50,6 +54,23 @@ final class StreamServices implements AutoCloseable {
         FeedAccess current = feeds.getAccess();
         environment.setSecurity(new NetworkSecurity(null, null, current.tls(), false));
         return current.addresses();
+    }
+
+    /** Returns the result of the last check of the sink's heartbeats, and starts the next one if it is due. All streams share the checks. */
+    boolean pollSinkRunning() {
+        if (!sinkCheckPending) {
+            sinkCheckPending = true;
+            runBlocking(
+                    () -> CompletableFuture.completedFuture(database.isSinkRunning()),
+                    this::recordSinkCheck,
+                    failure -> recordSinkCheck(false));
+        }
+        return sinkRunning;
+    }
+
+    private void recordSinkCheck(boolean running) {
+        sinkRunning = running;
+        environment.schedule(SINK_CHECK_INTERVAL_NANOS, () -> sinkCheckPending = false);
     }
 
     /**

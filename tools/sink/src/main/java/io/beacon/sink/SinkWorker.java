@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,14 @@ final class SinkWorker {
     private final Database database;
     private final Supplier<FeedClient> feedClientFactory;
     private final IntPredicate pairIdFilter;
+    private final SinkHeartbeat heartbeat;
     private final boolean keepsUnfilledOrders;
     private final CompletableFuture<Void> termination;
     /** Null until a feed has listed the pairs. */
     private volatile @Nullable List<Pair> pairs;
+
+    /** A heartbeat follows each list of pairs, so a sink that reaches no feed writes none. */
+    private final AtomicBoolean heartbeatDue = new AtomicBoolean();
 
     private boolean lockTimedOut;
 
@@ -45,11 +50,13 @@ final class SinkWorker {
             Database database,
             Supplier<FeedClient> feedClientFactory,
             IntPredicate pairIdFilter,
+            SinkHeartbeat heartbeat,
             boolean keepsUnfilledOrders,
             CompletableFuture<Void> termination) {
         this.database = database;
         this.feedClientFactory = feedClientFactory;
         this.pairIdFilter = pairIdFilter;
+        this.heartbeat = heartbeat;
         this.keepsUnfilledOrders = keepsUnfilledOrders;
         this.termination = termination;
     }
@@ -58,6 +65,7 @@ final class SinkWorker {
         pairs = allPairs.stream()
                 .filter(pair -> pairIdFilter.test(pair.pairId()))
                 .toList();
+        heartbeatDue.set(true);
     }
 
     void runWithRetries() {
@@ -103,6 +111,9 @@ final class SinkWorker {
                 }
                 Batch batch = buffer.takeBatch();
                 BatchWriter.writeBatch(connection, batch);
+                if (heartbeatDue.getAndSet(false)) {
+ heartbeat.writeRow(connection);
+}
                 batch.cursorsByPairId
                         .values()
                         .forEach(change -> storedSequencesByPairId.put(

@@ -17,6 +17,7 @@ import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.network.FreePorts;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.sink.Database;
+import io.beacon.sink.SinkHeartbeat;
 import io.beacon.systemtests.ApiClient.AccountStream;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -27,6 +28,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Set;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -221,10 +224,7 @@ class ReaderFailuresIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the sink's tables name the pairs of an account",
-            withExceptions = BrokenPromiseException.class)
-    void shouldReportANewPairOrEndTheStreamWhileTheSinkIsStopped() throws Exception {
+    void shouldAnnounceThatNewPairsAreDelayedWhileTheSinkIsStopped() throws Exception {
         startSink();
         killProcesses();
         int buyerAccountId = lastAccountId + 1;
@@ -234,9 +234,38 @@ class ReaderFailuresIT {
             executeTrades("UNCOPIED", 1);
 
             int heartbeatCount = 0;
-            while (stream.readMessage().required("type").asText().equals("heartbeat")) {
+            String type;
+            while ((type = stream.readMessage().required("type").asText()).equals("heartbeat")) {
                 checkPromise(++heartbeatCount < 8, "the stream has only heartbeats after the account's fill");
             }
+            assertThat(type).isEqualTo("new_pairs_delayed");
+
+            startSink();
+
+            Set<String> missingTypes = new HashSet<>(Set.of("new_pairs_resumed", "fill"));
+            while (!missingTypes.isEmpty()) {
+                type = stream.readMessage().required("type").asText();
+                assertThat(type).isNotEqualTo("disconnect");
+                missingTypes.remove(type);
+            }
+        }
+    }
+
+    @Test
+    void shouldRequireAHeartbeatOfEveryConnectionOfEveryShard() throws Exception {
+        startSink();
+        killProcesses();
+        executeSql("""
+                DELETE FROM beacon.sink_heartbeats;
+                INSERT INTO beacon.sink_heartbeats VALUES (2, 0, 1, 0, 'infinity'), (2, 0, 2, 0, 'infinity'), (2, 0, 2, 1, 'infinity'),
+                    (2, 1, 2, 0, 'infinity'), (2, 1, 2, 1, now() - interval '4 s')
+                """);
+        try (Connection connection = new Database(database.url, Map.of()).openConnection()) {
+            assertThat(SinkHeartbeat.isEveryShardRunning(connection)).isFalse();
+
+            executeSql("UPDATE beacon.sink_heartbeats SET time = 'infinity'");
+
+            assertThat(SinkHeartbeat.isEveryShardRunning(connection)).isTrue();
         }
     }
 

@@ -1,4 +1,4 @@
--- docs/postgres.md describes this table. It already exists after a return to schema 2.
+-- docs/postgres.md describes these tables. They already exist after a return to schema 2.
 CREATE TABLE IF NOT EXISTS beacon.released_ids (
     account_id integer NOT NULL,
     client_order_id bigint NOT NULL,
@@ -7,7 +7,16 @@ CREATE TABLE IF NOT EXISTS beacon.released_ids (
     PRIMARY KEY (account_id, client_order_id, pair_id)
 ) WITH (fillfactor = 70);
 
--- The REST API's user reads it together with the orders.
+CREATE TABLE IF NOT EXISTS beacon.sink_heartbeats (
+    shard_count integer NOT NULL,
+    shard_index integer NOT NULL,
+    connection_count integer NOT NULL,
+    connection_index integer NOT NULL,
+    time timestamptz NOT NULL,
+    PRIMARY KEY (shard_count, shard_index, connection_count, connection_index)
+);
+
+-- The REST API's user reads them together with the orders.
 DO $$
 DECLARE
     reader text;
@@ -16,6 +25,6 @@ BEGIN
         SELECT CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
         FROM pg_class, aclexplode(relacl) WHERE oid = 'beacon.orders'::regclass AND privilege_type = 'SELECT'
     LOOP
-        EXECUTE 'GRANT SELECT ON beacon.released_ids TO ' || reader;
+        EXECUTE 'GRANT SELECT ON beacon.released_ids, beacon.sink_heartbeats TO ' || reader;
     END LOOP;
 END $$;
