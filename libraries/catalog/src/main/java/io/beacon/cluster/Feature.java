@@ -35,6 +35,9 @@ public enum Feature {
     /** The reliance on the time in the terms of a FIX session's log, which a gateway of release 0.4.0 does not advance. */
     FIX_TIMED_TERMS(3),
 
+    /** The priority in the epoch of a FIX session's writer, which would fence a later Logon on a gateway of release 0.4.0. */
+    FIX_TAKEOVER_PRIORITIES(3),
+
     /** The position of a FIX Logon in SESSION_LOGIN, which release 0.4.0 would also compare with the previous Logon. */
     FIX_LOGIN_POSITIONS(3),
 

@@ -65,6 +65,11 @@ final class LogonOrder {
         return convertToEpoch(sendingTimeMillis);
     }
 
+    /** Orders the current Logon with an overlapping one whose writer selects the same term. */
+    int getPriority() {
+        return Math.floorMod(connectTimeMillis, PERIOD_MILLIS);
+    }
+
     private static long convertToEpoch(long timeMillis) {
         return Epochs.createEpoch((int) Math.min(timeMillis / MILLIS_PER_TERM, MAX_TIMED_TERM), 0);
     }

@@ -90,14 +90,16 @@ final class SessionLog implements LogWriter.Listener {
     /**
      * Fences every other writer, in an epoch above minimumEpoch. {@link Owner#onTakeover} follows. Requires that the previous writer is
      * closed. The owner first learns a quorum's promise, because a fence on one lagging replica would already end the current writer.
+     * priority protects a writer that starts after that read; see {@link JournalClient#takeOverWithPriority}.
      */
-    void takeOver(int writerId, long minimumEpoch, long incarnation) {
+    void takeOver(int writerId, long minimumEpoch, int priority, long incarnation) {
         closed = false;
         checkpointEndSequence = 0;
         promiseRead = journal.readPromise(logId, writerId, incarnation, (otherEpoch, otherWriterId) -> {
             onConflict(otherEpoch, otherWriterId);
             if (!closed) {
-                writer = journal.takeOver(logId, Math.max(minimumEpoch, otherEpoch), writerId, incarnation, this);
+                writer = journal.takeOverWithPriority(
+                        logId, Math.max(minimumEpoch, otherEpoch), priority, writerId, incarnation, this);
             }
         });
     }

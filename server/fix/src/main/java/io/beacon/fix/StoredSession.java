@@ -88,7 +88,8 @@ final class StoredSession implements SessionLog.Owner {
         idleMillis = 0;
         log.closeWriter();
         int writerId = logonOrder.startLogon(logon, newSession.getConnection().getAcceptDelayNanos());
-        log.takeOver(writerId, logonOrder.getMinimumEpoch(), incarnation);
+        int priority = newSession.isEnabled(Feature.FIX_TAKEOVER_PRIORITIES) ? logonOrder.getPriority() : 0;
+        log.takeOver(writerId, logonOrder.getMinimumEpoch(), priority, incarnation);
         updateCharge();
     }
 

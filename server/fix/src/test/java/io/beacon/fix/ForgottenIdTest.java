@@ -86,7 +86,7 @@ class ForgottenIdTest extends VenueTest {
         venue.clientProcess.execute(() -> {
             JournalClient journal = new JournalClient(venue.clientProcess.getEnvironment(), venue.catalog, 0);
             opened.complete(new SessionCache(SETTINGS).openSession(journal, 1, 0));
-            opened.join().log.takeOver(0, 0, 1);
+            opened.join().log.takeOver(0, 0, 0, 1);
         });
         venue.runForMillis(1000);
         venue.clientProcess.execute(() -> appendCheckpoint(opened.join(), storesRanges));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quickfix.SystemTime;
 import quickfix.UtcTimestampPrecision;
@@ -161,13 +163,10 @@ class LateLogonTest extends VenueTest {
         checkOverlappingLogons(0);
     }
 
-    @Test
-    @ExpectedToFail(
-            value =
-                    "the delayed Logon reads the promises before the working one, and fences a replica that has missed it",
-            withExceptions = BrokenPromiseException.class)
-    void shouldKeepALogonThatFollowsTheReadOfTheDelayedOne() {
-        checkOverlappingLogons(120);
+    @ParameterizedTest
+    @ValueSource(ints = {60, 90, 120, 160, 200})
+    void shouldKeepALogonThatFollowsTheReadOfTheDelayedOne(int intervalMillis) {
+        checkOverlappingLogons(intervalMillis);
     }
 
     private void checkOverlappingLogons(int intervalMillis) {

@@ -379,7 +379,7 @@ class RolledBackLogTest extends VenueTest {
         venue.clientProcess.execute(() -> {
             JournalClient journal = new JournalClient(venue.clientProcess.getEnvironment(), venue.catalog, 0);
             logs.add(new StoredSession(new SessionCache(SETTINGS), journal, 1, SETTINGS).log);
-            logs.get(0).takeOver(0, 0, 1);
+            logs.get(0).takeOver(0, 0, 0, 1);
         });
         venue.runForMillis(500);
         venue.clientProcess.execute(() -> {

@@ -35,7 +35,7 @@ class StoredSessionTest extends VenueTest {
 
     @Test
     void shouldWriteALargeCheckpointInBoundedParts() {
-        venue.clientProcess.execute(() -> session.log.takeOver(0, 0, 1));
+        venue.clientProcess.execute(() -> session.log.takeOver(0, 0, 0, 1));
         venue.runForMillis(500);
         for (int number = 1; number <= 50_000; number++) {
             Order order = new Order(number, 1, formatUuid(number));

@@ -64,8 +64,13 @@ final class SimulatedClient {
     }
 
     Writer startTakeover(int pairId) {
+        return startTakeover(pairId, 0);
+    }
+
+    Writer startTakeover(int pairId, int priority) {
         Writer writer = new Writer(pairId, group.oracle.getLastSequence(pairId));
-        process.execute(() -> writer.log = client.takeOver(pairId, Epochs.NONE, partitionId, incarnation, writer));
+        process.execute(() -> writer.log =
+                client.takeOverWithPriority(pairId, Epochs.NONE, priority, partitionId, incarnation, writer));
         return writer;
     }
 

@@ -73,7 +73,7 @@ public final class PostgresSink {
                         database,
                         access::createClient,
                         settings.createPairIdFilter(index),
- new SinkHeartbeat(settings, index),
+                        new SinkHeartbeat(settings, index),
                         settings.keepsUnfilledOrders(),
                         termination));
                 new Thread(workers.get(index)::runWithRetries, "sink-" + index).start();

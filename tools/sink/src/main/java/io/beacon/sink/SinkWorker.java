@@ -112,8 +112,8 @@ final class SinkWorker {
                 Batch batch = buffer.takeBatch();
                 BatchWriter.writeBatch(connection, batch);
                 if (heartbeatDue.getAndSet(false)) {
- heartbeat.writeRow(connection);
-}
+                    heartbeat.writeRow(connection);
+                }
                 batch.cursorsByPairId
                         .values()
                         .forEach(change -> storedSequencesByPairId.put(

@@ -107,7 +107,22 @@ public final class JournalClient implements EntrySource {
      */
     public LogWriter takeOver(
             int pairId, long minimumEpoch, int partitionId, long incarnation, LogWriter.Listener listener) {
+        return takeOverWithPriority(pairId, minimumEpoch, 0, partitionId, incarnation, listener);
+    }
+
+    /**
+     * As {@link #takeOver}, for a log without handoffs. priority is not negative, and is the epoch's handoff count. Of two takeovers
+     * that select the same term, the one with the lower priority therefore fences the other on no replica. At most one writer starts in a term.
+     */
+    public LogWriter takeOverWithPriority(
+            int pairId,
+            long minimumEpoch,
+            int priority,
+            int partitionId,
+            long incarnation,
+            LogWriter.Listener listener) {
         Takeover takeover = new Takeover(writers, pairId, minimumEpoch, partitionId, incarnation, listener);
+        takeover.setPriority(priority);
         takeover.startTerm();
         return takeover;
     }

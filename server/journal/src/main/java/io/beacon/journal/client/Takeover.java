@@ -39,6 +39,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
     private Promise promise = Promise.NONE;
     private RequiredEntry requiredEntry = RequiredEntry.NONE;
     private long highestEpoch;
+    private int priority;
     private @Nullable EpochWriter writer;
     private long diskGeneration;
     private int conflictCount;
@@ -66,9 +67,14 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
         highestEpoch = minimumEpoch;
     }
 
+    /** See {@link JournalClient#takeOverWithPriority}. */
+    void setPriority(int newPriority) {
+        priority = newPriority;
+    }
+
     public void startTerm() {
         stopTerm();
-        highestEpoch = Epochs.getNextTermEpoch(highestEpoch);
+        highestEpoch = Epochs.getNextTermEpoch(highestEpoch) + priority;
         promise = channel.createPromise(highestEpoch, partitionId, incarnation);
         Arrays.fill(grants, null);
         requiredEntry = channel.requiredEntry;
@@ -218,6 +224,12 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
 
     /** The writer replaces this object as the endpoint of the ownerId. */
     private void adoptLog(LogPosition end, long requiredLogSequence) {
+        if (end.epoch() < promise.epoch() && Epochs.getTerm(end.epoch()) == Epochs.getTerm(promise.epoch())) {
+            // A writer with a lower priority may have started in this term.
+            stopTerm();
+            scheduleNextTerm(0);
+            return;
+        }
         fencing = false;
         boolean ownEntriesLost = end.sequence() < listener.getRequiredSequence();
         if (ownEntriesLost || requiredLogSequence < requiredEntry.sequence()) {
