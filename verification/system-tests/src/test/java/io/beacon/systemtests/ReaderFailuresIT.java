@@ -234,9 +234,10 @@ class ReaderFailuresIT {
             executeTrades("UNCOPIED", 1);
 
             int heartbeatCount = 0;
-            String type;
-            while ((type = stream.readMessage().required("type").asText()).equals("heartbeat")) {
+            String type = stream.readMessage().required("type").asText();
+            while (type.equals("heartbeat")) {
                 checkPromise(++heartbeatCount < 8, "the stream has only heartbeats after the account's fill");
+                type = stream.readMessage().required("type").asText();
             }
             assertThat(type).isEqualTo("new_pairs_delayed");
 
