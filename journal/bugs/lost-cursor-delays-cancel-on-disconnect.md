@@ -6,5 +6,5 @@
 - **Fix:** A subscription without a cursor proves that the shard's logins on the pair have ended, so the owner journals `GATEWAY_LOST` at once. After a restore or an accepted loss, another gateway's order could
   precede that subscription, and the shard may no longer exist. So the first epoch of a history journals it for every gateway with such logins before it admits a command.
 - **Cost:** A restore or an accepted loss ends the cancel-on-disconnect logins on each pair of the group, also on a pair that has lost no entry.
-- **Later bugs:** [The first epoch could end before those entries](closed-login-trades-after-first-owner-fails.md).
+- **Later bugs:** [The first epoch could end before those entries](closed-login-trades-after-first-owner-fails.md), and they [started a new grace period](accepted-loss-restarts-grace-period.md).
 - **Test:** `TradesAfterAcceptedLossTest.shouldApplyCancelOnDisconnectWithTheFirstEntriesOfANewHistory` and `StaleNodeTest.shouldCancelOnDisconnectWithoutATimeoutWhenAShardSubscribesWithoutACursor`.

@@ -21,6 +21,7 @@ final class SessionProcessor {
     private int[] lostSessionIndexes = new int[0];
 
     private int disconnectedSessionCount;
+    private boolean skipsGracePeriods;
 
     SessionProcessor(
             PairControls controls,
@@ -97,6 +98,7 @@ final class SessionProcessor {
         outcomes.appendControl(entry, OutcomeReason.NONE);
         lostSessionIndexes = sessions.listCancelOnDisconnectSessions(EntryRecord.getGatewayId(entry));
         disconnectedSessionCount = 0;
+        skipsGracePeriods = EntryRecord.getQuantity(entry) == 1;
     }
 
     /** Returns whether a GATEWAY_LOST entry has sessions left to visit. */
@@ -164,7 +166,8 @@ final class SessionProcessor {
             return;
         }
         clearCancelOnDisconnect(index);
-        if (gracePeriods.endLogin(index, getGeneration(SessionTable.getRequestSequence(session)))) {
+        if (skipsGracePeriods
+                || gracePeriods.endLogin(index, getGeneration(SessionTable.getRequestSequence(session)))) {
             scans.cancelSessionOrders(index, OutcomeReason.DISCONNECTED);
         }
     }

@@ -96,6 +96,18 @@ class GracePeriodsTest {
         assertThat(countOrdersAt(1000)).isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, 1, 1", "5, 1, 0", "5, 2, 1"})
+    void shouldSkipThePeriodOnlyForAGatewayLostWithQuantityOne(int rulesVersion, long quantity, long expectedCount) {
+        applyEntry(0, Entries.createUnlimitedConfiguration(rulesVersion));
+        applyEntry(0, createOrder(1));
+
+        applyEntry(10, Entries.createEntry(EntryType.GATEWAY_LOST).quantity(quantity));
+
+        assertThat(state.getRestingOrderCount()).isEqualTo(expectedCount);
+        assertThat(state.findNextSessionDeadline() == null).isEqualTo(expectedCount == 0);
+    }
+
     private void assertCancellationAt(long timestampMillis) {
         assertThat(countOrdersAt(timestampMillis - 1)).isOne();
         assertThat(countOrdersAt(timestampMillis)).isZero();

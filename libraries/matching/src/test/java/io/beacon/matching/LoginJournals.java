@@ -27,7 +27,9 @@ final class LoginJournals {
             if (index == 0 || index == upgradeIndex) {
                 entry = Entries.createUnlimitedConfiguration(index == 0 ? 4 : 5);
             } else if (random.nextInt(20) == 0) {
-                entry = Entries.createEntry(random.nextBoolean() ? EntryType.GATEWAY_LOST : EntryType.SESSION_TIMEOUT)
+                boolean isGatewayLost = random.nextBoolean();
+                entry = Entries.createEntry(isGatewayLost ? EntryType.GATEWAY_LOST : EntryType.SESSION_TIMEOUT)
+                        .quantity(isGatewayLost ? index % 3 : 0)
                         .gatewayId(random.nextInt(GATEWAY_COUNT))
                         .price(timestampNanos);
             } else {

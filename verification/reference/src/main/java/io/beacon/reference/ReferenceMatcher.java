@@ -279,7 +279,7 @@ public final class ReferenceMatcher {
                 continue;
             }
             session.cancelOnDisconnect = false;
-            if (gracePeriods.endLogin(session, session.getGeneration())) {
+            if (entry.quantity() == 1 || gracePeriods.endLogin(session, session.getGeneration())) {
                 scans.cancelSessionOrders(session, OutcomeReason.DISCONNECTED);
             }
         }

@@ -136,6 +136,20 @@ class TradesAfterAcceptedLossTest {
         assertThat(getRestingOrderCount()).isOne();
     }
 
+    @Test
+    void shouldNotRestartAGracePeriodWhoseExpiryIsLost() {
+        Trader maker = placeOrder(77, Side.SELL, true, 20_000);
+        List<SimulatedDisk.Image> images = copyDisks();
+        maker.stopProcess(false);
+        run.world.runFor(24 * SECOND);
+        assertThat(getRestingOrderCount()).isZero();
+        restoreDisks(images);
+
+        acceptLoss();
+
+        assertThat(getRestingOrderCount()).isZero();
+    }
+
     private Trader placeOrder(int accountId, Side side, boolean cancelOnDisconnect) {
         return placeOrder(accountId, side, cancelOnDisconnect, 0);
     }

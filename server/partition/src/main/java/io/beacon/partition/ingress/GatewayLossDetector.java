@@ -122,18 +122,18 @@ final class GatewayLossDetector {
                     "a gateway has subscribed without a cursor, so cancel-on-disconnect applies: pairId={}, gatewayId={}",
                     replica.getPairId(),
                     gatewayId);
-            enqueueGatewayLost(gatewayId);
+            enqueueGatewayLost(gatewayId, false);
         }
         return false;
     }
 
-    /** For the first epoch of a history: the discarded entries may have ended any login. */
+    /** For the start of a history: the discarded entries may have ended any login, and its grace period too. */
     void declareAllGatewaysLost() {
-        replica.forEachCancelOnDisconnectGateway(this::enqueueGatewayLost);
+        replica.forEachCancelOnDisconnectGateway(gatewayId -> enqueueGatewayLost(gatewayId, true));
     }
 
-    private void enqueueGatewayLost(int gatewayId) {
-        sequencer.enqueueEntries(sequencer.getControlEntries().encodeGatewayLost(gatewayId), 0, 1);
+    private void enqueueGatewayLost(int gatewayId, boolean skipsGracePeriods) {
+        sequencer.enqueueEntries(sequencer.getControlEntries().encodeGatewayLost(gatewayId, skipsGracePeriods), 0, 1);
     }
 
     private @Nullable EntryType findLastUnappliedType(int gatewayId) {
@@ -178,7 +178,7 @@ final class GatewayLossDetector {
                     TimeUnit.NANOSECONDS.toMillis(contact.subscription.getWaitNanos()));
             // The connection's wait continues until the entry is applied, because a seal drops unsequenced entries.
             contact.lastLossSequence = entries.getNextSequence();
-            enqueueGatewayLost(gatewayId);
+            enqueueGatewayLost(gatewayId, false);
             contact.subscription.cancelRequest();
         }
     }

@@ -73,11 +73,12 @@ public final class ControlEntries {
         return buffer;
     }
 
-    public DirectBuffer encodeGatewayLost(int gatewayId) {
+    public DirectBuffer encodeGatewayLost(int gatewayId, boolean skipsGracePeriods) {
         new EntryEncoder()
                 .wrap(clearBuffer(), 0)
                 .entryType(EntryType.GATEWAY_LOST)
-                .gatewayId(gatewayId);
+                .gatewayId(gatewayId)
+                .quantity(skipsGracePeriods ? 1 : 0);
         return buffer;
     }
 
