@@ -7,5 +7,5 @@
   The budget empties as soon as the group commits, and no command can take effect before that. At most one change of the reported trading statuses is uncommitted, because it lists every pair.
 - **Rejected:** A limit of about 100 versions would refuse a burst of halts on a healthy cluster, and would stop queuing revocations early in an outage.
 - **Cost:** In a burst, a command can wait for one more commit.
-- **Tests:** `CatalogBudgetsTest.shouldRetainOnlyTheOldestAndTheNewestUncommittedVersion` and `CatalogMemoryTest.shouldRefuseCommandsOnlyWhileTheUncommittedChangesExceedTheirBudget`.
+- **Tests:** `CatalogMemoryTest.shouldRetainFewCatalogsWhileHaltsAreRepeatedDuringAnOutage`, `CatalogBudgetsTest.shouldRetainOnlyTheOldestAndTheNewestUncommittedVersion` and `CatalogMemoryTest.shouldRefuseCommandsOnlyWhileTheUncommittedChangesExceedTheirBudget`.
   They replace a test that required a refusal within 200 commands, because it assumed a catalog for each.

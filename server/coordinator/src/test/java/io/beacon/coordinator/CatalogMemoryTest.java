@@ -10,11 +10,15 @@ import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.coordinator.api.AdminService;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.CatalogDeltaDecoder;
+import io.beacon.protocol.codec.CatalogUpdateDecoder;
 import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +53,41 @@ class CatalogMemoryTest {
         cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.HALTED));
         assertThat(cluster.callAdmin(AdminService::getCatalog).members())
                 .hasSize(cluster.fileCatalog.members().size() + addedCount);
+    }
+
+    /** The leader sends each catalog that it has retained to the nodes, once it is committed. */
+    @Test
+    void shouldRetainFewCatalogsWhileHaltsAreRepeatedDuringAnOutage() {
+        ScriptedCluster.startCluster(cluster);
+        String leaderName = cluster.findLeaderName();
+        List<Member> replicas = cluster.fileCatalog.getJournalGroup(0).subList(0, 2);
+        replicas.forEach(replica -> cluster.getProcess(replica.getName()).pause());
+        cluster.reportGroupStatus(0, PeerStatus.UNREACHABLE);
+        for (int haltCount = 0; haltCount < 300; haltCount += ScriptedCluster.PAIR_COUNT) {
+            List<CompletableFuture<?>> results = IntStream.rangeClosed(1, ScriptedCluster.PAIR_COUNT)
+                    .<CompletableFuture<?>>mapToObj(
+                            pairId -> cluster.callAdmin(admin -> admin.setTradingStatus(pairId, TradingStatus.HALTED)))
+                    .toList();
+            cluster.waitUntil(
+                    "the timeouts", () -> results.stream().allMatch(CompletableFuture::isCompletedExceptionally));
+        }
+        String gatewayHost = cluster.fileCatalog.findMember(Role.GATEWAY, 0).host();
+        AtomicInteger catalogCount = new AtomicInteger();
+        cluster.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            int templateId = Messages.getTemplateId(buffer, offset);
+            if (receiver.getHost().getName().equals(gatewayHost)
+                    && (templateId == CatalogDeltaDecoder.TEMPLATE_ID
+                            || templateId == CatalogUpdateDecoder.TEMPLATE_ID)) {
+                catalogCount.incrementAndGet();
+            }
+        });
+
+        replicas.forEach(replica -> cluster.getProcess(replica.getName()).resume());
+        cluster.reportGroupStatus(0, PeerStatus.RESPONSIVE);
+        cluster.runMillis(5_000);
+
+        assertThat(cluster.findLeaderName()).isEqualTo(leaderName);
+        assertThat(catalogCount.get()).isBetween(1, 10);
     }
 
     @Test
