@@ -9,5 +9,5 @@
   The ended sessions are the evidence of harm: an ensemble that is slow everywhere, and whose clients have a longer timeout, keeps its leader.
 - **Rejected without a trial:** a `syncLimit` below the round trip would drop followers at every slow sync. A longer session timeout would lengthen each failover, and only move the threshold.
 - **Tests:** `SlowZooKeeperLeaderTest`, `LeaderHealthTest`.
-- **Cost:** the decision takes up to two windows. If every link or disk is so slow that sessions keep ending, each leader resigns in turn.
+- **Cost:** the decision takes up to two windows. [A later fix](zookeeper-leaders-resign-in-turn.md) bounds the resignations when every link or disk is slow.
   The fix overrides methods of ZooKeeper's server, so these tests must pass with each new version of it. An external ensemble does not have it.

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,42 +22,52 @@ final class LeaderHealth {
 
     private final long syncTimeoutNanos;
     private final int memberCount;
+    private final AtomicBoolean resignedForSlowLinks;
     private final LongSupplier nanoClock;
     private final NavigableMap<Long, Long> unsyncedProposalNanosByZxid = new TreeMap<>();
-    private final NavigableMap<Long, Long> uncommittedProposalNanosByZxid = new TreeMap<>();
+    /** A commit after its deadline is slow. A proposal has none until its local sync. */
+    private final NavigableMap<Long, Long> commitDeadlineNanosByZxid = new TreeMap<>();
 
     private long windowStartNanos;
     private int commitCount;
     private int slowCommitCount;
     private int closedSessionCount;
 
-    LeaderHealth(long syncTimeoutNanos, int memberCount, LongSupplier nanoClock) {
+    /**
+     * All terms of one member share resignedForSlowLinks. It is true from such a resignation until the member has led
+     * for a window without a slow commit, so slow links between all members cause at most memberCount resignations.
+     */
+    LeaderHealth(long syncTimeoutNanos, int memberCount, AtomicBoolean resignedForSlowLinks, LongSupplier nanoClock) {
         this.syncTimeoutNanos = syncTimeoutNanos;
         this.memberCount = memberCount;
+        this.resignedForSlowLinks = resignedForSlowLinks;
         this.nanoClock = nanoClock;
         windowStartNanos = nanoClock.getAsLong();
     }
 
     synchronized void recordProposal(long zxid, boolean closesSession) {
-        long nowNanos = nanoClock.getAsLong();
-        unsyncedProposalNanosByZxid.put(zxid, nowNanos);
-        uncommittedProposalNanosByZxid.put(zxid, nowNanos);
+        unsyncedProposalNanosByZxid.put(zxid, nanoClock.getAsLong());
         if (closesSession) {
             closedSessionCount++;
         }
     }
 
+    /** The deadline allows two syncs, because a follower with an equally slow disk may first finish an earlier one. */
     synchronized void recordLocalSync(long zxid) {
+        Long proposalNanos = unsyncedProposalNanosByZxid.get(zxid);
+        if (proposalNanos != null) {
+            long syncNanos = nanoClock.getAsLong() - proposalNanos;
+            commitDeadlineNanosByZxid.put(zxid, proposalNanos + 2 * syncNanos + SLOW_COMMIT_NANOS);
+        }
         unsyncedProposalNanosByZxid.headMap(zxid, true).clear();
     }
 
     synchronized void recordCommit(long zxid) {
-        Long proposalNanos = uncommittedProposalNanosByZxid.remove(zxid);
-        if (proposalNanos != null) {
-            commitCount++;
-            if (nanoClock.getAsLong() - proposalNanos > SLOW_COMMIT_NANOS) {
-                slowCommitCount++;
-            }
+        Long deadlineNanos = commitDeadlineNanosByZxid.get(zxid);
+        commitDeadlineNanosByZxid.headMap(zxid, true).clear();
+        commitCount++;
+        if (deadlineNanos != null && nanoClock.getAsLong() - deadlineNanos > 0) {
+            slowCommitCount++;
         }
     }
 
@@ -73,9 +84,13 @@ final class LeaderHealth {
         if (nowNanos - windowStartNanos < WINDOW_NANOS) {
             return null;
         }
+        if (commitCount > 0 && slowCommitCount == 0) {
+            resignedForSlowLinks.set(false);
+        }
         String fault = 2 * slowCommitCount > commitCount
                         && closedSessionCount >= MIN_CLOSED_SESSION_COUNT
                         && 2 * followerCount > memberCount
+                        && resignedForSlowLinks.compareAndSet(false, true)
                 ? "commits are slow: commit_count=%d, slow_commit_count=%d, closed_session_count=%d"
                         .formatted(commitCount, slowCommitCount, closedSessionCount)
                 : null;

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.SocketAddress;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.server.Request;
@@ -33,6 +34,7 @@ final class ResigningQuorumPeer extends QuorumPeer {
     /** The others elect a leader meanwhile. This member has the newest transaction, so it would win again. */
     private static final long VOTE_DELAY_MILLIS = 3_000;
 
+    private final AtomicBoolean resignedForSlowLinks = new AtomicBoolean();
     private volatile @Nullable MonitoredLeader currentLeader;
 
     ResigningQuorumPeer() throws SaslException {}
@@ -101,7 +103,10 @@ final class ResigningQuorumPeer extends QuorumPeer {
 
     private final class MonitoredLeader extends Leader {
         private final LeaderHealth health = new LeaderHealth(
-                MILLISECONDS.toNanos((long) getTickTime() * getSyncLimit()), getQuorumSize(), System::nanoTime);
+                MILLISECONDS.toNanos((long) getTickTime() * getSyncLimit()),
+                getQuorumSize(),
+                resignedForSlowLinks,
+                System::nanoTime);
         private volatile boolean resigned;
 
         MonitoredLeader(LeaderZooKeeperServer server) throws IOException {
