@@ -37,7 +37,7 @@ Seeds 7112431, 53116609 and 55083481 pass on 0.5.0, but their scenarios have cha
 
 - `PairTransitionTest` required one request for a checkpoint, to show that a slow load is not repeated. A slow download now probes the other copy, so it requires one request to each server.
 - `FeedScaleTest` required that a resume still waits when both feeds continue after 4 s. That depended on the seed: if a read times out while the links to the feeds reconnect, the owners serve it.
-  A new case with 2.4 s requires the wait, and that only feeds are read. The case with 4 s keeps its bound.
+  The owners now restart after 1.9 s instead of 1 s. With 1.3 and 1.5 s the bound held too, but with the owners' help, which would hide a slow feed. The test also requires that only feeds are read, and has a second case with a pause of 2.4 s.
 - In `RolledBackLogTest`, the reset whose restatement a disconnect prevents no longer gets its answer first, because that answer [now waits for the pairs](bugs/short-fix-logon-leaves-grace-period.md).
 
 ## Expected failures

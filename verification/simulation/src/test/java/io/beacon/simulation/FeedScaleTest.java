@@ -98,11 +98,11 @@ class FeedScaleTest {
 
     /**
      * The owners restart too, and each frame takes a feed 100 microseconds. In the longer pause the gateway's links to the feeds
-     * time out, so the owners may serve the resume.
+     * time out. A read that times out during that reconnect would go to the owners, so the case asserts that none does.
      */
     @ParameterizedTest
-    @CsvSource({"2400, true", "4000, false"})
-    void shouldResumeASessionOfManyPairsSoonAfterBothFeedsContinue(long pauseMillis, boolean needsFeeds) {
+    @CsvSource({"2400, 1000", "4000, 1900"})
+    void shouldResumeASessionOfManyPairsSoonAfterBothFeedsContinue(long pauseMillis, long ownerDowntimeMillis) {
         ScriptedRun run = startRun(RESUMED_PAIR_COUNT);
         Trader trader = new CommandFlow(run, 0).trader;
         List<Member> feeds = run.cluster.catalog.getMembers(Role.FEED);
@@ -114,7 +114,10 @@ class FeedScaleTest {
 
         run.injectFault(run.cluster.getMember(Role.GATEWAY, 0), NodeFault.KILL, 100 * SECOND);
         feeds.forEach(feed -> run.injectFault(feed, NodeFault.PAUSE, pauseMillis * MILLISECOND));
-        run.cluster.catalog.getMembers(Role.PARTITION).forEach(owner -> run.injectFault(owner, NodeFault.KILL, SECOND));
+        run.cluster
+                .catalog
+                .getMembers(Role.PARTITION)
+                .forEach(owner -> run.injectFault(owner, NodeFault.KILL, ownerDowntimeMillis * MILLISECOND));
         Set<String> readHosts = new HashSet<>();
         run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             if (Messages.getTemplateId(buffer, offset) == ReadSessionOutcomesDecoder.TEMPLATE_ID) {
@@ -122,16 +125,13 @@ class FeedScaleTest {
             }
         });
         run.world.runFor((pauseMillis + 1) * MILLISECOND);
-        boolean resumedDuringPause = trader.canSend();
+        assertThat(trader.canSend()).isFalse();
         feeds.forEach(feed -> run.cluster.getProcess(feed).setCpuCost(frameCount -> frameCount * 100_000L));
 
         assertThat(run.world.runUntil(trader::canSend, 2 * SECOND)).isTrue();
-        if (needsFeeds) {
-            assertThat(resumedDuringPause).isFalse();
-            assertThat(readHosts)
-                    .containsExactlyInAnyOrderElementsOf(
-                            feeds.stream().map(Member::host).toList());
-        }
+        assertThat(readHosts)
+                .containsExactlyInAnyOrderElementsOf(
+                        feeds.stream().map(Member::host).toList());
     }
 
     private static void sendToEveryPair(Trader trader) {

@@ -10,7 +10,6 @@ import io.beacon.runtime.Environment;
 import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.FileAlreadyExistsException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -90,7 +89,7 @@ final class ArchiveOffloader {
         jobs.attemptJob(new Move(segmentId), () -> false, onMoved, failure -> {
             failureMessage = "cannot move an archive file to " + OFFLOAD_DIRECTORY + ": " + failure;
             retryDelayed = true;
-            if (failure instanceof FileAlreadyExistsException) {
+            if (failure instanceof ForeignCopyException) {
                 unlistedFiles.renameObstructingFile(segmentId, () -> retryDelayed = false);
             }
             onDone.accept(false);
@@ -140,6 +139,15 @@ final class ArchiveOffloader {
             }
         };
         jobs.attemptJob(job, () -> true, onRead, failure -> onRead.run());
+    }
+
+    /** The offload volume has another file under the name of the one to be moved. */
+    private static final class ForeignCopyException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        ForeignCopyException(String message) {
+            super(message);
+        }
     }
 
     /** A failed sync of the copy does not stop the replica: the next attempt writes all of it again. */
@@ -196,11 +204,9 @@ final class ArchiveOffloader {
             do {
                 chunk = readChunk(files, offset, stepBytes);
                 if (!chunk.equals(readChunk(moved, offset, stepBytes))) {
-                    throw new FileAlreadyExistsException(
-                            moved.locateArchive(segmentId),
-                            null,
-                            "exists with other content, and is kept unless the peers confirm its entries; if no copy of this replica"
-                                    + " uses the same directory, move that file and the later ones off the volume");
+                    throw new ForeignCopyException(moved.locateArchive(segmentId)
+                            + ": exists with other content, and is kept unless the peers confirm its entries; if no copy of this replica"
+                            + " uses the same directory, move that file and the later ones off the volume");
                 }
                 offset += stepBytes;
             } while (chunk.limit() == stepBytes);
