@@ -9,7 +9,7 @@ abstract class VenueTest {
     static final String BUY = "55=BTC-USD|54=1|60=<TIME>";
     static final String SELL = "55=BTC-USD|54=2|60=<TIME>";
 
-    final SimulatedVenue venue;
+    SimulatedVenue venue;
 
     VenueTest() {
         this(SETTINGS);

@@ -18,6 +18,7 @@ import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,12 +27,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Journal group 1 loses entries. No login is suspended, so its pair serves directly after the acceptance. */
 class TradesAfterAcceptedLossTest {
     private static final int PAIR_ID = 2;
 
-    private final ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
+    private ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
     private final List<Member> replicas = run.cluster.catalog.getJournalGroup(1);
 
     @ParameterizedTest
@@ -138,6 +140,20 @@ class TradesAfterAcceptedLossTest {
 
     @Test
     void shouldNotRestartAGracePeriodWhoseExpiryIsLost() {
+        checkLostGracePeriodExpiry();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "matching rules 4 start a whole grace period at each GATEWAY_LOST",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotRestartAGracePeriodWhoseExpiryIsLostBeforeTheFinalization() {
+        run = new ScriptedRun(1, MixedReleases.startAtLevel(TestPlans.createPlanWithTwoGroups(), 2));
+
+        checkLostGracePeriodExpiry();
+    }
+
+    private void checkLostGracePeriodExpiry() {
         Trader maker = placeOrder(77, Side.SELL, true, 20_000);
         List<SimulatedDisk.Image> images = copyDisks();
         maker.stopProcess(false);
@@ -147,7 +163,9 @@ class TradesAfterAcceptedLossTest {
 
         acceptLoss();
 
-        assertThat(getRestingOrderCount()).isZero();
+        long orderCount = getRestingOrderCount();
+        BrokenPromiseException.checkPromise(
+                orderCount == 0, "an order rests after its grace period has expired: orderCount=" + orderCount);
     }
 
     private Trader placeOrder(int accountId, Side side, boolean cancelOnDisconnect) {
