@@ -8,3 +8,4 @@
 - **Alternatives without a rule change:** A `SESSION_TIMEOUT` that is 60 s ahead would also expire `cancel_all_after` deadlines, and so stop them without a report to an account that has no order.
   A backdated `GATEWAY_LOST` would give its reports false timestamps, from before the history's start.
 - **Test:** `TradesAfterAcceptedLossTest.shouldNotRestartAGracePeriodWhoseExpiryIsLost` failed without the fix. `GracePeriodsTest` and `ReferenceComparisonTest` cover the rule.
+- **Still open:** Before `upgrade finalize` the period restarts, because release 0.4.0 must replay the entry to the same trades. `shouldNotRestartAGracePeriodWhoseExpiryIsLostBeforeTheFinalization` is expected to fail.

@@ -6,3 +6,4 @@
 - **Fix:** Every takeover does so until a gateway's entry follows the start of the history. Until then, each login on the pair is from the previous history.
   No snapshot stores that condition, so a partition discards a periodic checkpoint that it has frozen while such logins remain, and retries after 2 s.
 - **Test:** `TradesAfterAcceptedLossTest.shouldApplyCancelOnDisconnectAtOnceIfTheFirstOwnerOfANewHistoryFails` failed without the fix. `shouldNotEndALoginOfTheNewHistoryAtATakeover` covers the condition's end.
+  `CheckpointScheduleTest` covers the discarded checkpoint.

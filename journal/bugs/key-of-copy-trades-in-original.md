@@ -15,3 +15,4 @@
   From feature level 3 on, a restore has a random `restore_id`, which the last 8 bytes of each of its keys also sign. The nonce keeps its random bytes, and the first 8 bytes of the signature still decide whether a refusal is retryable.
   Release 0.4.0 would refuse such keys, so two restores below that level still need different seconds or secrets. Random bits in the generation were no option: it has 32 bits, and release 0.4.0 orders restores by it.
 - **Test:** `CopiedClusterKeysTest`, `LateCatalogCopyTest.shouldSignTheRestoreIdIntoNewKeys`, and `ClusterIdentityIT.shouldKeepARestoredCopyOutOfTheOriginalCluster` for the tokens.
+- **Still open:** Two restores in the same second below feature level 3. `SimultaneousRestoresTest.shouldRefuseAKeyOfTheCopyBeforeTheFinalization` is expected to fail, and `shouldRefuseAKeyOfTheCopy` is the control.

@@ -9,3 +9,4 @@
   From feature level 3 on, the epoch's handoff count is the `Logon`'s time, so the lagging replica admits the later writer. A takeover that adopts an entry of its own term selects the next term, because the session
   registry orders logons by their terms. Below that level the count stays 0: the writer of a gateway of release 0.4.0 would otherwise lose every tie. The time wraps every 12 days, and two logons on either side of that millisecond have the wrong order.
 - **Test:** `LateLogonTest.shouldKeepALogonThatOneReplicaHasMissed` and `shouldKeepALogonThatFollowsTheReadOfTheDelayedOne`, and `TakeoverPriorityTest`.
+- **Still open:** Overlapping logons below feature level 3. `LateLogonTest.shouldKeepALogonThatFollowsTheReadOfTheDelayedOneBeforeTheFinalization` is expected to fail.
