@@ -1,0 +1,98 @@
+package io.beacon.simulation;
+
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static io.beacon.simulation.Choices.MILLISECOND;
+import static io.beacon.simulation.Choices.SECOND;
+import static io.beacon.simulation.ScriptedRun.PAIR_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.api.AdminService;
+import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.Side;
+import io.beacon.protocol.codec.TakeOverPairDecoder;
+import io.beacon.simulatedruntime.BrokenPromiseException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** All replicas of a journal group have the same sync latency, so no partition commits faster than another. */
+class SlowJournalDisksTest {
+    private static final int SECOND_PAIR_ID = 2;
+
+    @Test
+    void shouldOrderNoTakeoverWhileTwoSyncsAreShorterThanTheCommitStallTimeout() {
+        assertThat(countTakeoverOrders(150)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "another owner counts as committing for 250 ms after each of its slow commits",
+            withExceptions = BrokenPromiseException.class)
+    void shouldOrderNoTakeoverWhileAllReplicasSyncSlowly() {
+        int orderCount = countTakeoverOrders(330);
+
+        checkPromise(orderCount == 0, "takeover orderCount=" + orderCount);
+    }
+
+    @Test
+    void shouldCompleteADrainWhileTwoSyncsAreShorterThanTheHandoffTimeout() {
+        assertThat(listAbortReasonsOfDrain(150)).containsExactly("NONE");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the target's estimate counts one sync", withExceptions = BrokenPromiseException.class)
+    void shouldNotSealAPairWhileTwoSyncsExceedTheHandoffTimeout() {
+        List<String> abortReasons = listAbortReasonsOfDrain(250);
+
+        checkPromise(!abortReasons.contains("HANDOFF_UNCONFIRMED"), "abortReasons=" + abortReasons);
+    }
+
+    private static int countTakeoverOrders(int syncMillis) {
+        ScriptedRun run = startTrading();
+        List<AtomicInteger> orderCounts = run.cluster.catalog.getMembers(Role.COORDINATOR).stream()
+                .map(coordinator -> run.countSends(coordinator, TakeOverPairDecoder.TEMPLATE_ID))
+                .toList();
+        setSyncLatency(run, syncMillis);
+        run.world.runFor(20 * SECOND);
+        return orderCounts.stream().mapToInt(AtomicInteger::get).sum();
+    }
+
+    private static List<String> listAbortReasonsOfDrain(int syncMillis) {
+        ScriptedRun run = startTrading();
+        setSyncLatency(run, syncMillis);
+        run.world.runFor(4 * SECOND);
+        var unused = run.cluster.callAdmin(admin -> admin.setDraining(run.source.index(), true));
+        run.world.runFor(20 * SECOND);
+        return run.cluster.callAdmin(AdminService::getMigrations).stream()
+                .map(migration -> migration.progress().abortReason())
+                .toList();
+    }
+
+    private static ScriptedRun startTrading() {
+        List<PairDefinition> pairs = List.of(
+                PairDefinition.createSessionRegistry(2),
+                PairDefinition.createDefault(PAIR_ID, "PAIR-1", 0, 0),
+                PairDefinition.createDefault(SECOND_PAIR_ID, "PAIR-2", 0, 1));
+        ScriptedRun run = new ScriptedRun(
+                1, TestPlans.createPlan(ClusterPlan.createFixed().catalog().withPairs(pairs), "{}"));
+        assertThat(run.cluster.findOwner(SECOND_PAIR_ID)).isEqualTo(run.target);
+        new CommandFlow(run, 0).sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, 20 * MILLISECOND);
+        new CommandFlow(run, 1)
+                .sendPeriodically(
+                        Trader.Command.createWithoutOrder(SECOND_PAIR_ID, EntryType.CANCEL, Side.NONE, 1),
+                        1,
+                        20 * MILLISECOND);
+        run.world.runFor(3 * SECOND);
+        return run;
+    }
+
+    private static void setSyncLatency(ScriptedRun run, int syncMillis) {
+        for (Member journal : run.journals) {
+            run.cluster.getDisk(journal).setSyncLatencyNanos(syncMillis * MILLISECOND, (syncMillis + 2) * MILLISECOND);
+        }
+    }
+}
