@@ -1,6 +1,6 @@
 # Handoffs to a partition with a slow quorum stall the pair
 
-- **Status:** Fixed, except for [syncs of over half of the handoff timeout](seal-with-syncs-over-half-the-handoff-timeout.md).
+- **Status:** Fixed, with a later fix for [syncs of over half of the handoff timeout](seal-with-syncs-over-half-the-handoff-timeout.md).
 - **Found by:** the simulator, seed 52100389 with the liveness check forced and no limit on a replica's delay, and seed 7112431 of release 0.4.0.
 - **Symptom:** the target reaches two replicas, of which one takes 28 to 60 ms per round or sync. With a handoff timeout of 50 ms, up to 3 returns in
   45 s ended in `HANDOFF_UNCONFIRMED`, and each stalled the pair for that timeout. With the default timeout the return completed, and commands then took up to 135 ms instead of 4. No command was lost.

@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -13,11 +12,9 @@ import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.TakeOverPairDecoder;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All replicas of a journal group have the same sync latency, so no partition commits faster than another. */
 class SlowJournalDisksTest {
@@ -29,13 +26,8 @@ class SlowJournalDisksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "another owner counts as committing for 250 ms after each of its slow commits",
-            withExceptions = BrokenPromiseException.class)
     void shouldOrderNoTakeoverWhileAllReplicasSyncSlowly() {
-        int orderCount = countTakeoverOrders(330);
-
-        checkPromise(orderCount == 0, "takeover orderCount=" + orderCount);
+        assertThat(countTakeoverOrders(330)).isZero();
     }
 
     @Test
@@ -44,11 +36,8 @@ class SlowJournalDisksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the target's estimate counts one sync", withExceptions = BrokenPromiseException.class)
     void shouldNotSealAPairWhileTwoSyncsExceedTheHandoffTimeout() {
-        List<String> abortReasons = listAbortReasonsOfDrain(250);
-
-        checkPromise(!abortReasons.contains("HANDOFF_UNCONFIRMED"), "abortReasons=" + abortReasons);
+        assertThat(listAbortReasonsOfDrain(250)).isNotEmpty().doesNotContain("HANDOFF_UNCONFIRMED");
     }
 
     private static int countTakeoverOrders(int syncMillis) {

@@ -170,6 +170,13 @@ public final class CommitStalls {
         return cutsByWriter.getOrDefault(new Writer(owner.partition, owner.pair.definition.journalGroup()), Cut.NONE);
     }
 
+    /** Call for each pending pair's owner. A pair is pending at each report of a stall of {@link #MIN_STALL_NANOS}. */
+    void recordStall(PairCopy owner) {
+        if (owner.commitStallNanos >= getTimeoutNanos() / 2) {
+            owner.lastCommitStallNanos = context.clock.getNanos();
+        }
+    }
+
     /** Returns whether the owner's commits stall for longer than its own rounds and the state of its journal group explain. */
     boolean isStalled(PairCopy owner) {
         long explainedNanos = Math.max(
@@ -199,7 +206,9 @@ public final class CommitStalls {
                 if (copy == copy.pair.lastOwner
                         && copy.role == PairRole.OWNER
                         && copy.pair.definition.journalGroup() == writer.group()) {
-                    if (copy.getJournalWaitNanos() >= recentNanos) {
+                    // With slow syncs, the wait of an owner restarts from 0 at each commit.
+                    if (copy.getJournalWaitNanos() >= recentNanos
+                            || nowNanos - copy.lastCommitStallNanos < getTimeoutNanos()) {
                         stallingCount++;
                     } else if (nowNanos - copy.progressNanos < recentNanos) {
                         committingCount++;

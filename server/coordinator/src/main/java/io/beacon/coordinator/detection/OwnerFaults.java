@@ -35,6 +35,7 @@ public final class OwnerFaults {
 
     /** Returns why a running owner should be replaced, or null. */
     public @Nullable Fault findFault(PairCopy owner) {
+        stalls.recordStall(owner);
         if (owner.partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS
                 && (!context.failures.isLastResort(owner.partition) || hasReadyHost(owner.pair))) {
             return new Fault("most gateways cannot reach it", false);

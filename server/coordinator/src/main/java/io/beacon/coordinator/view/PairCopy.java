@@ -48,6 +48,9 @@ public final class PairCopy {
 
     public long releaseSentNanos = RunClock.NEVER;
 
+    /** When its commitStallNanos was last seen at half of commit_stall_timeout_millis or more. */
+    public long lastCommitStallNanos = RunClock.NEVER;
+
     /** Whether the sampled fields come from the same ownership as the reported ones. */
     boolean sampled;
 

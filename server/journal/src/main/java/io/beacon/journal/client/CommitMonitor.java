@@ -75,9 +75,9 @@ public final class CommitMonitor {
         return clocks[replicaIndex].getOffset();
     }
 
-    /** An append takes a round trip and a sync, and at least as long as the last probe, which waited for the earlier writes. */
-    long estimateAppendNanos(int replicaIndex, long linkRoundTripNanos) {
-        return Math.max(linkRoundTripNanos + syncNanos[replicaIndex], roundTripNanos[replicaIndex]);
+    /** An append takes a round trip and syncCount syncs, and at least as long as the last probe, which waited for the earlier writes. */
+    long estimateAppendNanos(int replicaIndex, long linkRoundTripNanos, int syncCount) {
+        return Math.max(linkRoundTripNanos + syncCount * syncNanos[replicaIndex], roundTripNanos[replicaIndex]);
     }
 
     /** Another process, with another monotonic clock, may answer at the next connection. */

@@ -78,7 +78,12 @@ public final class JournalClient implements EntrySource {
 
     /** Returns whether fewer than two voters need less than minCommitNanos for a round trip and a sync. */
     public boolean isQuorumSlow(long minCommitNanos) {
-        return writers.isQuorumSlow(minCommitNanos);
+        return writers.isQuorumSlow(minCommitNanos, 1);
+    }
+
+    /** Returns whether a quorum would commit within timeoutNanos an append that arrives during a sync, and so waits for two. */
+    public boolean canCommitWithin(long timeoutNanos) {
+        return !writers.isQuorumSlow(timeoutNanos, 2);
     }
 
     public CommitMonitor getCommitMonitor() {

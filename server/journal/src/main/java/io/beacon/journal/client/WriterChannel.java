@@ -260,11 +260,12 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         return connectedCount > Catalog.JOURNAL_GROUP_SIZE / 2;
     }
 
-    boolean isQuorumSlow(long minCommitNanos) {
+    boolean isQuorumSlow(long minCommitNanos, int syncCount) {
         long nowNanos = environment.getMonotonicNanos();
         int fastCount = 0;
         for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
-            long commitNanos = commitMonitor.estimateAppendNanos(index, probeTimers[index].getRoundTripNanos(nowNanos));
+            long commitNanos =
+                    commitMonitor.estimateAppendNanos(index, probeTimers[index].getRoundTripNanos(nowNanos), syncCount);
             fastCount += voting[index] && commitNanos < minCommitNanos ? 1 : 0;
         }
         return fastCount <= Catalog.JOURNAL_GROUP_SIZE / 2;

@@ -216,7 +216,7 @@ public final class TargetMigration implements ConnectionHandler {
         JournalClient journal = context.getJournal(pair.getDefinition());
         return journal.isQuorumReachable()
                 && journal.isQuorumAccepting(pair.getPairId())
-                && !journal.isQuorumSlow(
+                && journal.canCommitWithin(
                         TimeUnit.MILLISECONDS.toNanos(context.getSettings().handoffTimeoutMillis()));
     }
 
