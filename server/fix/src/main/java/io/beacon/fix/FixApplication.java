@@ -8,7 +8,7 @@ import quickfix.UnsupportedMessageType;
 /** What a {@link FixSession} carries. Its durable state is in the session's log. */
 interface FixApplication {
     /**
-     * If true, the client receives nothing until the application calls {@link FixSession#releaseLogonAnswer}, and {@link
+     * If true, the client receives nothing until the application calls {@link LogonAnswer#onPairsFenced}, and {@link
      * #close} does not wait for the commit of a Logout.
      */
     default boolean hasCancelOnDisconnect() {

@@ -1,5 +1,7 @@
 package io.beacon.fix;
 
+import static io.beacon.fix.LogonAnswer.JOURNAL_TIMEOUT_MILLIS;
+
 import io.beacon.cluster.Feature;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
@@ -23,7 +25,6 @@ import quickfix.field.MassCancelRequestType;
 import quickfix.field.MsgType;
 import quickfix.field.NewSeqNo;
 import quickfix.field.NextExpectedMsgSeqNum;
-import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.SenderCompID;
 
 /**
@@ -36,13 +37,7 @@ final class FixSession {
     /** Input waits while the journal or the client is this far behind. */
     private static final long MAX_BACKLOG_BYTES = 4 << 20;
 
-    /** Another gateway may reach the journal, so a Logon does not wait for it as long as for a slow session load. */
-    private static final int JOURNAL_TIMEOUT_MILLIS = 1000;
-
     private final FixConnection connection;
-    private final LogonHandler logonHandler;
-    private final long logonNanos;
-    private final JournalClient journal;
     private final int sessionId;
     private final int commitTimeoutMillis;
     private final InboundMessage logon;
@@ -56,7 +51,7 @@ final class FixSession {
     private final HeartbeatTimer heartbeats;
     private final MessageInput input;
     private final LogoutDelay logoutDelay;
-    private final HistoryCheck historyCheck;
+    private final LogonAnswer logonAnswer;
 
     /** The log entry whose commit the next message of a memory-limited session awaits, or 0 until it is chosen. */
     private long awaitedSequence;
@@ -64,12 +59,8 @@ final class FixSession {
     private int closingMillis;
     private int commitWaitMillis;
     private long lastCommittedSequence;
-    private long journalSilenceMillis;
     private long processedMessageCount;
     private long lastProgressCount;
-    private boolean logonAnswered;
-    private boolean keyConfirmed;
-    private boolean awaitingFences;
     private boolean stateLoaded;
     private boolean closing;
 
@@ -86,15 +77,15 @@ final class FixSession {
         this.sessionId = sessionId;
         this.logon = logon;
         commitTimeoutMillis = acceptor.settings.logonTimeoutMillis();
-        logonHandler = acceptor.logonHandler;
-        logonNanos = acceptor.getMonotonicNanos();
-        journal = logonHandler.getJournal();
+        LogonHandler logonHandler = acceptor.logonHandler;
+        long logonNanos = acceptor.getMonotonicNanos();
+        JournalClient journal = logonHandler.getJournal();
         journal.probeWriterLinks();
         stored = acceptor.sessionCache.openSession(journal, sessionId, logonHandler.countRestores(sessionId));
         log = stored.log;
         store = stored.store;
         output = new MessageOutput(connection, log, store, this::createResend, this::hasSequenceGap);
-        application = acceptor.logonHandler.createApplication(this, logon);
+        application = logonHandler.createApplication(this, logon);
         protocol = QuickFixSessions.createSession(
                 acceptor.settings.compId(),
                 logon.getHeaderValue(SenderCompID.FIELD),
@@ -107,7 +98,7 @@ final class FixSession {
                 unusedId -> store);
         input = new MessageInput(this, protocol, store);
         logoutDelay = new LogoutDelay(stored.state, application);
-        historyCheck = new HistoryCheck(stored, logonHandler, logon, logonNanos);
+        logonAnswer = new LogonAnswer(connection, logonHandler, logon, logonNanos, stored, output);
         heartbeats = new HeartbeatTimer(protocol, acceptor::getMonotonicNanos);
         stored.attachSession(this, logon, acceptor.incarnation);
     }
@@ -118,6 +109,10 @@ final class FixSession {
 
     SessionLog getLog() {
         return log;
+    }
+
+    LogonAnswer getLogonAnswer() {
+        return logonAnswer;
     }
 
     FixConnection getConnection() {
@@ -188,7 +183,7 @@ final class FixSession {
 
     /** Sends a Logout and closes the connection, without waiting for the client's Logout. */
     void logOut(String text) {
-        if (!logonAnswered || output.isSuspended()) {
+        if (!logonAnswer.isReleased()) {
             connection.abortConnection(text);
         } else if (!closing) {
             LOG.info("logging out sessionId={}: {}", sessionId, text);
@@ -201,7 +196,7 @@ final class FixSession {
     /** Returns whether the session waits for the cluster or for its last output, and is subject to the logon timeout. */
     boolean isWaiting() {
         return !stateLoaded
-                || !keyConfirmed
+                || !logonAnswer.isKeyConfirmed()
                 || (closing && !isWaitingForReader())
                 || output.isReadingLog()
                 || application.isReadingLog();
@@ -268,12 +263,12 @@ final class FixSession {
 
     /** Commits what this round has produced. Returns true if other pollers now have work. */
     boolean poll() {
-        boolean keyChecked = !keyConfirmed && pollKeyConfirmation();
-        if (keyChecked && !keyConfirmed) {
+        boolean keyChecked = !logonAnswer.isKeyConfirmed() && logonAnswer.pollKeyConfirmation();
+        if (keyChecked && !logonAnswer.isKeyConfirmed()) {
             return false;
         }
         pollHistoryCheck();
-        if (!logonAnswered) {
+        if (!logonAnswer.isCreated()) {
             return false;
         }
         boolean workCreated = (!draining && application.poll()) || keyChecked;
@@ -290,15 +285,15 @@ final class FixSession {
      */
     void onTick(boolean inputHeld, boolean readPaused, boolean outputStalled) {
         application.onTick();
-        if (!logonAnswered) {
-            checkJournal();
+        if (!logonAnswer.isCreated()) {
+            logonAnswer.checkJournal();
         } else if (advanceCommitWait() >= (closing ? JOURNAL_TIMEOUT_MILLIS : commitTimeoutMillis)) {
             // Not even a Logout can be stored, and another gateway may reach the journal.
             LOG.info("disconnecting sessionId={}: no commit for waitMillis={}", sessionId, commitWaitMillis);
             connection.closeConnection();
             return;
         }
-        if (!logonAnswered || output.isSuspended()) {
+        if (!logonAnswer.isReleased()) {
             return;
         }
         boolean readPauseAllowed = pollInputProgress() || !application.hasCancelOnDisconnect();
@@ -372,65 +367,25 @@ final class FixSession {
         return commitWaitMillis;
     }
 
-    private void checkJournal() {
-        journalSilenceMillis = journal.isQuorumReachable() ? 0 : journalSilenceMillis + FixAcceptor.TICK_MILLIS;
-        if (journalSilenceMillis >= JOURNAL_TIMEOUT_MILLIS) {
-            connection.abortConnection(
-                    "UNAVAILABLE retryable=true: the gateway reaches no journal quorum: timeoutMillis="
-                            + JOURNAL_TIMEOUT_MILLIS);
-        }
-    }
-
     /** The sequence numbers are current. */
     void onLogTail(LogTail tail) {
-        historyCheck.startCheck(tail);
+        logonAnswer.startHistoryCheck(tail);
         pollHistoryCheck();
     }
 
     private void pollHistoryCheck() {
-        try {
-            LogHistory history = historyCheck.pollResult(keyConfirmed);
-            if (history != null && tryPassGroupCheck(history)) {
-                answerLogon(history);
-                if (stored.isLoaded()) {
-                    onStateLoad();
-                }
+        LogHistory history = logonAnswer.pollHistoryCheck();
+        if (history != null) {
+            answerLogon(history);
+            if (stored.isLoaded()) {
+                onStateLoad();
             }
-        } catch (LogonHandler.LogonException e) {
-            connection.refuseLogon(sessionId, e);
-        }
-    }
-
-    /**
-     * Refuses the Logon while its restatement could omit a pair. The client's retry has a higher MsgSeqNum, so the log first
-     * stores that a new numbering has begun without ResetSeqNumFlag.
-     */
-    private boolean tryPassGroupCheck(LogHistory history) throws LogonHandler.LogonException {
-        try {
-            if (history.restatementDue()) {
-                logonHandler.requireReportedGroups();
-            }
-            return true;
-        } catch (LogonHandler.LogonException e) {
-            if (!historyCheck.isImplicitReset()) {
-                throw e;
-            }
-            store.setHistory(history);
-            store.reset();
-            log.runWhenDurable(() -> connection.refuseLogon(sessionId, e));
-            store.commitChanges();
-            return false;
         }
     }
 
     /** Input after the Logon waits for {@link #onStateLoad}. */
     private void answerLogon(LogHistory history) {
-        store.setHistory(history.withGracePeriodPossible(history.gracePeriodPossible() || hasGracePeriod()));
-        if (history.restatementDue() && logon.getValue(ResetSeqNumFlag.FIELD).equals("Y")) {
-            store.reset(); // No transaction may have a new history and the old numbers, even if QuickFIX/J refuses
-            // the Logon.
-        }
-        logonAnswered = true;
+        logonAnswer.beginAnswer(history);
         LOG.info(
                 "logon: sessionId={}, msgSeqNum={}, expectedMsgSeqNum={}, nextSenderMsgSeqNum={}",
                 sessionId,
@@ -443,45 +398,12 @@ final class FixSession {
             closeAfterOutput();
         }
         // The answer ends an earlier logon's grace period, which the pairs learn only after their fences.
-        awaitingFences = !closing && (application.hasCancelOnDisconnect() || history.gracePeriodPossible());
-        updateSuspension();
-    }
-
-    void releaseLogonAnswer() {
-        awaitingFences = false;
-        if (getHistory().gracePeriodPossible() && !hasGracePeriod()) {
-            store.setHistory(getHistory().withGracePeriodPossible(false));
-        }
-        updateSuspension();
-    }
-
-    private boolean hasGracePeriod() {
-        return LogonChecks.getCancelGraceMillis(logon) > 0;
-    }
-
-    boolean isLogonAnswerReleased() {
-        return logonAnswered && !output.isSuspended();
-    }
-
-    /** Returns true once the key is confirmed, or the connection is closed. */
-    private boolean pollKeyConfirmation() {
-        try {
-            keyConfirmed = logonHandler.pollKeyConfirmation(sessionId, logonNanos);
-            updateSuspension();
-            return keyConfirmed;
-        } catch (LogonHandler.LogonException e) {
-            connection.abortConnection(String.valueOf(e.getMessage()));
-            return true;
-        }
-    }
-
-    private void updateSuspension() {
-        output.setSuspended(awaitingFences || !keyConfirmed);
+        logonAnswer.finishAnswer(!closing && (application.hasCancelOnDisconnect() || history.gracePeriodPossible()));
     }
 
     /** The stored state is current. */
     void onStateLoad() {
-        if (!logonAnswered) {
+        if (!logonAnswer.isCreated()) {
             return;
         }
         stateLoaded = true;

@@ -289,13 +289,13 @@ final class TradingSession implements FixApplication, SessionTransport {
     @Override
     public void onPairsFenced() {
         resuming = true;
-        session.runUnlessClosing(session::releaseLogonAnswer);
+        session.runUnlessClosing(session.getLogonAnswer()::onPairsFenced);
     }
 
     @Override
     public boolean isLoginAnswered() {
         // Without CancelOnDisconnect, the answer can precede the fences.
-        return (resuming || !cancelOnDisconnect) && session.isLogonAnswerReleased();
+        return (resuming || !cancelOnDisconnect) && session.getLogonAnswer().isReleased();
     }
 
     @Override
