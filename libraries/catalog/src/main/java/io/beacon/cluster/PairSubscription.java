@@ -155,7 +155,7 @@ public final class PairSubscription {
 
     /** Returns the partition of the newest route, or -1. */
     public int getOwnerPartitionId() {
-        PartitionLinks.Route route = links.findRoute(pairId);
+        RouteTable.Route route = links.findRoute(pairId);
         return route == null ? -1 : route.partitionId();
     }
 
@@ -403,7 +403,7 @@ public final class PairSubscription {
             return;
         }
         endAttempt(State.DETACHED);
-        PartitionLinks.Route route = links.findRoute(pairId);
+        RouteTable.Route route = links.findRoute(pairId);
         Connection ownerConnection = route == null ? null : links.findConnection(route.partitionId());
         if (route == null || ownerConnection == null) {
             return;

@@ -40,8 +40,8 @@ import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections of a gateway shard or feed to every partition, and the routes learned over them. Connections to all
- * partitions stay open, so a cutover needs no connection set-up. Used on the environment's thread.
+ * The connections of a gateway shard or feed to every partition. All of them stay open, so a cutover needs no connection
+ * set-up. Used on the environment's thread.
  */
 public final class PartitionLinks {
     public interface OwnerHeartbeatListener {
@@ -50,16 +50,6 @@ public final class PartitionLinks {
          * and pairs. Only regular pings keep maxAgeNanos low.
          */
         void onOwnerHeartbeat(int partitionId, long maxAgeNanos, IntHashSet stalledGroups, IntHashSet stalledPairIds);
-    }
-
-    /** The owner of a pair in the newest epoch that any partition has named. Release 0.4.0 names no historyGeneration. */
-    record Route(int partitionId, long epoch, long historyGeneration) {
-        /** A new history reuses the epochs of lost entries. Newer disks that are put back continue a lower generation. */
-        boolean isNewerThan(Route other) {
-            return epoch > other.epoch
-                    || (other.historyGeneration != RouteDecoder.historyGenerationNullValue()
-                            && historyGeneration > other.historyGeneration);
-        }
     }
 
     /** Observes every frame from a partition, as evidence that it runs. */
@@ -74,7 +64,7 @@ public final class PartitionLinks {
     private final int gatewayId;
     private final int feedIndex;
     private final Int2ObjectHashMap<PartitionLink> linksByPartitionId = new Int2ObjectHashMap<>();
-    private final Int2ObjectHashMap<Route> routesByPairId = new Int2ObjectHashMap<>();
+    private final RouteTable routes = new RouteTable();
     private final Int2ObjectHashMap<PairSubscription> subscriptionsByPairId = new Int2ObjectHashMap<>();
 
     private final IntHashSet replayedPairIds = new IntHashSet();
@@ -98,7 +88,6 @@ public final class PartitionLinks {
 
     private int gatewayLossMillis = Integer.MAX_VALUE;
     private final List<FrameListener> frameListeners = new ArrayList<>();
-    private final OpenedAuctions openedAuctions = new OpenedAuctions();
     private final CatalogAnnouncements announcements = new CatalogAnnouncements();
     private final Int2ObjectHashMap<OwnerConfirmations> confirmationsByPairId = new Int2ObjectHashMap<>();
     private volatile AccessLists accessLists;
@@ -155,7 +144,7 @@ public final class PartitionLinks {
     }
 
     public OpenedAuctions getOpenedAuctions() {
-        return openedAuctions;
+        return routes.getOpenedAuctions();
     }
 
     public CatalogAnnouncements getAnnouncements() {
@@ -214,7 +203,7 @@ public final class PartitionLinks {
         }
         PairSubscription subscription = new PairSubscription(this, environment, pairId, cursor, listener);
         subscriptionsByPairId.put(pairId, subscription);
-        if (routesByPairId.containsKey(pairId)) {
+        if (routes.findRoute(pairId) != null) {
             subscription.scheduleRetry(0);
         }
         return subscription;
@@ -299,9 +288,8 @@ public final class PartitionLinks {
         subscriptionsByPairId.remove(pairId);
     }
 
-    @Nullable
-    Route findRoute(int pairId) {
-        return routesByPairId.get(pairId);
+    RouteTable.@Nullable Route findRoute(int pairId) {
+        return routes.findRoute(pairId);
     }
 
     /** A partition that has missed a restore counts as disconnected, because it would fill the orders of lost keys. */
@@ -312,7 +300,7 @@ public final class PartitionLinks {
     }
 
     public @Nullable Connection findOwnerConnection(int pairId) {
-        Route route = findRoute(pairId);
+        RouteTable.Route route = findRoute(pairId);
         return route == null ? null : findConnection(route.partitionId());
     }
 
@@ -364,16 +352,6 @@ public final class PartitionLinks {
     void sendCommandBatch(Connection connection, DirectBuffer entries, int entryCount) {
         int length = entryCodec.encodeEntries(entries, 0, entryCount);
         connection.send(message.getBuffer(), message.getLength(), entryCodec.getPayload(), 0, length);
-    }
-
-    /** Returns true if the route is newer than the stored one. */
-    private boolean storeRoute(int pairId, Route route) {
-        Route stored = routesByPairId.get(pairId);
-        if (route.partitionId() < 0 || (stored != null && !route.isNewerThan(stored))) {
-            return false;
-        }
-        routesByPairId.put(pairId, route);
-        return true;
     }
 
     private final class PartitionLink implements ConnectionHandler {
@@ -530,12 +508,7 @@ public final class PartitionLinks {
         private void onRoute(RouteDecoder route) {
             gatewayLossMillis = route.gatewayLossMillis();
             accessListsConfirmed = true;
-            boolean newer = storeRoute(
-                    route.pairId(), new Route(route.partitionId(), route.epoch(), route.historyGeneration()));
-            Route stored = findRoute(route.pairId());
-            if (stored != null && stored.partitionId() == partitionId && stored.epoch() == route.epoch()) {
-                openedAuctions.recordStatus(route.pairId(), route.openRevision());
-            }
+            boolean newer = routes.recordRoute(partitionId, route);
             OwnerConfirmations confirmations = confirmationsByPairId.get(route.pairId());
             if (confirmations != null && route.partitionId() == partitionId) {
                 confirmations.repeatRequest();
@@ -552,9 +525,7 @@ public final class PartitionLinks {
         }
 
         private void onRejection(SubscriptionRejectedDecoder rejection) {
-            boolean newer = storeRoute(
-                    rejection.pairId(),
-                    new Route(rejection.partitionId(), rejection.epoch(), rejection.historyGeneration()));
+            boolean newer = routes.recordRejection(rejection);
             PairSubscription subscription = subscriptionsByPairId.get(rejection.pairId());
             if (subscription == null) {
                 return;
@@ -577,7 +548,7 @@ public final class PartitionLinks {
         private List<PairSubscription> getRoutedSubscriptions() {
             List<PairSubscription> routed = new ArrayList<>();
             for (PairSubscription subscription : subscriptionsByPairId.values()) {
-                Route route = routesByPairId.get(subscription.getPairId());
+                RouteTable.Route route = findRoute(subscription.getPairId());
                 if (route != null && route.partitionId() == partitionId) {
                     routed.add(subscription);
                 }

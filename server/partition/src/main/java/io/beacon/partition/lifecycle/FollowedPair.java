@@ -15,7 +15,6 @@ import io.beacon.partition.sequencer.WriterEvents;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.RecordQueue;
-import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
@@ -56,7 +55,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     private final Transitions transitions;
     private final CheckpointSchedule checkpoints;
     private final PartitionContext context;
-    private final EpochEntryDecoder receivedEntry = new EpochEntryDecoder();
+    private final PredecessorClock predecessorClock;
     /** A standby on a spare must be current within milliseconds of the start of a surge. */
     private final boolean onSpare;
 
@@ -76,8 +75,6 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     private Int2IntHashMap inheritedDisconnectedMillis = new Int2IntHashMap(0);
     private EntryMark observedEntry = EntryMark.NONE;
     private Environment.@Nullable Cancellable lossReport;
-    private long lastTimestampNanos;
-    private long lastReceiptNanos;
     private boolean readerPaused;
     private boolean caughtUp;
     private boolean takingBack;
@@ -89,6 +86,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         this.checkpoints = checkpoints;
         this.definition = definition;
         context = services.context();
+        predecessorClock = new PredecessorClock(context.getEnvironment());
         Member self = context.getCatalog().findMember(Role.PARTITION, context.getPartitionId());
         onSpare = self != null && self.spare();
     }
@@ -112,7 +110,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     /** Starts to read the journal after the replica's entries, which must all be committed. */
     void followReplica(PairReplica loaded) {
         replica = loaded;
-        recordTimestamp(loaded.getLastEntryMark().timestampNanos());
+        predecessorClock.recordTimestamp(loaded.getLastEntryMark().timestampNanos());
         loaded.setBackground(takeoverMinimumEpoch == NO_TAKEOVER && migration == null);
         transitions.scheduleRound();
         reader = context.getJournal(definition).read(getPairId(), loaded.getLastEntryMark(), this);
@@ -236,7 +234,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         migration = null;
         RecordQueue entries = current.getEntries();
         entries.appendLaterRecords(tail);
-        recordTimestamp(current.getLastEntryMark().timestampNanos());
+        predecessorClock.recordTimestamp(current.getLastEntryMark().timestampNanos());
         current.advanceCommittedSequence(committedSequence);
         WriterEvents events = new WriterEvents(this, committedSequence, () -> {});
         LogWriter handoffWriter = context.getJournal(definition)
@@ -250,9 +248,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                         tail,
                         events);
         entries.appendRecords(events.getEpochStartEntry(), 0, 1);
-        EntryClock clock = EntryClock.createAfterHandoff(
-                context.getEnvironment(),
-                new EntryClock.LastEntry(lastTimestampNanos, earliestSealNanos, lastReceiptNanos));
+        EntryClock clock = predecessorClock.createHandoffClock(earliestSealNanos);
         transitions.becomeOwner(new EpochStart(current, handoffWriter, events, clock, disconnectedMillis, onActive));
         return true;
     }
@@ -266,18 +262,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         }
         current.getEntries().appendRecords(buffer, offset, entryCount);
         current.advanceCommittedSequence(firstSequence + entryCount - 1);
-        for (int index = entryCount - 1; index >= 0; index--) {
-            receivedEntry.wrap(buffer, offset + index * Records.ENTRY_LENGTH);
-            if (receivedEntry.entryType() != EntryType.EPOCH_START) {
-                recordTimestamp(receivedEntry.timestampNanos());
-                return;
-            }
-        }
-    }
-
-    private void recordTimestamp(long timestampNanos) {
-        lastTimestampNanos = timestampNanos;
-        lastReceiptNanos = context.getEnvironment().getMonotonicNanos();
+        predecessorClock.recordEntries(buffer, offset, entryCount);
     }
 
     @Override
@@ -373,24 +358,16 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
                 getPairId(),
                 Epochs.formatEpoch(writerEvents.getEpoch()),
                 writerEvents.getEpochStartSequence());
-        transitions.becomeOwner(new EpochStart(
-                current,
-                writer,
-                writerEvents,
-                EntryClock.createAfterTakeover(
-                        context.getEnvironment(),
-                        lastTimestampNanos,
-                        lastReceiptNanos,
-                        writerEvents.getAdoptedClockOffset()),
-                inheritedDisconnectedMillis,
-                () -> {}));
+        EntryClock clock = predecessorClock.createTakeoverClock(writerEvents.getAdoptedClockOffset());
+        transitions.becomeOwner(
+                new EpochStart(current, writer, writerEvents, clock, inheritedDisconnectedMillis, () -> {}));
         return true;
     }
 
     /** A stalled reader does not delay the fence, because its entries may become readable only through the takeover's commit. */
     private boolean shouldReplayBeforeFence(PairReplica current) {
         boolean readerStalled = current.getAppliedSequence() == current.getCommittedSequence()
-                && context.getEnvironment().getMonotonicNanos() - lastReceiptNanos > PartitionContext.TICK_NANOS;
+                && predecessorClock.getNanosSinceReceipt() > PartitionContext.TICK_NANOS;
         return !readerStalled
                 && !replayPasses.checkCompletion(
                         current.getAppliedSequence(),
