@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Installs this build on the data of the previous release. */
+/** Installs this build on the data of earlier releases. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class UpgradeIT {
     private static final String SYMBOL = "BTC-USD";
@@ -38,7 +38,7 @@ class UpgradeIT {
 
     @Test
     void shouldEnableTheNewRulesOnlyAtTheFinalization() throws Exception {
-        try (TestCluster cluster = extractCluster()) {
+        try (TestCluster cluster = extractCluster("0.3.0")) {
             cluster.start();
             assertThat(runCommand(cluster, "upgrade status", 0))
                     .contains("feature level 1", "beacon upgrade finalize")
@@ -70,11 +70,28 @@ class UpgradeIT {
         }
     }
 
-    /** BEACON_PREVIOUS_LAUNCHER is the path of the built beacon script of release 0.3.0. */
+    /** BEACON_PREVIOUS_LAUNCHER is the path of the built beacon script of release 0.4.0. */
     @Test
     @EnabledIfEnvironmentVariable(named = "BEACON_PREVIOUS_LAUNCHER", matches = ".+")
     void shouldRunThePreviousReleaseUntilTheFinalization() throws Exception {
-        try (TestCluster cluster = extractCluster()) {
+        checkReinstallation(
+                "0.4.0",
+                Objects.requireNonNull(System.getenv("BEACON_PREVIOUS_LAUNCHER")),
+                9,
+                "featureLevel=3, supportedLevels=1..2");
+    }
+
+    /** BEACON_LEVEL_1_LAUNCHER is the path of the built beacon script of release 0.3.0. */
+    @Test
+    @EnabledIfEnvironmentVariable(named = "BEACON_LEVEL_1_LAUNCHER", matches = ".+")
+    void shouldRunTheReleaseOfFeatureLevel1UntilTheFinalization() throws Exception {
+        checkReinstallation(
+                "0.3.0", Objects.requireNonNull(System.getenv("BEACON_LEVEL_1_LAUNCHER")), 8, "another format version");
+    }
+
+    private void checkReinstallation(String release, String launcher, int snapshotVersion, String expectedRefusal)
+            throws Exception {
+        try (TestCluster cluster = extractCluster(release)) {
             List<Path> releasedCheckpoints = listCheckpoints();
             cluster.start();
             String apiKey = runCommand(cluster, "key create 101", 0).strip();
@@ -92,19 +109,19 @@ class UpgradeIT {
                     .filteredOn(path -> !releasedCheckpoints.contains(path))
                     .isNotEmpty()
                     .allSatisfy(path -> assertThat(Files.readAllBytes(path)[SNAPSHOT_VERSION_OFFSET])
-                            .isEqualTo((byte) 8));
+                            .isEqualTo((byte) snapshotVersion));
 
-            runPreviousCommand(cluster, "cluster start", 0);
+            runPreviousCommand(launcher, cluster, "cluster start", 0);
             assertThat(StoredDataFixture.readOpenOrders(cluster, List.of(apiKey), SYMBOL))
                     .isNotEmpty()
                     .isEqualTo(orders);
             assertThatThrownBy(() -> connectClient(cluster, revokedKey)).hasMessageContaining("REVOKED");
-            assertThat(runPreviousCommand(cluster, "pair list", 0)).containsPattern("(?i)NEW-USD.*halted");
+            assertThat(runPreviousCommand(launcher, cluster, "pair list", 0)).containsPattern("(?i)NEW-USD.*halted");
             placeBids(cluster, apiKey);
             orders = StoredDataFixture.readOpenOrders(cluster, List.of(apiKey), SYMBOL);
-            runPreviousCommand(cluster, "pair resume NEW-USD", 0);
-            runPreviousCommand(cluster, "replay " + SYMBOL, 0);
-            runPreviousCommand(cluster, "cluster stop", 0);
+            runPreviousCommand(launcher, cluster, "pair resume NEW-USD", 0);
+            runPreviousCommand(launcher, cluster, "replay " + SYMBOL, 0);
+            runPreviousCommand(launcher, cluster, "cluster stop", 0);
 
             cluster.start();
             runCommand(cluster, "upgrade finalize", 0);
@@ -118,7 +135,8 @@ class UpgradeIT {
                     .isNotEmpty()
                     .allSatisfy(log -> assertThat(log).content().doesNotContain("invalid snapshot"));
 
-            assertThat(runPreviousCommand(cluster, "cluster start", 1)).contains("another format version");
+            assertThat(runPreviousCommand(launcher, cluster, "cluster start", 1))
+                    .contains(expectedRefusal);
         }
     }
 
@@ -145,8 +163,8 @@ class UpgradeIT {
         return client.placeOrder(client.getPair(symbol), Order.createLimitOrder(++lastClientOrderId, side, price, 1));
     }
 
-    private TestCluster extractCluster() throws IOException {
-        StoredDataFixture.extractArchive(Path.of("src/test/fixtures/0.3.0.zip"), directory);
+    private TestCluster extractCluster(String release) throws IOException {
+        StoredDataFixture.extractArchive(Path.of("src/test/fixtures/" + release + ".zip"), directory);
         return new TestCluster(
                 StallTolerantSettings.applyToCluster(
                         Files.readString(directory.resolve(StoredDataFixture.CLUSTER_FILE))),
@@ -159,9 +177,10 @@ class UpgradeIT {
                 .toList();
     }
 
-    private String runPreviousCommand(TestCluster cluster, String command, int expectedExitCode) throws Exception {
+    private String runPreviousCommand(String launcher, TestCluster cluster, String command, int expectedExitCode)
+            throws Exception {
         List<String> arguments = new ArrayList<>(List.of(command.split(" ", -1)));
-        arguments.add(0, Objects.requireNonNull(System.getenv("BEACON_PREVIOUS_LAUNCHER")));
+        arguments.add(0, launcher);
         arguments.addAll(List.of("--cluster", cluster.file.getPath().toString()));
         Path outputFile = directory.resolve("output.txt");
         int exitCode = new ProcessBuilder(arguments)
