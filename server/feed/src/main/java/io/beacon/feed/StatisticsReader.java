@@ -44,18 +44,22 @@ final class StatisticsReader {
     /** The end of the gap for which the last search ran. */
     private long searchedSequence;
 
+    /** The state before a skipped range, while that range may contain the last trade. */
+    private StatisticsFile.@Nullable Row rowBeforeSkip;
+
+    /** The last sequence of that range. */
+    private long skippedSequence;
+
     private long requestNanos = RunClock.NEVER;
 
-    /** Of a gap above maxReplayCount outcomes, it skips the part before the last 24 hours. */
+    /** Of a gap above maxReplayCount outcomes, it skips the part before both the last 24 hours and the last trade. */
     StatisticsReader(
             PairStream stream, StreamServices services, int maxReplayCount, StatisticsFile.@Nullable Row stored) {
         this.stream = stream;
         this.services = services;
         this.maxReplayCount = maxReplayCount;
         if (stored != null) {
-            statistics = stored.statistics();
-            cursor = stored.cursor();
-            cursorEntry = stored.entry();
+            restoreRow(stored);
             unverified = true;
         }
     }
@@ -64,6 +68,7 @@ final class StatisticsReader {
     @Nullable
     TradeStatistics findCurrentStatistics() {
         return !unverified
+                        && rowBeforeSkip == null
                         && stream.isServable()
                         && stream.isCurrent()
                         && !stream.isLagging()
@@ -73,7 +78,9 @@ final class StatisticsReader {
     }
 
     StatisticsFile.Row createRow() {
-        return new StatisticsFile.Row(stream.getPair().pairId(), cursor, cursorEntry, statistics);
+        return rowBeforeSkip != null
+                ? rowBeforeSkip
+                : new StatisticsFile.Row(stream.getPair().pairId(), cursor, cursorEntry, statistics);
     }
 
     long getCursor() {
@@ -96,6 +103,7 @@ final class StatisticsReader {
         cursor = 0;
         cursorEntry = EntryMark.NONE;
         searchedSequence = 0;
+        rowBeforeSkip = null;
         unverified = false;
     }
 
@@ -119,7 +127,31 @@ final class StatisticsReader {
             progress = readNextBlock(mayLoad, trades);
         }
         statistics = statistics.addTrades(trades);
+        if (statistics.getLastTrade() != null) {
+            rowBeforeSkip = null;
+        } else if (rowBeforeSkip != null && cursor >= stream.getIndex().getLastSequence()) {
+            rewindCursor(rowBeforeSkip);
+            return Progress.RUNNING;
+        }
         return progress;
+    }
+
+    /** No trade follows the skipped range, so this at least doubles the number of outcomes that are read. */
+    private void rewindCursor(StatisticsFile.Row earlierRow) {
+        skippedSequence -= Math.max(maxReplayCount, cursor - skippedSequence);
+        if (skippedSequence > earlierRow.cursor()) {
+            cursor = skippedSequence;
+            cursorEntry = EntryMark.NONE;
+        } else {
+            restoreRow(earlierRow);
+            rowBeforeSkip = null;
+        }
+    }
+
+    private void restoreRow(StatisticsFile.Row row) {
+        statistics = row.statistics();
+        cursor = row.cursor();
+        cursorEntry = row.entry();
     }
 
     private Progress readNextBlock(boolean mayLoad, List<Trade> trades) {
@@ -183,7 +215,9 @@ final class StatisticsReader {
         }
         search = null;
         if (running.getCursor() > cursor) {
-            cursor = running.getCursor();
+            rowBeforeSkip = createRow();
+            skippedSequence = running.getCursor();
+            cursor = skippedSequence;
             cursorEntry = EntryMark.NONE;
             statistics = TradeStatistics.createEmpty(running.startNanos);
         }

@@ -10,16 +10,17 @@ import io.beacon.feed.statistics.StatisticsFile;
 import io.beacon.feed.statistics.Trade;
 import io.beacon.feed.statistics.TradeStatistics;
 import io.beacon.protocol.EntryMark;
+import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
-import io.beacon.simulatedruntime.BrokenPromiseException;
+import io.beacon.protocol.codec.Placement;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TradeStatisticsTest {
     private static final int PAIR_ID = FeedFixture.PAIR.pairId();
@@ -126,22 +127,32 @@ class TradeStatisticsTest {
                 .hasSize(1);
     }
 
-    @Test
-    void shouldHaveTheLastTradeOfThreeDaysAgoAfterAShortGap() {
-        checkOldLastTrade(0);
+    @ParameterizedTest
+    @CsvSource({"100, 0", "100, 2000", "20000, 6000"})
+    void shouldHaveTheLastTradeOfThreeDaysAgo(int tradedEntryCount, int untradedOrderCount) {
+        fixture.addEntries(tradedEntryCount);
+        addUntradedDays(untradedOrderCount);
+
+        fixture.startFeed();
+
+        fixture.waitUntil(() -> requestStatistics() != null);
+        assertThat(requestStatistics().getLastTrade())
+                .isNotNull()
+                .extracting(Trade::sequence)
+                .isEqualTo(findLastTradeSequence());
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the feed skips the part of a long gap that precedes the last 24 hours",
-            withExceptions = BrokenPromiseException.class)
-    void shouldHaveTheLastTradeOfThreeDaysAgoAfterALongGap() {
-        checkOldLastTrade(2000);
+    void shouldHaveNoLastTradeAfterALongGapOfAPairThatHasNeverTraded() {
+        addUntradedDays(2000);
+
+        fixture.startFeed();
+
+        fixture.waitUntil(() -> requestStatistics() != null);
+        assertThat(requestStatistics().getLastTrade()).isNull();
     }
 
-    private void checkOldLastTrade(int untradedOrderCount) {
-        fixture.addEntries(100);
-        assertThat(countTrades()).isPositive();
+    private void addUntradedDays(int untradedOrderCount) {
         fixture.addMassCancel(untradedOrderCount);
         fixture.storeCheckpoint();
         fixture.world.getHost("partition").setClockSkewNanos(DAYS.toNanos(3));
@@ -149,12 +160,17 @@ class TradeStatisticsTest {
         fixture.addMassCancel(untradedOrderCount);
         fixture.storeCheckpoint();
         fixture.expireOwnerRetention();
+    }
 
-        fixture.startFeed();
-
-        fixture.waitUntil(() -> requestStatistics() != null);
-        BrokenPromiseException.checkPromise(
-                requestStatistics().getLastTrade() != null, "no last trade: tradeCount=" + countTrades());
+    private long findLastTradeSequence() {
+        long lastSequence = 0;
+        for (int index = 0; index < fixture.partition.outcomes.size(); index++) {
+            OutcomeDecoder outcome = fixture.partition.outcomes.get(index).decodeOutcome();
+            if (outcome.outcomeType() == OutcomeType.FILL && outcome.placement() == Placement.RESTING) {
+                lastSequence = index + 1L;
+            }
+        }
+        return lastSequence;
     }
 
     private long countTrades() {
