@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.client.ClientContext;
 import io.beacon.client.ClientSettings;
 import io.beacon.client.OutcomeSubscriber;
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
@@ -15,6 +16,7 @@ import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** A privileged key reads a pair's outcomes from one feed while the operator revokes it. Times are simulated. */
 class RevokedSubscriberTest implements OutcomeSubscriber.Listener {
-    private final ScriptedRun run = new ScriptedRun(1);
+    private final ScriptedRun run = new ScriptedRun(1, createPlanWithTwoFeeds());
     private final Member feed = run.cluster.catalog.getFeeds(PAIR_ID).get(0);
     private CreatedKey key;
     private long outcomeCount;
@@ -80,6 +82,23 @@ class RevokedSubscriberTest implements OutcomeSubscriber.Listener {
     }
 
     @Test
+    void shouldDeliverNoOutcomeAfterTheRevocationSucceedsIfTheCutOffFeedWasRemoved() {
+        List<Member> otherMembers = run.cluster.catalog.members().stream()
+                .filter(member -> member.role() != Role.JOURNAL && !member.equals(feed))
+                .toList();
+        run.injectFault(feed, NodeFault.CUT, 20 * SECOND, otherMembers);
+        waitForResult(run.cluster.callAdmin(admin -> admin.removeMember(feed.getName())), SECOND);
+
+        waitForResult(run.cluster.callAdmin(admin -> admin.revokeKey(key.sessionId())), 4 * SECOND);
+        long confirmedCount = outcomeCount;
+        run.world.runFor(5 * SECOND);
+
+        assertThat(outcomeCount).isEqualTo(confirmedCount);
+        // That wait has outlasted the removed feed's last confirmation.
+        waitForResult(run.cluster.callAdmin(admin -> admin.revokeKey(key.sessionId())), 300 * MILLISECOND);
+    }
+
+    @Test
     void shouldNotWaitForTheFeedsConfirmationToExpireWhileEveryFeedReports() {
         waitForResult(run.cluster.callAdmin(admin -> admin.revokeKey(key.sessionId())), 300 * MILLISECOND);
     }
@@ -96,6 +115,14 @@ class RevokedSubscriberTest implements OutcomeSubscriber.Listener {
 
     @Override
     public void onTerminated(DisconnectReason reason, String text) {}
+
+    private static ClusterPlan createPlanWithTwoFeeds() {
+        Member secondFeed = new Member(Role.FEED, 1, "feed-1", ClusterPlan.PORT, false);
+        Catalog catalog = ClusterPlan.createFixed().catalog();
+        List<Member> members = new ArrayList<>(catalog.members());
+        members.add(secondFeed);
+        return TestPlans.createPlan(catalog.withMembers(members), "{}");
+    }
 
     private <T> T waitForResult(CompletableFuture<T> result, long timeoutNanos) {
         assertThat(run.world.runUntil(result::isDone, timeoutNanos)).isTrue();

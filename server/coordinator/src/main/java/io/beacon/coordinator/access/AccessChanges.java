@@ -3,6 +3,7 @@ package io.beacon.coordinator.access;
 import io.beacon.cluster.AccessConfirmation;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.AdminException;
@@ -60,6 +61,7 @@ public final class AccessChanges {
             int accountId,
             boolean denied,
             boolean needsFeeds,
+            List<Member> removedFeeds,
             CompletableFuture<Acknowledgement> result,
             String message) {}
 
@@ -68,6 +70,9 @@ public final class AccessChanges {
     private final PendingRequests requests;
     private final List<Change> changes = new ArrayList<>();
     private final List<FeedWait> feedWaits = new ArrayList<>();
+
+    /** The removed feeds whose last confirmation a wait of this term has outlasted. A removed feed reports to no leader. */
+    private final Set<Member> expiredFeeds = new HashSet<>();
 
     public AccessChanges(CoordinatorContext context, CatalogKeeper catalogs, PendingRequests requests) {
         this.context = context;
@@ -118,6 +123,7 @@ public final class AccessChanges {
     }
 
     public void advanceChanges() {
+        expiredFeeds.removeIf(feed -> catalogs.getLatest().memberChanges().findRemovedMember(feed) == null);
         changes.forEach(change ->
                 change.issuedRevisions().add(catalogs.getLatest().keys().accessRevision()));
         // The revisions ascend, so no change is in effect before an earlier one.
@@ -170,7 +176,7 @@ public final class AccessChanges {
                 denied ? null : new Command(CommandType.ENABLE_ACCOUNT, accountId), change, () -> committed.set(true));
         long revision = catalogs.getLatest().keys().accessRevision();
         changes.add(new Change(
-                revision, new HashSet<>(Set.of(revision)), committed, accountId, denied, needsFeeds, result, message));
+                revision, new HashSet<>(Set.of(revision)), committed, accountId, denied, needsFeeds, listRemovedFeeds(catalogs.getLatest()), result, message));
         return result;
     }
 
@@ -212,10 +218,20 @@ public final class AccessChanges {
                 && owner.partition.catalogVersion >= wait.change.revision()) {
             wait.startNanos = context.clock.getNanos();
         }
-        return (wait.startNanos != RunClock.NEVER && context.clock.hasElapsed(wait.startNanos, FEED_TIMEOUT_MILLIS))
-                || context.view.nodes.stream()
+        if (wait.startNanos != RunClock.NEVER && context.clock.hasElapsed(wait.startNanos, FEED_TIMEOUT_MILLIS)) {
+            expiredFeeds.addAll(wait.change.removedFeeds());
+            return true;
+        }
+        return expiredFeeds.containsAll(listRemovedFeeds(catalogs.getLatest()))
+                && context.view.nodes.stream()
                         .filter(node -> node.member.role() == Role.FEED)
                         .allMatch(node -> node.catalogVersion >= wait.change.revision());
+    }
+
+    private static List<Member> listRemovedFeeds(Catalog catalog) {
+        return catalog.memberChanges().removed().stream()
+                .filter(member -> member.role() == Role.FEED)
+                .toList();
     }
 
     private static void acknowledgeChange(Change change) {
