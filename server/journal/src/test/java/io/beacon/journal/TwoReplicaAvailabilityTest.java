@@ -1,5 +1,6 @@
 package io.beacon.journal;
 
+import static io.beacon.journal.SimulatedGroup.MILLISECOND;
 import static io.beacon.journal.SimulatedGroup.SECOND;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,6 +39,26 @@ class TwoReplicaAvailabilityTest {
         assertThat(group.getNotReadyReason(2)).contains("cannot write the journal");
 
         checkCommitsAfterRestarts();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCommitAfterARestartSoonAfterTheFirstCommitOfThePreviousProcess(boolean diskHangs) {
+        if (diskHangs) {
+            group.getDisk(2).setSyncLatencyNanos(1_000 * SECOND, 1_001 * SECOND);
+        } else {
+            group.killReplica(2);
+        }
+        writer.commitEntries(1);
+        group.world.runFor(40 * SECOND);
+
+        for (int uptimeMillis = 0; uptimeMillis <= 1_200; uptimeMillis += 40) {
+            group.killReplica(1);
+            group.world.runFor(SECOND);
+            group.startReplica(1);
+            checkCommit();
+            group.world.runFor(uptimeMillis * MILLISECOND);
+        }
     }
 
     @Test

@@ -117,6 +117,9 @@ public final class PeerComparison {
     /** A silent peer may still vote, and a restart mark would exclude it. One that has closed its connection has usually ended. */
     private static final long SILENT_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** Until this long after the start, a peer with a hung disk may not count as stalled yet. */
+    private static final long STALL_DETECTION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CONTACT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long MIN_SLOW_RESPONSE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -261,7 +264,10 @@ public final class PeerComparison {
     }
 
     private void withdrawMark(int excludedIndex) {
-        if (mark.tryWithdrawMark(excludedIndex)) {
+        boolean mayBeStalled = mark.wasOmitted(excludedIndex)
+                && !peers.get(excludedIndex).outgoing.hasResponded()
+                && clock.getNanos() < STALL_DETECTION_NANOS;
+        if (!mayBeStalled && mark.tryWithdrawMark(excludedIndex)) {
             sendRequest(1 - excludedIndex);
         }
     }

@@ -128,11 +128,16 @@ public final class RestartMark {
         return proofUsed && proof != null && peerIndex != proof.sponsorIndex();
     }
 
+    /** The omitted peer's outage continues, so the mark keeps its sponsor from the first reply on. */
     void onVotingStarted(long incarnation, boolean withProof) {
         proofUsed = withProof;
         writeNumber = incarnation << BATCH_COUNT_BITS;
         sponsorIndex = NO_SPONSOR;
         deleteMark();
+        Proof sponsoredProof = getProof();
+        if (withProof && sponsoredProof != null) {
+            createMark(sponsoredProof.sponsorIndex());
+        }
     }
 
     void onVotingStopped() {
