@@ -7,3 +7,5 @@
   No snapshot stores that condition, so a partition discards a periodic checkpoint that it has frozen while such logins remain, and retries after 2 s.
 - **Test:** `TradesAfterAcceptedLossTest.shouldApplyCancelOnDisconnectAtOnceIfTheFirstOwnerOfANewHistoryFails` failed without the fix. `shouldNotEndALoginOfTheNewHistoryAtATakeover` covers the condition's end.
   `CheckpointScheduleTest` covers the discarded checkpoint.
+- **A migration's final checkpoint** needs no such check. A takeover queues `GATEWAY_LOST` as it starts, with an empty backlog and no rate limit, so the entry is appended before a migration can seal the epoch.
+  The final store starts only after the target has confirmed the handoff, when the seal is committed. A successor that loads that checkpoint therefore replays the entry.
