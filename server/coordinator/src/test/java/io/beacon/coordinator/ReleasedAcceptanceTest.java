@@ -1,6 +1,7 @@
 package io.beacon.coordinator;
 
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -14,6 +15,7 @@ import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -31,10 +33,48 @@ class ReleasedAcceptanceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the disks' derived generation is indistinguishable from a further restore",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotSuspendLoginsAgainOnRestoredDisks() throws IOException {
+        restoreDisks();
+        cluster.confirmRestore();
+        writeReleasedAcceptance();
+
+        checkLoginsAfterElection();
+    }
+
+    @Test
+    void shouldSuspendLoginsAfterAFurtherRestore() throws IOException {
+        restoreDisks();
+        cluster.confirmRestore();
+        writeReleasedAcceptance();
+        checkLoginsAfterElection();
+
+        restoreDisks();
+        cluster.runMillis(5_000);
+
+        assertThat(cluster.getStatus().problems()).contains(ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "release 0.4.0 takes every generation above the recorded one for a further restore",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotSuspendLoginsAgainUnderAReleasedLeader() throws IOException {
+        restoreDisks();
+        cluster.confirmRestore();
+        long recordedGeneration = writeReleasedAcceptance();
+        checkLoginsAfterElection();
+
+        AtomicLong diskGeneration = new AtomicLong();
+        cluster.world.startProcess("reader", environment -> new JournalClient(environment, cluster.fileCatalog, 0)
+                .readHistoryGeneration(diskGeneration::set));
+        cluster.waitUntil("the disks' generation", () -> diskGeneration.get() > 0);
+
+        checkPromise(
+                diskGeneration.get() <= recordedGeneration,
+                "diskGeneration=" + diskGeneration + " exceeds recordedGeneration=" + recordedGeneration);
+    }
+
+    private void restoreDisks() throws IOException {
         for (Member replica : cluster.fileCatalog.getMembers(Role.JOURNAL)) {
             cluster.getProcess(replica.getName()).kill();
             cluster.world
@@ -46,10 +86,6 @@ class ReleasedAcceptanceTest {
         }
         cluster.fileCatalog.getMembers(Role.JOURNAL).forEach(cluster::startMember);
         cluster.restartMembers(Role.COORDINATOR);
-        cluster.confirmRestore();
-        writeReleasedAcceptance();
-
-        checkLoginsAfterElection();
     }
 
     private void checkLoginsAfterElection() {
@@ -62,8 +98,8 @@ class ReleasedAcceptanceTest {
                 "logins are suspended again for a confirmed loss");
     }
 
-    /** Writes the records that release 0.4.0 leaves after accept-loss and access confirm. */
-    private void writeReleasedAcceptance() {
+    /** Writes the records that release 0.4.0 leaves after accept-loss and access confirm, and returns their generation. */
+    private long writeReleasedAcceptance() {
         cluster.fileCatalog.getMembers(Role.COORDINATOR).forEach(member -> cluster.getProcess(member.getName())
                 .kill());
         SimulatedProcess writer = cluster.world.startProcess("writer", environment -> {});
@@ -98,5 +134,6 @@ class ReleasedAcceptanceTest {
         log.writeRecord("lost-keys", HEADER + "{\"generation\":" + generation + "}", () -> committed.set(true));
         cluster.waitUntil("the commit of the records", committed::get);
         writer.kill();
+        return generation;
     }
 }

@@ -9,6 +9,9 @@ import java.util.random.RandomGenerator;
 public final class HistoryGenerations {
     private static final long RANDOM_RANGE = 1L << 24;
 
+    /** A restore by release 0.4.0 whose clock is behind adds 1 on each replica at most, so its result is not a multiple of this. */
+    private static final long DERIVATION_STEP = 16;
+
     private HistoryGenerations() {}
 
     /**
@@ -26,6 +29,12 @@ public final class HistoryGenerations {
     public static long deriveGeneration(long acceptanceGeneration, long diskGeneration) {
         return diskGeneration >= acceptanceGeneration
                 ? diskGeneration
-                : acceptanceGeneration + diskGeneration % RANDOM_RANGE;
+                : acceptanceGeneration + diskGeneration % (RANDOM_RANGE / DERIVATION_STEP) * DERIVATION_STEP;
+    }
+
+    /** Returns whether disks with diskGeneration have applied the acceptance, and have had no restore since. */
+    public static boolean isDerivedGeneration(long diskGeneration, long acceptanceGeneration) {
+        long offset = diskGeneration - acceptanceGeneration;
+        return offset >= 0 && offset < RANDOM_RANGE && offset % DERIVATION_STEP == 0;
     }
 }

@@ -176,7 +176,15 @@ public final class AccessChanges {
                 denied ? null : new Command(CommandType.ENABLE_ACCOUNT, accountId), change, () -> committed.set(true));
         long revision = catalogs.getLatest().keys().accessRevision();
         changes.add(new Change(
-                revision, new HashSet<>(Set.of(revision)), committed, accountId, denied, needsFeeds, listRemovedFeeds(catalogs.getLatest()), result, message));
+                revision,
+                new HashSet<>(Set.of(revision)),
+                committed,
+                accountId,
+                denied,
+                needsFeeds,
+                listRemovedFeeds(catalogs.getLatest()),
+                result,
+                message));
         return result;
     }
 

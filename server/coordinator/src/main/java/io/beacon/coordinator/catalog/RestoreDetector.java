@@ -9,6 +9,7 @@ import io.beacon.cluster.KeyState.SessionIdRange;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.store.StoredRecord;
+import io.beacon.journal.HistoryGenerations;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -47,11 +48,14 @@ final class RestoreDetector {
     }
 
     boolean hasUnrecordedRestore() {
-        return Math.max(log.getDiskGeneration(), getAcceptanceGeneration()) > document.generation();
+        return Math.max(log.getDiskGeneration(), getAcceptanceGeneration()) > getRecordedGeneration();
     }
 
+    /** A leader of release 0.4.0 records an accepted loss with the acceptance's generation, which covers the one that the disks derive. */
     long getRecordedGeneration() {
-        return document.generation();
+        boolean derived = document.generation() == getAcceptanceGeneration()
+                && HistoryGenerations.isDerivedGeneration(log.getDiskGeneration(), document.generation());
+        return derived ? log.getDiskGeneration() : document.generation();
     }
 
     boolean hasRecordedRestore() {
