@@ -12,6 +12,11 @@ SESSION, ACCOUNT = range(2)
 EXPIRING_CONTROL_TYPES = p.GATEWAY_LOST, p.TRADING_STATUS, p.UNCROSS
 
 
+def skips_grace_periods(gateway_lost: p.Outcome, rules_version: int) -> bool:
+    """Takes a GATEWAY_LOST or its CONTROL outcome. Returns whether it cancels its sessions' orders and changes no deadline."""
+    return rules_version >= 5 and gateway_lost.quantity == 1
+
+
 class Deadlines:
     def __init__(self) -> None:
         # These three have the key (SESSION, sessionId) or (ACCOUNT, accountId).

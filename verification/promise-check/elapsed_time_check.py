@@ -15,6 +15,7 @@ from itertools import accumulate
 from typing import NamedTuple
 
 import protocol as p
+from deadlines import skips_grace_periods
 from findings import Findings
 from recording import SessionDescription
 from stream_check import Streams
@@ -41,6 +42,7 @@ class Event(NamedTuple):
     latest_time: float
     epoch_count: int
     rules_version: int
+    last_loss_skips_grace: bool  # Of the last GATEWAY_LOST.
 
     def __str__(self) -> str:
         return f"sequence={self.outcome.sequence} time={self.earliest_time:.3f}..{self.latest_time:.3f}"
@@ -92,17 +94,20 @@ def iterate_events(streams: Streams, pair_id: int, ack_times: list[AckTime], ses
     send_times = [-math.inf, *accumulate((ack.send_time for ack in ack_times), max)]
     receive_times = [*accumulate((ack.receive_time for ack in reversed(ack_times)), min, initial=math.inf)][::-1]
     epoch_count = rules_version = 0
+    last_loss_skips_grace = False
     for outcome in streams.iterate_outcomes(pair_id):
         kind = outcome.outcome_type, outcome.entry_type
         if kind == (p.CONTROL, p.EPOCH_START):
             epoch_count += 1
         elif kind == (p.CONTROL, p.PAIR_CONFIGURATION):
             rules_version = outcome.side
+        elif kind == (p.CONTROL, p.GATEWAY_LOST):
+            last_loss_skips_grace = skips_grace_periods(outcome, rules_version)
         elif outcome.session_id in session_ids:
             earliest_time = send_times[bisect_left(sequences, outcome.sequence + 1)]
             receive_time = receive_times[bisect_left(sequences, outcome.sequence)]
             latest_time = min(receive_time, streams.find_delivery_time(pair_id, outcome.sequence))
-            yield Event(outcome, earliest_time, latest_time, epoch_count, rules_version)
+            yield Event(outcome, earliest_time, latest_time, epoch_count, rules_version, last_loss_skips_grace)
 
 
 def list_cancel_periods(events: list[Event]) -> list[Period]:
@@ -154,7 +159,10 @@ def list_grace_periods(events: list[Event], grace_seconds: float) -> list[Period
                 periods[-1].stop = event
                 if not is_connected:
                     periods.append(Period(event, 0, event))
-        if is_connected and (is_lost or is_login_entry(outcome, p.SESSION_END)):
+        if is_lost and event.last_loss_skips_grace:
+            is_connected = False
+            periods.append(Period(event, 0))
+        elif is_connected and (is_lost or is_login_entry(outcome, p.SESSION_END)):
             is_connected = False
             periods.append(Period(event, grace_seconds))
     return periods

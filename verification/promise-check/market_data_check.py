@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import protocol as p
 from auction import AUCTION_FILL
-from deadlines import EXPIRING_CONTROL_TYPES, Deadlines
+from deadlines import EXPIRING_CONTROL_TYPES, Deadlines, skips_grace_periods
 from matcher import DELISTED, OPEN
 from recording import RECEIVED, SENT
 from session_check import DELIVERY_TIMEOUT_SECONDS
@@ -33,6 +33,7 @@ class StreamBook:
         self.cancelled_order_ids = set()  # Those whose CANCELLED is pending.
         self.deadlines, self.status, self.rules_version = Deadlines(), OPEN, 1
         self.has_funds_check = False
+        self.last_loss_skips_grace = False  # Of the last GATEWAY_LOST.
 
     def change_level(self, level, quantity):
         self.levels[level] += quantity
@@ -74,6 +75,8 @@ class StreamBook:
             self.expire_deadlines(outcome.price)
         elif kind == (p.CONTROL, p.PAIR_CONFIGURATION):
             self.rules_version = outcome.side
+        elif kind == (p.CONTROL, p.GATEWAY_LOST):
+            self.last_loss_skips_grace = skips_grace_periods(outcome, self.rules_version)
         elif self.apply_login_change(outcome, previous_head):
             self.cancel_orders(previous_head.account_id, session_id=outcome.session_id)
         if is_session_head:
@@ -94,7 +97,8 @@ class StreamBook:
             return self.deadlines.apply_login_entry(outcome, previous_head.request_sequence, previous_head.cancel_on_disconnect == 1 and not has_ended,
                                                     outcome.session_id in self.acknowledged_session_ids)
         if self.rules_version >= 5 and kind == (p.SESSION_SUPERSEDED, p.GATEWAY_LOST):
-            return self.deadlines.start_deadline(outcome.session_id, outcome.request_sequence, outcome.timestamp_nanos, True)
+            return self.last_loss_skips_grace or self.deadlines.start_deadline(
+                outcome.session_id, outcome.request_sequence, outcome.timestamp_nanos, True)
         if kind == (p.CONTROL, p.SESSION_FENCE):
             return self.deadlines.apply_fence(outcome, previous_head.request_sequence, previous_head.cancel_on_disconnect == 1)
         if kind == (p.SESSION_SUPERSEDED, p.GATEWAY_LOST) or kind == (p.CONTROL, p.SESSION_END) and outcome.cancel_on_disconnect == 1:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import protocol as p
 from auction import Uncross
-from deadlines import EXPIRING_CONTROL_TYPES, Deadlines
+from deadlines import EXPIRING_CONTROL_TYPES, Deadlines, skips_grace_periods
 from funds import INSUFFICIENT_FUNDS, FUNDS_NOT_RECONCILED, Funds
 from price_band import BandReference
 from protocol import Outcome
@@ -189,7 +189,8 @@ class Matcher:
                     session.cancel_on_disconnect = False
                     if not session.chain_end and self.deadlines.get_grace_nanos(session_id, session.request_sequence):
                         continue
-                    if (self.deadlines.start_deadline(session_id, session.request_sequence, entry.timestamp_nanos, bool(session.chain_end))
+                    if skips_grace_periods(entry, self.rules_version) or (
+                            self.deadlines.start_deadline(session_id, session.request_sequence, entry.timestamp_nanos, bool(session.chain_end))
                             if self.rules_version >= 5 else self.deadlines.end_login(session_id, session.request_sequence, entry)):
                         self.cancel_session_orders(session_id)
         elif entry.entry_type == p.REVOKE_SESSION and is_known:

@@ -107,6 +107,20 @@ class ElapsedTimeCheckTest(unittest.TestCase):
         self.fill_order(2.03)
         self.assert_violations("trade_after_grace_period")
 
+    def lose_gateway_after_restore(self, seconds: float) -> None:
+        self.add_outcome(seconds, p.CONTROL, p.GATEWAY_LOST, session_id=0, quantity=1)
+        self.add_outcome(seconds, p.SESSION_SUPERSEDED, p.GATEWAY_LOST)
+
+    def test_gateway_loss_after_restore_cancels_order(self) -> None:
+        self.lose_gateway_after_restore(1)
+        self.cancel_order(1, DISCONNECTED)
+        self.assert_violations()
+
+    def test_order_trades_after_gateway_loss_after_restore(self) -> None:
+        self.lose_gateway_after_restore(1)
+        self.fill_order(1.5)
+        self.assert_violations("trade_after_grace_period")
+
     def test_accepted_login_keeps_order(self):
         self.end_login(1)
         self.resume_session(1.5, True)

@@ -5,6 +5,7 @@ import unittest
 import protocol as p
 from example_history import STREAM, create_stream_records
 from findings import Findings
+from market_data_check import StreamBook
 from matcher import (
     DELISTED,
     DISCONNECTED,
@@ -60,6 +61,36 @@ class MatcherTestCase(unittest.TestCase):
         check_matching(streams, 1, streams.findings)
         check_setting_changes(setting_changes, streams, streams.findings)
         self.assertEqual(set(kinds), set(streams.findings.violation_counts))
+
+
+class GatewayLostTest(MatcherTestCase):
+    """The maker's login has a grace period and one order."""
+
+    rules_version = 5
+
+    def lose_gateway(self, quantity: int) -> tuple[list[int], int]:
+        """Returns the outcome types after the head, and the order count of the market data check's book."""
+        self.apply_command(MAKER, p.SESSION_FENCE, related_id=1000, price=1)
+        self.place_order(MAKER, p.SELL, 100)
+        outcomes = self.apply_entry(p.GATEWAY_LOST, quantity=quantity)[1:]
+        book = StreamBook()
+        for outcome in self.stream:
+            if outcome.outcome_type != p.CANCELLED:  # The book must not depend on a report, which may be pending.
+                book.apply_outcome(outcome)
+        self.assert_violations()
+        return get_outcome_types(outcomes), len(book.orders)
+
+    def test_quantity_0_starts_grace_period(self) -> None:
+        self.assertEqual(([p.SESSION_SUPERSEDED], 1), self.lose_gateway(0))
+        self.assertTrue(self.matcher.deadlines.is_running(MAKER))
+
+    def test_quantity_1_cancels_orders_without_deadline(self) -> None:
+        self.assertEqual(([p.SESSION_SUPERSEDED, p.CANCELLED], 0), self.lose_gateway(1))
+        self.assertFalse(self.matcher.deadlines.is_running(MAKER))
+
+    def test_version_4_ignores_quantity(self) -> None:
+        self.apply_entry(**recover_entry(STREAM[1])._replace(side=4, quantity=9999 << 32 | 9999)._asdict())
+        self.assertEqual(([p.SESSION_SUPERSEDED], 1), self.lose_gateway(1))
 
 
 class MatcherTest(MatcherTestCase):
