@@ -37,3 +37,7 @@ A copy requires that refusal, resets the sessions after the group's start, and h
 **The drain with a hung ZooKeeper disk has a second copy.** The script freezes a follower's disk. The copy freezes that of ZooKeeper's leader, and has the same checks.
 
 **The auction with a full entry queue has a second copy.** The script reads the status 1 s after the end time, just before the delayed opening. The copy waits for 2 s, and has the same checks.
+
+**`access confirm` waits for every pair's owner.** suspicions/pair_set_succeeds_without_effect runs it before any partition starts, and so ends with an error: the command now times out with exit code 5.
+That is right, because its success means that every pair has cancelled the orders of lost keys, and logins are accepted all the same. A copy permits that exit code, and requires that logins are no longer suspended.
+The script passes without a check if `pair set` fails, as it does when the partition's start exceeds its timeout. The copy repeats the command then, and checks the order. It shows the bug on 0.4.0, and holds on 0.5.0.

@@ -58,4 +58,4 @@ The pauses of 20 ms stay in `shouldRarelyMissBoundOnASaturatedSourceWithACpuQuot
 ## A port that has stopped listening
 
 `EnvironmentContract.shouldRefuseOnlyNewConnectionsUntilItListensAgain` failed once with the JDK's transport on a busy machine. The JDK closes a registered socket only in its selector's next round,
-so one more connect succeeded. The test now waits for the first refusal, and requires the next one. That cause was inferred from the code.
+so one more connect succeeded. With real sockets, the test now waits for the first refusal, and requires the next one. That cause was inferred from the code.

@@ -37,13 +37,35 @@ Seeds 7112431, 53116609 and 55083481 pass on 0.5.0, but their scenarios have cha
 
 - `PairTransitionTest` required one request for a checkpoint, to show that a slow load is not repeated. A slow download now probes the other copy, so it requires one request to each server.
 - `FeedScaleTest` required that a resume still waits when both feeds continue after 4 s. That depended on the seed: if a read times out while the links to the feeds reconnect, the owners serve it.
-  The owners now restart after 1.9 s instead of 1 s. With 1.3 and 1.5 s the bound held too, but with the owners' help, which would hide a slow feed. The test also requires that only feeds are read, and has a second case with a pause of 2.4 s.
+  The owners now restart after 1.9 s instead of 1 s. With 1.3 and 1.5 s the bound held too, but with the owners' help, which would hide a slow feed. The test also requires that only feeds are read, and has a second case with a pause of 2.4 s. The [second reading](#second-reading) restored the original case.
 - In `RolledBackLogTest`, the reset whose restatement a disconnect prevents no longer gets its answer first, because that answer [now waits for the pairs](bugs/short-fix-logon-leaves-grace-period.md).
 
 ## Expected failures
 
 Five accepted any `AssertionError`, also from their set-up: one each in `CommandCostTest`, `SnapshotTest` and `DelayedLoginTest`, and two in `UsedPairsTest`. They now accept only
 `BrokenPromiseException`, and assert that the result is no worse than the known one. The four in `CutoverLatencyTest` have upper bounds of 75 to 250 ms, against measured values of 57 to 184 ms.
+
+## Second reading
+
+A model that wrote none of these changes compared each with 0.4.0, or with the test's first version.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `FeedScaleTest` | Weaker; restored | The owners' restart after 1 s was gone from the pause of 4 s. That case passes with its original assertions, and is back beside the two that read only feeds. With eleven restart times from 1 to 3 s, the resume always waited for the feeds, and then took 885 to 1,849 of its 2,000 ms. So 1.9 s hides no miss of the bound. Only 1.9, 2.5 and 3 s read no owner, so a change of the schedule can fail that assertion without a bug. |
+| `CatalogMemoryTest` | Weaker; restored | The bursts had shrunk from 100 halts to 9, and the budget's test killed the replicas that it had paused. Both pass as they first were. The limit of 10 published catalogs replaces that of 200 versions: a leader that retains every catalog sends 600. |
+| `EnvironmentContract` | Weaker; partly restored | The wait for the first refusal also applied to the simulator, which must again refuse the first connect. Real sockets keep the wait, because they [close asynchronously](flaky-tests.md#a-port-that-has-stopped-listening). |
+| `PairStateTest` | As strict | The limit of 20,000 bytes, the seed and the entries are unchanged, and the measured state is new. Without the warm-up, the measured half loads one class and allocates 21,320 bytes. With it, it allocates 6,504. |
+| `InstalledCommandTest` | Stricter | It runs the real script beside a sample file, has a control, and requires the refusal. The case of the key's mode is in `TlsCommandTest`. |
+| Commit dbf1d694 | Stricter | It adds cases and assertions. The four cases that moved to `LateGroupTest` are unchanged, and run at both feature levels. |
+| `OverloadRecoveryTest` | Stricter | The deleted test's workload is in one that permits no takeover. |
+| `CutoverLatencyTest` | Stricter | Every passing case keeps its bound, workload and seeds. Only an expected failure has longer pauses, and the earlier ones permit 3 misses instead of 12. An expected failure ends at its first miss, so its upper bound covers no later seed. |
+| `OrderCreditTest` | Stricter | Its set-up moved to `SmallPartitionFixture` with the same values, and it has two more cases. |
+| `JournalSimulationTest` | As strict | The seeds, steps and checks are unchanged. The added fault, a hung disk, gives each seed another schedule. Two scenarios are new. |
+| `PostgresSinkIT` | As strict | `StallTolerantSettings` changes only its one migration. It kills sinks, the database and a feed as before, with the same comparisons, and also checks a privilege. |
+| `IncidentLogTest` | As strict | It has the same samples, and expects one more field. |
+| `OmittedGroupTest`, `CatalogGroupOutageTest` | As strict | One helper method of each moved to a shared class, with the same effect. |
+| The reference matcher's fee remainder and `GATEWAY_LOST` | As documented | They follow docs/funds.md and docs/matching-rules.md, also before rules 5. `ReferenceComparisonTest` fails if the reference omits them. |
+| `matcher.py` of promise-check | Incomplete; fixed | Its changes follow the rules, and apply only from version 5. But it ignored the `quantity` 1 of a `GATEWAY_LOST`, as did the checks of market data and elapsed time. After a restore they would have reported a correct cancellation, and accepted a grace period. `GatewayLostTest` and `ElapsedTimeCheckTest` failed without the fix. |
 
 ## Stalls in promise-check
 

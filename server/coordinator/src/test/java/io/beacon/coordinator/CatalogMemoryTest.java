@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminMessages.AddMembersRequest;
@@ -16,6 +17,7 @@ import io.beacon.protocol.codec.CatalogUpdateDecoder;
 import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.Test;
 /** The leader's heap holds each uncommitted change of the catalog, and several copies of the catalog at its start. */
 class CatalogMemoryTest {
     private static final int MAX_ADDED_GATEWAY_COUNT = 400;
+    private static final int HALTED_PAIR_COUNT = 100;
     private static final int KEY_COUNT = 2_000;
 
     private final ScriptedCluster cluster = new ScriptedCluster(1);
@@ -34,7 +37,7 @@ class CatalogMemoryTest {
         ScriptedCluster.startCluster(cluster);
         String leaderName = cluster.findLeaderName();
         List<Member> replicas = cluster.fileCatalog.getJournalGroup(0).subList(0, 2);
-        replicas.forEach(replica -> cluster.getProcess(replica.getName()).kill());
+        replicas.forEach(replica -> cluster.getProcess(replica.getName()).pause());
         cluster.reportGroupStatus(0, PeerStatus.UNREACHABLE);
 
         // Each of these changes lists every member.
@@ -47,7 +50,7 @@ class CatalogMemoryTest {
         assertThat(cluster.findLeaderName()).isEqualTo(leaderName);
         assertThat(addedCount).isStrictlyBetween(100, MAX_ADDED_GATEWAY_COUNT);
         assertThat(tryAddGateway("after-the-timeouts")).isFalse();
-        replicas.forEach(cluster::startMember);
+        replicas.forEach(replica -> cluster.getProcess(replica.getName()).resume());
         cluster.reportGroupStatus(0, PeerStatus.RESPONSIVE);
         cluster.runMillis(5_000);
         cluster.completeRequest(admin -> admin.setTradingStatus(1, TradingStatus.HALTED));
@@ -58,13 +61,18 @@ class CatalogMemoryTest {
     /** The leader sends each catalog that it has retained to the nodes, once it is committed. */
     @Test
     void shouldRetainFewCatalogsWhileHaltsAreRepeatedDuringAnOutage() {
+        List<PairDefinition> pairs = new ArrayList<>(cluster.fileCatalog.pairs());
+        for (int pairId = ScriptedCluster.PAIR_COUNT + 1; pairId <= HALTED_PAIR_COUNT; pairId++) {
+            pairs.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 0));
+        }
+        cluster.fileCatalog = cluster.fileCatalog.withPairs(pairs);
         ScriptedCluster.startCluster(cluster);
         String leaderName = cluster.findLeaderName();
         List<Member> replicas = cluster.fileCatalog.getJournalGroup(0).subList(0, 2);
         replicas.forEach(replica -> cluster.getProcess(replica.getName()).pause());
         cluster.reportGroupStatus(0, PeerStatus.UNREACHABLE);
-        for (int haltCount = 0; haltCount < 300; haltCount += ScriptedCluster.PAIR_COUNT) {
-            List<CompletableFuture<?>> results = IntStream.rangeClosed(1, ScriptedCluster.PAIR_COUNT)
+        for (int haltCount = 0; haltCount < 300; haltCount += HALTED_PAIR_COUNT) {
+            List<CompletableFuture<?>> results = IntStream.rangeClosed(1, HALTED_PAIR_COUNT)
                     .<CompletableFuture<?>>mapToObj(
                             pairId -> cluster.callAdmin(admin -> admin.setTradingStatus(pairId, TradingStatus.HALTED)))
                     .toList();

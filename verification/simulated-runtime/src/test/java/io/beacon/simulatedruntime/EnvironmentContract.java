@@ -57,6 +57,11 @@ abstract class EnvironmentContract {
     /** Returns the exception that stopped the environment, or null. */
     abstract Throwable getFailure(Environment environment);
 
+    /** Returns how many connects may still complete after stopListening has returned. */
+    int getMaxLateConnectCount() {
+        return 0;
+    }
+
     @BeforeEach
     void startEnvironments() {
         server = startEnvironment("server");
@@ -210,10 +215,8 @@ abstract class EnvironmentContract {
     void shouldRefuseOnlyNewConnectionsUntilItListensAgain() {
         openConnection(ConnectionKind.CLIENT);
         runTask(server, () -> server.stopListening(address));
-        // The JDK closes a registered socket only in its selector's next round, and the kernel completes connects until
-        // then.
-        for (int attempt = 1; !isConnectionRefused(); attempt++) {
-            assertThat(attempt).isLessThan(1000);
+        for (int connectCount = 1; !isConnectionRefused(); connectCount++) {
+            assertThat(connectCount).isLessThanOrEqualTo(getMaxLateConnectCount());
         }
         assertThat(isConnectionRefused()).isTrue();
 

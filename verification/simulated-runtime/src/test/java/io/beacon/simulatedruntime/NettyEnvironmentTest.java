@@ -79,6 +79,12 @@ class NettyEnvironmentTest extends EnvironmentContract {
                 .getNow(null);
     }
 
+    /** The JDK closes a registered socket only in its selector's next round, and the kernel completes connects until then. */
+    @Override
+    int getMaxLateConnectCount() {
+        return 999;
+    }
+
     void assertOnlyKeepalives(byte[] received) {
         assertThat(received).isNotEmpty().containsOnly(-1);
     }

@@ -98,11 +98,13 @@ class FeedScaleTest {
 
     /**
      * The owners restart too, and each frame takes a feed 100 microseconds. In the longer pause the gateway's links to the feeds
-     * time out. A read that times out during that reconnect would go to the owners, so the case asserts that none does.
+     * time out, and a read that times out during that reconnect goes to the owners. That would hide a slow feed, so the cases with
+     * readsOnlyFeeds assert that none does.
      */
     @ParameterizedTest
-    @CsvSource({"2400, 1000", "4000, 1900"})
-    void shouldResumeASessionOfManyPairsSoonAfterBothFeedsContinue(long pauseMillis, long ownerDowntimeMillis) {
+    @CsvSource({"2400, 1000, true", "4000, 1000, false", "4000, 1900, true"})
+    void shouldResumeASessionOfManyPairsSoonAfterBothFeedsContinue(
+            long pauseMillis, long ownerDowntimeMillis, boolean readsOnlyFeeds) {
         ScriptedRun run = startRun(RESUMED_PAIR_COUNT);
         Trader trader = new CommandFlow(run, 0).trader;
         List<Member> feeds = run.cluster.catalog.getMembers(Role.FEED);
@@ -129,9 +131,11 @@ class FeedScaleTest {
         feeds.forEach(feed -> run.cluster.getProcess(feed).setCpuCost(frameCount -> frameCount * 100_000L));
 
         assertThat(run.world.runUntil(trader::canSend, 2 * SECOND)).isTrue();
-        assertThat(readHosts)
-                .containsExactlyInAnyOrderElementsOf(
-                        feeds.stream().map(Member::host).toList());
+        List<String> feedHosts = feeds.stream().map(Member::host).toList();
+        assertThat(readHosts).containsAll(feedHosts);
+        if (readsOnlyFeeds) {
+            assertThat(readHosts).isSubsetOf(feedHosts);
+        }
     }
 
     private static void sendToEveryPair(Trader trader) {
