@@ -40,4 +40,5 @@ A copy requires that refusal, resets the sessions after the group's start, and h
 
 **`access confirm` waits for every pair's owner.** suspicions/pair_set_succeeds_without_effect runs it before any partition starts, and so ends with an error: the command now times out with exit code 5.
 That is right, because its success means that every pair has cancelled the orders of lost keys, and logins are accepted all the same. A copy permits that exit code, and requires that logins are no longer suspended.
-The script passes without a check if `pair set` fails, as it does when the partition's start exceeds its timeout. The copy repeats the command then, and checks the order. It shows the bug on 0.4.0, and holds on 0.5.0.
+The script passes without a check if `pair set` fails. It now always does, because the leader stores a setting only once the pair has an owner, and the script starts the partition only after that or a failure.
+The copy then repeats the command, and checks the order. It shows the bug on 0.4.0, and holds on 0.5.0.
