@@ -241,12 +241,19 @@ public final class FixGateway {
             Backend started = getOrStartBackend();
             int accountId = requireNonNull(context.apiKeys().authenticateKey(logon.getValue(Password.FIELD)))
                     .accountId();
-            LongSupplier positionSource = LogonOrder.createPositionSource(
-                    logon,
-                    session.getConnection(),
-                    requireNonNull(context.shardSource().get()));
+            FixConnection connection = session.getConnection();
+            GatewayShard binaryShard = requireNonNull(context.shardSource().get());
+            LongSupplier positionSource = LogonOrder.createPositionSource(logon, connection, binaryShard);
+            DetachedLogin detachedLogin = null;
+            if (!logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y")) {
+                detachedLogin = new DetachedLogin(environment, started.node(), logon.getValue(Password.FIELD));
+                detachedLogin.requestPosition(
+                        connection.getAcceptDelayNanos(),
+                        binaryShard.findRegistryCursor(connection.getDelayedAgeNanos()),
+                        positionSource.getAsLong());
+            }
             return new TradingSession(
-                    session, accountId, logon, positionSource, started.node(), started.pairs(), context.settings());
+                    session, accountId, logon, positionSource, detachedLogin, started.node(), started.pairs(), context.settings());
         }
     }
 }

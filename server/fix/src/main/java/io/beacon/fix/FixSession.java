@@ -398,7 +398,7 @@ final class FixSession {
             closeAfterOutput();
         }
         // The answer ends an earlier logon's grace period, which the pairs learn only after their fences.
-        logonAnswer.finishAnswer(!closing && (application.hasCancelOnDisconnect() || history.gracePeriodPossible()));
+        logonAnswer.finishAnswer(!closing, application.hasCancelOnDisconnect() || history.gracePeriodPossible());
     }
 
     /** The stored state is current. */

@@ -24,6 +24,7 @@ final class LogonAnswer {
 
     private long journalSilenceMillis;
     private boolean created;
+    private boolean acceptanceDurable;
     private boolean keyConfirmed;
     private boolean awaitingFences;
 
@@ -52,6 +53,11 @@ final class LogonAnswer {
     /** Returns whether the client can receive the answer, and the messages after it. */
     boolean isReleased() {
         return created && !output.isSuspended();
+    }
+
+    /** Returns whether the client may have received an answer that accepts its Logon. */
+    boolean isAcceptanceSent() {
+        return acceptanceDurable && isReleased();
     }
 
     boolean isKeyConfirmed() {
@@ -108,17 +114,24 @@ final class LogonAnswer {
     }
 
     /** Call it after QuickFIX/J has processed the Logon. If fencesRequired, the output is suspended until {@link #onPairsFenced}. */
-    void finishAnswer(boolean fencesRequired) {
-        awaitingFences = fencesRequired;
+    void finishAnswer(boolean accepted, boolean fencesRequired) {
+        if (accepted) {
+            stored.log.runWhenDurable(() -> acceptanceDurable = true);
+        }
+        awaitingFences = accepted && fencesRequired;
         updateSuspension();
     }
 
     void onPairsFenced() {
         awaitingFences = false;
-        if (store.getHistory().gracePeriodPossible() && !hasGracePeriod()) {
+        updateSuspension();
+    }
+
+    /** The pairs have committed the end of any earlier grace period. */
+    void onDeadlinesStopped() {
+        if (!hasGracePeriod()) {
             store.setHistory(store.getHistory().withGracePeriodPossible(false));
         }
-        updateSuspension();
     }
 
     /**

@@ -70,6 +70,11 @@ final class LogonOrder {
         return Math.floorMod(connectTimeMillis, PERIOD_MILLIS);
     }
 
+    /** Returns a login nonce with which the registry orders logons as their log does. Only the low 31 bits of randomValue count. */
+    static long createLoginNonce(long writerEpoch, long randomValue) {
+        return Long.MIN_VALUE | (long) Epochs.getTerm(writerEpoch) << 31 | (randomValue & Integer.MAX_VALUE);
+    }
+
     private static long convertToEpoch(long timeMillis) {
         return Epochs.createEpoch((int) Math.min(timeMillis / MILLIS_PER_TERM, MAX_TIMED_TERM), 0);
     }

@@ -12,7 +12,6 @@ import io.beacon.gateway.GatewayShard;
 import io.beacon.gateway.PairCursor;
 import io.beacon.gateway.Session;
 import io.beacon.gateway.SessionTransport;
-import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -51,6 +50,10 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final boolean cancelOnDisconnect;
     private final int cancelGraceMillis;
     private final LongSupplier positionSource;
+
+    /** Null with cancel-on-disconnect. */
+    private final @Nullable DetachedLogin detachedLogin;
+
     private final TradingState state;
     private final RequestParser parser;
     private final PairListCheck pairListCheck;
@@ -73,6 +76,13 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final Deque<Runnable> waitingEvents = new LinkedList<>();
 
     private @Nullable Session core;
+
+    /** Whether detachedLogin has taken core over. */
+    private boolean detached;
+
+    /** Whether the pairs are fenced, and may not have committed the end of an earlier grace period. */
+    private boolean awaitingDeadlines;
+
     private boolean loginOrdered = true;
     private boolean resuming;
     private long replayedReportCount;
@@ -91,12 +101,14 @@ final class TradingSession implements FixApplication, SessionTransport {
             int accountId,
             InboundMessage logon,
             LongSupplier positionSource,
+            @Nullable DetachedLogin detachedLogin,
             GatewayShard node,
             PairIndex pairs,
             FixSettings settings) {
         this.session = session;
         this.node = node;
         this.positionSource = positionSource;
+        this.detachedLogin = detachedLogin;
         apiKey = logon.getValue(Password.FIELD);
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
         cancelGraceMillis = LogonChecks.getCancelGraceMillis(logon);
@@ -143,6 +155,7 @@ final class TradingSession implements FixApplication, SessionTransport {
         importedPairs.startLogin();
         pairListCheck.cancelCheck();
         resuming = false;
+        awaitingDeadlines = false;
         core = node.openSession(this);
         List<PairCursor> addedCursors =
                 unloggedPairs.selectPairs(session.getHistory().restatementDue() ? pairs.listPairs() : List.of());
@@ -179,11 +192,15 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public boolean poll() {
+        if (awaitingDeadlines && core != null && !core.isClosed() && !core.hasRunningDeadline()) {
+            awaitingDeadlines = false;
+            session.getLogonAnswer().onDeadlinesStopped();
+        }
         if (isLoginOutdated()) {
             endOutdatedLogin();
         }
         if (cursorCheck.isLoginInvalid() && waitingEvents.isEmpty()) {
-            close();
+            closeLogin();
             session.runUnlessClosing(this::start);
         }
         cursorCheck.searchBacklogs();
@@ -246,9 +263,18 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public void close() {
+        if (!detached && detachedLogin != null && session.getLogonAnswer().isAcceptanceSent()) {
+            detachedLogin.finishLogin(
+                    core, LogonOrder.createLoginNonce(session.getLog().getWriterEpoch(), Integer.MAX_VALUE));
+            detached = true;
+        }
+        closeLogin();
+    }
+
+    private void closeLogin() {
         detailLoader.closeReader();
         cursorCheck.closeReader();
-        if (core != null) {
+        if (core != null && !detached) {
             core.close();
         }
     }
@@ -266,10 +292,8 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public long selectLoginNonce(long positiveRandomNonce) {
-        long term = Epochs.getTerm(session.getLog().getWriterEpoch());
-        // The registry then orders logons as their log does.
         return loginOrdered
-                ? Long.MIN_VALUE | term << 31 | (positiveRandomNonce & Integer.MAX_VALUE)
+                ? LogonOrder.createLoginNonce(session.getLog().getWriterEpoch(), positiveRandomNonce)
                 : positiveRandomNonce;
     }
 
@@ -289,6 +313,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     @Override
     public void onPairsFenced() {
         resuming = true;
+        awaitingDeadlines = session.getHistory().gracePeriodPossible();
         session.runUnlessClosing(session.getLogonAnswer()::onPairsFenced);
     }
 

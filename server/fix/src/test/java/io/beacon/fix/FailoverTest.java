@@ -6,14 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.gateway.LoginRequest;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailoverTest extends VenueTest {
     private static final String ORDER = "11=3f2b8c1e-9d4a-4e7b-a6c5-0b1d2e3f4a5b|40=2|44=100|38=1|" + BUY;
@@ -168,9 +166,6 @@ class FailoverTest extends VenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the session's log knows only the grace periods of its own logons",
-            withExceptions = BrokenPromiseException.class)
     void shouldEndAnotherProtocolsGracePeriodAtALogonThatIsClosedAfterItsAnswer() {
         RawClient first = logOn(1);
         placeOrder(first, "bid", BUY + "|44=99|38=1");

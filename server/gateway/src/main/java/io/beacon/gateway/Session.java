@@ -40,7 +40,6 @@ public final class Session {
 
     private final SessionManager manager;
     private final ShardResources resources;
-    private final SessionTransport transport;
 
     /** Null if the transport orders its logins. */
     private final RegistryPositions.@Nullable Position registryPosition;
@@ -51,6 +50,7 @@ public final class Session {
     private final EveryPairTasks everyPairTasks;
     private final SessionPairs pairs;
 
+    private SessionTransport transport;
     private State state = State.AWAITING_LOGIN;
     private @Nullable SessionLogin login;
     private int sessionId;
@@ -79,6 +79,23 @@ public final class Session {
 
     SessionTransport getTransport() {
         return transport;
+    }
+
+    /**
+     * Lets replacement receive the rest of a login whose fences have not all committed, and returns false at any other time. The
+     * session must then get no command.
+     */
+    public boolean tryReplaceTransport(SessionTransport replacement) {
+        boolean replaceable = login != null && !login.hasStartedReplay();
+        if (replaceable) {
+            transport = replacement;
+        }
+        return replaceable;
+    }
+
+    /** Returns whether a pair's last answer to this open login shows the running deadline of an earlier one. */
+    public boolean hasRunningDeadline() {
+        return pairs.hasRunningDeadline();
     }
 
     public int getSessionId() {
@@ -405,14 +422,17 @@ public final class Session {
             pairs.getUsedPairs().onUseOutcome(outcome);
             return;
         }
+        if (outcome.entryType() == EntryType.SESSION_FENCE && sessionPair.attached) {
+            sessionPair.deadlineRunning = false; // A second outcome is that of the accepted fence.
+        }
         if (login == null) {
             return;
         }
         if (outcome.entryType() == EntryType.SESSION_LOGIN) {
             login.onRegistryOutcome(outcome);
-        } else if (!sessionPair.attached) { // A second outcome is that of the accepted fence.
+        } else if (!sessionPair.attached) {
             sessionPair.attached = true;
-            pairs.recordDeadline(sessionPair.channel.getPairId(), outcome);
+            pairs.recordDeadline(sessionPair, outcome);
             login.onFenceOutcome(sessionPair, outcome);
         }
     }

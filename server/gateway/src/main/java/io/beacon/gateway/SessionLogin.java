@@ -79,6 +79,10 @@ final class SessionLogin {
         return request.cursors().size() + unnamedCursors.size();
     }
 
+    boolean hasStartedReplay() {
+        return replay != null;
+    }
+
     boolean isAbandoned() {
         return session.isClosed();
     }

@@ -46,6 +46,9 @@ final class SessionPair {
     /** Whether the pair has answered this login. Earlier reports belong to an earlier login, and are replayed. */
     boolean attached;
 
+    /** Whether the login's fence has found an earlier login's deadline running, and the accepted fence has no outcome yet. */
+    boolean deadlineRunning;
+
     /** The newest outcome of this pair that the session's {@link ReorderBuffer} holds. */
     @Nullable
     Slot lastHeldOutcome;

@@ -111,11 +111,16 @@ final class SessionPairs {
     }
 
     /** Call it with the outcome of {@link #submitFence}. Before matching rules 5, its clientOrderId is always 0. */
-    void recordDeadline(int pairId, OutcomeDecoder fence) {
+    void recordDeadline(SessionPair sessionPair, OutcomeDecoder fence) {
         if (fence.clientOrderId() != 0) {
             deadlinePairIds = deadlinePairIds == null ? new IntHashSet() : deadlinePairIds;
-            deadlinePairIds.add(pairId);
+            deadlinePairIds.add(sessionPair.channel.getPairId());
+            sessionPair.deadlineRunning = true;
         }
+    }
+
+    boolean hasRunningDeadline() {
+        return deadlinePairIds != null && pairsById.values().stream().anyMatch(pair -> pair.deadlineRunning);
     }
 
     /** Tells the pairs with a running deadline that the login is accepted. A pair without a chain learns it with its first command. */
