@@ -13,4 +13,6 @@
   The test is `ImportedPairTest.shouldNotEndARestatementBeforeEveryKnownGroupHasReported`. Refusing `access confirm` instead would have kept every other protocol closed too.
 - **Its cost:** After a restore, those FIX sessions cannot trade until every journal group has run, also one without a pair. A group with a known pair already had that effect.
 - **Limits:** If the group itself is newer than the backup and the cluster file, no running member knows of it, and the first list is still incomplete. `shouldNotEndARestatementBeforeAnAddedGroupHasReported` is expected to fail.
+  No fix exists for that case. A cluster to which the group was never added gives every running member the same backup, cluster file, logs and messages. There the list is complete and must end, so a rule that
+  withholds it would keep every restored FIX session closed forever. Only the operator knows the difference, and states it by listing the group or by starting it before `access confirm`.
   If a gateway of 0.4.0 wrote the log last, the count is unknown, and the next logon assumes that the catalog's pairs were covered.

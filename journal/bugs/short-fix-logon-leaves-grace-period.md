@@ -5,7 +5,11 @@
 - **Cause:** The answer preceded the replay of the log, the registry and the fences, and the end of the connection abandoned that login.
 - **Fix:** Each transaction of the session's log has a flag that a grace period is possible. While it is set, a `Logon` is answered only after its fences, as with `CancelOnDisconnect`.
   A rollback of the log sets the flag. The first version cleared it there, which an independent model-run check of the fix showed with 10 of 10 orders after a restore.
-- **Options:** Holding every answer until the fences would make each logon wait for a replay and for every used pair. Finishing the login after the close would leave the time between the answer and the fences.
+- **Options:** Holding every answer until the fences would make each logon wait for a replay and for every used pair.
 - **Cost:** The first logon without a grace period, and the first after a restore, waits for the session's pairs.
-- **Still open:** The log does not know a grace period of another protocol's login, or one that a gateway of 0.4.0 accepted. The orders then end at that period's deadline.
-- **Test:** `FailoverTest.shouldEndAGracePeriodAtALogonThatIsClosedAfterItsAnswer`, and `RolledBackLogTest.shouldEndAGracePeriodAtAResetThatIsClosedAfterItsAnswer`. The two tests of the earlier fix now start the period over another protocol, because only that still gives an early answer.
+- **Second fix:** The log does not know a grace period of another protocol's login, or one that a gateway of 0.4.0 accepted, so such orders traded until that period's deadline. `DetachedLogin` now finishes the login of an answered `Logon` after its connection has closed.
+  If the log was still loading, it starts a login without state, which needs feature level 3. That login has the registry's position at the `Logon`, so it cannot end a later one. A started login may lack a position, and is replaced in the same way if the registry does not answer within 50 ms.
+- **Its cost:** Each `Logon` without `CancelOnDisconnect` asks the registry's owner for its position, and does not wait for the response. A binary or WebSocket login that coincides with a login without state can get a retryable `UNAVAILABLE`.
+- **Still open:** Such a period ends at the fences, so its orders can trade between the answer and the end of the load. The gateway could only learn of the period from the pairs, whose fences need the load. Holding every answer for that
+  would let an engine's logon timeout abandon each attempt of a slow load. `ShortLogonTest.shouldEndAnotherProtocolsGracePeriodBeforeTheAnswer` is expected to fail.
+- **Test:** `ShortLogonTest`, `FailoverTest.shouldEndAnotherProtocolsGracePeriodAtALogonThatIsClosedAfterItsAnswer`, `FailoverTest.shouldEndAGracePeriodAtALogonThatIsClosedAfterItsAnswer`, and `RolledBackLogTest.shouldEndAGracePeriodAtAResetThatIsClosedAfterItsAnswer`. The two tests of the earlier fix now start the period over another protocol, because only that still gives an early answer.

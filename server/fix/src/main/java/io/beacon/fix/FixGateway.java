@@ -253,7 +253,14 @@ public final class FixGateway {
                         positionSource.getAsLong());
             }
             return new TradingSession(
-                    session, accountId, logon, positionSource, detachedLogin, started.node(), started.pairs(), context.settings());
+                    session,
+                    accountId,
+                    logon,
+                    positionSource,
+                    detachedLogin,
+                    started.node(),
+                    started.pairs(),
+                    context.settings());
         }
     }
 }
