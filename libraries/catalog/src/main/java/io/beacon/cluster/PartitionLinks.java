@@ -59,6 +59,9 @@ public final class PartitionLinks {
 
     public static final int NO_FEED_INDEX = -1;
 
+    /** That of a ConfirmOwner for {@link RouteTable#hasClaim}. Those of {@link OwnerConfirmations} are positive. */
+    private static final long CLAIM_REQUEST_ID = -1;
+
     private final Environment environment;
     private final Connector connector;
     private final int gatewayId;
@@ -305,7 +308,10 @@ public final class PartitionLinks {
     }
 
     void sendConfirmOwner(int pairId, long requestId) {
-        Connection connection = findOwnerConnection(pairId);
+        sendConfirmOwner(findOwnerConnection(pairId), pairId, requestId);
+    }
+
+    private void sendConfirmOwner(@Nullable Connection connection, int pairId, long requestId) {
         if (connection != null) {
             message.beginMessage(new ConfirmOwnerEncoder()).pairId(pairId).requestId(requestId);
             connection.send(message.getBuffer(), message.getLength());
@@ -503,12 +509,23 @@ public final class PartitionLinks {
                             response.appliedSequence(),
                             response.committedSequence(),
                             environment.getMonotonicNanos()));
+            if (routes.recordConfirmation(response.pairId(), partitionId)) {
+                getConfirmations(response.pairId()).repeatRequest();
+                PairSubscription subscription = subscriptionsByPairId.get(response.pairId());
+                if (subscription != null) {
+                    subscription.onNewRoute();
+                }
+            }
         }
 
         private void onRoute(RouteDecoder route) {
             gatewayLossMillis = route.gatewayLossMillis();
             accessListsConfirmed = true;
             boolean newer = routes.recordRoute(partitionId, route);
+            if (routes.hasClaim(route.pairId(), partitionId)) {
+                sendConfirmOwner(link.getConnection(), route.pairId(), CLAIM_REQUEST_ID);
+                return;
+            }
             OwnerConfirmations confirmations = confirmationsByPairId.get(route.pairId());
             if (confirmations != null && route.partitionId() == partitionId) {
                 confirmations.repeatRequest();

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -129,14 +130,40 @@ class LostEntriesTest extends JournalRollbackFixture {
         assertFeedServesOnlyNewOrders(5);
     }
 
+    /** The former owner never learns of the loss, and announces its higher epoch on each new connection. */
+    @Test
+    void shouldKeepTheNewHistorysRouteIfACutOffOwnerOfALostEpochReconnects() {
+        placeOrdersAfterTakeovers();
+        Member formerOwner = Objects.requireNonNull(run.cluster.findOwner(PAIR_ID));
+        List<Member> gateways = run.cluster.catalog.getMembers(Role.GATEWAY);
+        run.cluster.catalog.members().stream()
+                .filter(member -> !member.equals(formerOwner) && !gateways.contains(member))
+                .forEach(member -> run.world.getNetwork().cut(formerOwner.host(), member.host()));
+        restoreAndAcceptLoss(member -> member.equals(formerOwner) || gateways.contains(member));
+
+        gateways.forEach(gateway -> run.world.getNetwork().resetConnections(formerOwner.host(), gateway.host(), 1_000));
+        run.world.runFor(5 * SECOND);
+
+        assertThat(run.simulation.findClusterProblem()).doesNotContain("no route");
+        placeOrders(NEW_ORDER_ID, 5);
+    }
+
     private void acceptLossOfTakeovers(Role runningRole) {
+        placeOrdersAfterTakeovers();
+        restoreAndAcceptLoss(member -> member.role() == runningRole);
+    }
+
+    private void placeOrdersAfterTakeovers() {
         for (int count = 0; count < 3; count++) {
             run.injectFault(run.cluster.findOwner(PAIR_ID), NodeFault.KILL, SECOND);
             run.world.runFor(5 * SECOND);
             run.simulation.waitUntilReady();
         }
         placeOrders(LOST_ORDER_ID, 10);
-        restoreJournal(member -> member.role() == runningRole);
+    }
+
+    private void restoreAndAcceptLoss(Predicate<Member> keepsRunning) {
+        restoreJournal(keepsRunning);
         assertStopped();
         var acceptance = run.cluster.callAdmin(AdminService::acceptJournalLoss);
         run.confirmRestore();
