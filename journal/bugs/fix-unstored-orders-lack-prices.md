@@ -7,6 +7,11 @@
 - **Fix:** An order that crosses the book or has a fill may exceed the limit by 256. A maker's fill also sets `Price`, because a maker trades at its limit except in an auction.
 - **Tests:** `UnstoredOrdersTest.shouldReportThePricesOfAnUnstoredOrder` and `shouldReportThePricesOfATakerBeyondTheLimit`.
 - **Cost:** Up to 80 KB for a session at its limit.
-- **What remains:** With 256 partially filled orders beyond the limit, a further one has `AvgPx` 0 from its second fill, and no `Price` as a taker. An order whose placement the session did not store has no `Price` in
+- **Second fix:** An order that has only traded as the maker, at one limit, has that limit as its average. For each pair, the session keeps the highest identifier of an unstored order for which that is false, and gives the maker's fill
+  of any later order its `AvgPx`. That takes 12 bytes for each pair at the end of a checkpoint. After a checkpoint of 0.4.0 or a loss, every existing order counts as unknown.
+  The tests are `shouldReportTheAveragePriceOfAMakerBeyondTheReserve`, and `shouldNotReportTheAverageOfOnlySomeFills` and `shouldNotReportTheLimitAsTheAverageAfterAReplace` as its controls.
+- **Failed attempt:** Omitting an unknown `AvgPx` makes the report invalid, because FIX 4.4 requires the field. QuickFIX/J's standard dictionary refused it, so a client would lose the fill itself.
+- **What remains:** With 256 partially filled orders beyond the limit, a further one that has traded as the taker or in an auction, or was changed after a fill, has `AvgPx` 0 from its second fill, and no `Price` as a taker.
+  So has any older unstored order of its pair, and the cancellation of any of them. An order whose placement the session did not store has no `Price` in
   an auction, or as the taker after another protocol's replace. `UnstoredOrdersTest.shouldReportTheAveragePriceBeyondTheReserve` is expected to fail. The session's log has the missing values, but reading it back to the
   placement for each fill would let one sweep stall the session until it is disconnected. A complete fix needs the limit and the traded notional in each fill, which changes the outcome's format and the book's order record.

@@ -134,6 +134,13 @@ final class Order {
         return status == OrdStatus.FILLED || status == OrdStatus.CANCELED || status == OrdStatus.REJECTED;
     }
 
+    /** A maker trades at its limit, except in an auction. */
+    static boolean isFillAtLimit(OutcomeDecoder outcome) {
+        return outcome.outcomeType() == OutcomeType.FILL
+                && outcome.placement() == Placement.RESTING
+                && outcome.reason() != OutcomeReason.AUCTION;
+    }
+
     /** Applies an accepted command of this order, or an order report. */
     void applyOutcome(OutcomeDecoder outcome) {
         orderId = outcome.orderId();
@@ -146,8 +153,8 @@ final class Order {
             observedNotional = observedNotional.add(
                     BigInteger.valueOf(outcome.price()).multiply(BigInteger.valueOf(outcome.quantity())));
             observedQuantity += outcome.quantity();
-            if (outcome.placement() == Placement.RESTING && outcome.reason() != OutcomeReason.AUCTION) {
-                price = outcome.price(); // A maker trades at its limit.
+            if (isFillAtLimit(outcome)) {
+                price = outcome.price();
             }
         } else {
             price = outcome.price();

@@ -318,6 +318,7 @@ final class TradingState {
         setCursor(pairId, sequence, timestampNanos);
         orders.retiredIds.removeLostDetails(pairId, lastOrderId);
         massCancels.removeMassCancelsAfter(pairId, lastOrderId);
+        unstoredOrders.forgetFillPrices(pairId, lastOrderId);
     }
 
     /** Writes the first fields, and adds steps for the others. The state must not change until those have run. */
@@ -342,6 +343,7 @@ final class TradingState {
             massCancels.encodeState(record);
             unstoredOrders.encodeState(record);
             orders.usedIdRanges.encodeRanges(record);
+            unstoredOrders.encodeMixedOrderIds(record);
         });
     }
 
@@ -380,6 +382,11 @@ final class TradingState {
         }
         if (type == RecordType.TRADING_CHECKPOINT && record.hasUnreadFields()) {
             orders.usedIdRanges.decodeRanges(record);
+        }
+        if (type == RecordType.TRADING_CHECKPOINT && record.hasUnreadFields()) {
+            unstoredOrders.decodeMixedOrderIds(record);
+        } else {
+            cursorsByPairId.forEach(unstoredOrders::forgetFillPrices);
         }
     }
 
@@ -497,6 +504,7 @@ final class TradingState {
             orders.updateOrder(order);
         }
         if (unknown) {
+            unstoredOrders.inferEarlierFills(order, outcome, stored);
             unstoredOrders.recordOutcome(order, outcome, stored);
         }
         listener.onOrderEvent(order, request, outcome);

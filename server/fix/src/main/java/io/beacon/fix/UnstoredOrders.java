@@ -1,6 +1,7 @@
 package io.beacon.fix;
 
 import io.beacon.protocol.codec.OutcomeDecoder;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -24,6 +25,9 @@ final class UnstoredOrders {
 
     /** The last outcome of each pair that the session has skipped. An orderId is at most the sequence of the order's first outcome. */
     private final Map<Integer, Long> skippedSequencesByPairId = new TreeMap<>();
+
+    /** Any order of a digest with a higher orderId has had all of its fills at its current limit. */
+    private final Map<Integer, Long> lastMixedOrderIdsByPairId = new TreeMap<>();
 
     private final Set<Order.Key> listedOrders = new LinkedHashSet<>();
 
@@ -53,6 +57,26 @@ final class UnstoredOrders {
                 addHash(order.pairId, digest == null ? new Digest(Long.MAX_VALUE, 0) : digest, hashOrder(order));
             }
         }
+    }
+
+    /** Call before {@link #recordOutcome}, with the same arguments. Gives order its earlier fills if all were at the price of outcome. */
+    void inferEarlierFills(Order order, OutcomeDecoder outcome, boolean stored) {
+        Digest digest = digestsByPairId.get(order.pairId);
+        if (!Order.isFillAtLimit(outcome)) {
+            if (order.filledQuantity > 0 && !stored && !order.isClosed()) {
+                lastMixedOrderIdsByPairId.merge(order.pairId, order.orderId, Math::max);
+            }
+        } else if (digest != null
+                && order.orderId >= digest.firstOrderId()
+                && order.orderId > lastMixedOrderIdsByPairId.getOrDefault(order.pairId, 0L)) {
+            order.observedQuantity = order.filledQuantity;
+            order.observedNotional = BigInteger.valueOf(order.price).multiply(BigInteger.valueOf(order.filledQuantity));
+        }
+    }
+
+    /** The pair's orders up to lastOrderId may have fills at any price. */
+    void forgetFillPrices(int pairId, long lastOrderId) {
+        lastMixedOrderIdsByPairId.put(pairId, lastOrderId);
     }
 
     /** Adds an open order that the digest does not have. */
@@ -85,7 +109,10 @@ final class UnstoredOrders {
     long getHeapBytes() {
         return 2L
                 * SessionCache.MAP_ENTRY_BYTES
-                * (digestsByPairId.size() + skippedSequencesByPairId.size() + listedOrders.size());
+                * (digestsByPairId.size()
+                        + skippedSequencesByPairId.size()
+                        + lastMixedOrderIdsByPairId.size()
+                        + listedOrders.size());
     }
 
     void encodeDigests(RecordBuffer record) {
@@ -104,6 +131,19 @@ final class UnstoredOrders {
         listedOrders.forEach(key -> record.writeInt(key.pairId()).writeLong(key.orderId()));
     }
 
+    void encodeMixedOrderIds(RecordBuffer record) {
+        record.writeInt(lastMixedOrderIdsByPairId.size());
+        lastMixedOrderIdsByPairId.forEach(
+                (pairId, orderId) -> record.writeInt(pairId).writeLong(orderId));
+    }
+
+    /** Requires {@link #clearState}. */
+    void decodeMixedOrderIds(RecordBuffer record) {
+        for (int count = record.readInt(); count > 0; count--) {
+            lastMixedOrderIdsByPairId.put(record.readInt(), record.readLong());
+        }
+    }
+
     /** Requires {@link #clearState}. */
     void decodeState(RecordBuffer record) {
         decodeDigests(record);
@@ -118,6 +158,7 @@ final class UnstoredOrders {
     void clearState() {
         digestsByPairId.clear();
         skippedSequencesByPairId.clear();
+        lastMixedOrderIdsByPairId.clear();
         listedOrders.clear();
     }
 

@@ -53,6 +53,13 @@ final class CoreClient implements SessionTransport {
         submitCommand(fields);
     }
 
+    void replaceBid(long clientOrderId, long price, long quantity) {
+        CommandFields fields = createCommand(EntryType.REPLACE, clientOrderId);
+        fields.price = price;
+        fields.quantity = quantity;
+        submitCommand(fields);
+    }
+
     void renameOrder(long clientOrderId, long newClientOrderId) {
         CommandFields fields = createCommand(EntryType.REPLACE, clientOrderId);
         fields.relatedId = newClientOrderId;

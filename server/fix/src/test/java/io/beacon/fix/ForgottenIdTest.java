@@ -106,6 +106,7 @@ class ForgottenIdTest extends VenueTest {
         if (!storesRanges) {
             RecordBuffer ranges = new RecordBuffer();
             stored.state.orders.usedIdRanges.encodeRanges(ranges);
+            stored.state.unstoredOrders.encodeMixedOrderIds(ranges);
             checkpoint.position -= ranges.position;
         }
         stored.store.encodeCheckpoint(checkpoint);

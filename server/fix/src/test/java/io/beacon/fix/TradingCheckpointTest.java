@@ -12,6 +12,7 @@ import java.util.Base64;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.field.OrdStatus;
 
@@ -78,6 +79,30 @@ class TradingCheckpointTest {
                 .isNotNull();
     }
 
+    /** Release 0.4.0 stored the digest of unstored orders, but not the prices at which they had traded. */
+    @ParameterizedTest
+    @CsvSource({"true, 2", "false, 1"})
+    void shouldInferEarlierFillsOnlyAfterACheckpointWithMixedOrderIds(boolean storesOrderIds, long expectedQuantity) {
+        RecordBuffer record = encodeState(copyStateBeyondTheLimit(Placement.RESTING));
+        record.recordEnd -= storesOrderIds ? 0 : Integer.BYTES;
+        TradingState state = new TradingState(1, 10, 100);
+        state.applyRecord(RecordType.TRADING_CHECKPOINT, record);
+        UnsafeBuffer fill = new UnsafeBuffer(new byte[Records.OUTCOME_LENGTH]);
+        new OutcomeEncoder()
+                .wrap(fill, 0)
+                .outcomeType(OutcomeType.FILL)
+                .placement(Placement.RESTING)
+                .orderId(1)
+                .price(5)
+                .quantity(1)
+                .filledQuantity(2)
+                .remainingQuantity(1);
+
+        state.applyOutcome(1, new OutcomeDecoder().wrap(fill, 0), 0, new TradingState.Listener() {});
+
+        assertThat(state.orders.findOpenOrder(1, 1).observedQuantity).isEqualTo(expectedQuantity);
+    }
+
     /** Returns the checkpoint's copy of a state that has an order limit of 0 and the ack of another protocol's order. */
     private static TradingState copyStateBeyondTheLimit(Placement placement) {
         TradingState state = new TradingState(1, 10, 0);
@@ -87,6 +112,7 @@ class TradingCheckpointTest {
                 .outcomeType(OutcomeType.ACCEPTED)
                 .entryType(EntryType.NEW_ORDER)
                 .placement(placement)
+                .sequence(1)
                 .orderId(1)
                 .remainingQuantity(1);
         state.applyOutcome(1, new OutcomeDecoder().wrap(ack, 0), 0, new TradingState.Listener() {});

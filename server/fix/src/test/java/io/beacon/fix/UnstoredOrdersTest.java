@@ -1,7 +1,5 @@
 package io.beacon.fix;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.math.BigDecimal;
 import java.util.stream.IntStream;
@@ -80,7 +78,57 @@ class UnstoredOrdersTest extends VenueTest {
 
     @Test
     void shouldNotReportTheAverageOfOnlySomeFills() {
-        assertThat(fillOrderTwiceBeyondTheReserve()).contains("|14=0.00000002|", "|6=0|", "|44=9.00|");
+        RawClient seller = logOn(3);
+        CoreClient other = fillReserve(seller);
+        placeOrder(seller, "ask", "44=9.50|38=0.00000001|" + SELL);
+        other.placeBid(1000, 1000, 2);
+        other.closeSession();
+        reportReserve();
+        client.expectMessage("150=0|11=1000");
+        client.expectMessage("150=F|11=1000|6=9.5");
+        writeCheckpoints();
+
+        sellLot(logOn(4), "second");
+
+        client.expectMessage("150=F|11=1000|14=0.00000002|44=10.00|6=0");
+    }
+
+    @Test
+    void shouldNotReportTheLimitAsTheAverageAfterAReplace() {
+        RawClient seller = logOn(3);
+        CoreClient other = fillReserve(seller);
+        other.placeBid(1000, 1000, 2);
+        venue.runForMillis(50);
+        sellLot(seller, "first");
+        other.replaceBid(1000, 1100, 2);
+        venue.runForMillis(50);
+        sellLot(seller, "second");
+        other.closeSession();
+        reportReserve();
+
+        client.expectMessage("150=0|11=1000");
+        client.expectMessage("150=F|11=1000|6=10");
+        client.expectMessage("150=5|11=1000");
+        client.expectMessage("150=F|11=1000|14=0.00000002|44=11.00|6=0");
+    }
+
+    @Test
+    void shouldReportTheAveragePriceOfAMakerBeyondTheReserve() {
+        RawClient seller = logOn(3);
+        CoreClient other = fillReserve(seller);
+        other.placeBid(1000, 1000, 3);
+        venue.runForMillis(50);
+        sellLot(seller, "first");
+        sellLot(seller, "second");
+        other.closeSession();
+        reportReserve();
+
+        client.expectMessage("150=0|11=1000");
+        client.expectMessage("150=F|11=1000|14=0.00000001|6=10");
+        client.expectMessage("150=F|11=1000|14=0.00000002|6=10");
+        writeCheckpoints();
+        sellLot(logOn(4), "third");
+        client.expectMessage("150=F|11=1000|14=0.00000003|6=10");
     }
 
     @Test
@@ -88,9 +136,19 @@ class UnstoredOrdersTest extends VenueTest {
             value = "a fill does not have the order's earlier fills",
             withExceptions = BrokenPromiseException.class)
     void shouldReportTheAveragePriceBeyondTheReserve() {
-        String report = fillOrderTwiceBeyondTheReserve();
+        RawClient seller = logOn(3);
+        CoreClient other = fillReserve(seller);
+        placeOrder(seller, "low", "44=9.50|38=0.00000001|" + SELL);
+        placeOrder(seller, "high", "44=9.70|38=0.00000001|" + SELL);
+        other.placeBid(1000, 1000, 2);
+        other.closeSession();
+        reportReserve();
+        client.expectMessage("150=0|11=1000");
+        client.expectMessage("150=F|11=1000|6=9.5");
 
-        BrokenPromiseException.checkPromise(report.contains("|6=9|"), "the fill lacks AvgPx: " + report);
+        String report = client.expectMessage("150=F|11=1000");
+
+        BrokenPromiseException.checkPromise(report.contains("|6=9.6|"), "the fill lacks AvgPx: " + report);
     }
 
     @Test
@@ -103,26 +161,36 @@ class UnstoredOrdersTest extends VenueTest {
         client.expectMessage("35=8|911=2");
     }
 
-    /** Returns the report of the second fill of an order that follows TRADING_ORDER_RESERVE_COUNT partially filled ones. */
-    private String fillOrderTwiceBeyondTheReserve() {
-        RawClient seller = logOn(3);
+    /** Ends the FIX logon, and returns a login that has TRADING_ORDER_RESERVE_COUNT partially filled bids below the price 9. */
+    private CoreClient fillReserve(RawClient seller) {
         client.disconnect();
         CoreClient other = new CoreClient(venue, apiKey, 2);
-        for (int index = 0; index <= OrderTable.TRADING_ORDER_RESERVE_COUNT; index++) {
+        for (int index = 0; index < OrderTable.TRADING_ORDER_RESERVE_COUNT; index++) {
             other.placeBid(10 + index, 900 - OrderTable.TRADING_ORDER_RESERVE_COUNT + index, 2);
             venue.runForMillis(50);
             sellLot(seller, "first-" + index);
         }
-        sellLot(seller, "second");
-        other.closeSession();
+        return other;
+    }
+
+    private void reportReserve() {
         logOnAgain();
-        for (int index = 0; index <= OrderTable.TRADING_ORDER_RESERVE_COUNT; index++) {
+        for (int index = 0; index < OrderTable.TRADING_ORDER_RESERVE_COUNT; index++) {
             client.expectMessage("150=0");
             int priceTicks = 900 - OrderTable.TRADING_ORDER_RESERVE_COUNT + index;
             client.expectMessage("150=F|14=0.00000001|6="
                     + BigDecimal.valueOf(priceTicks, 2).stripTrailingZeros().toPlainString());
         }
-        return client.expectMessage("150=F");
+    }
+
+    /** The next logon loads the state from a checkpoint. */
+    private void writeCheckpoints() {
+        for (int count = 0; count < 500; count++) {
+            client.sendMessage("AF", "584=other|585=1|55=ETH-USD");
+            client.expectMessage("35=8|911=0");
+        }
+        restartGateways();
+        logOnAgain();
     }
 
     private static void sellLot(RawClient seller, String clOrdId) {
