@@ -21,11 +21,12 @@ final class TradingStatusPublisher {
     /** A change has the status of every pair, so at most one is uncommitted. */
     private boolean storing;
 
-    /** Compares every pair with a new catalog, and afterwards only those whose reports have changed. */
+    /** Whether a comparison has found a difference while storing. */
+    private boolean changeDeferred;
+
+    /** Compares every pair with a new catalog, and afterwards only those whose reports have changed. An owner receives a
+     * status that it lacks also while journal group 0 cannot commit. */
     void publishStatuses(CoordinatorContext context, CatalogKeeper catalogs) {
-        if (storing) {
-            return;
-        }
         Catalog catalog = catalogs.getLatest();
         Set<PairView> changedPairs = context.view.changedStatusPairs;
         List<PairView> pairs = List.copyOf(catalog.version() == comparedVersion ? changedPairs : context.view.pairs);
@@ -69,8 +70,20 @@ final class TradingStatusPublisher {
         }
         if (!statuses.equals(catalog.tradingStatusesByPairId())
                 || !revisions.equals(catalog.statusRevisionsByPairId())) {
+            storeStatuses(catalogs, catalog.withTradingStatuses(statuses, revisions));
+        }
+    }
+
+    private void storeStatuses(CatalogKeeper catalogs, Catalog changed) {
+        changeDeferred = storing;
+        if (!storing) {
             storing = true;
-            catalogs.storeCatalog(catalog.withTradingStatuses(statuses, revisions), () -> storing = false);
+            catalogs.storeCatalog(changed, () -> {
+                storing = false;
+                if (changeDeferred) {
+                    comparedVersion = -1;
+                }
+            });
         }
     }
 }
