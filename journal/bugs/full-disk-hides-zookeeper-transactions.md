@@ -7,4 +7,4 @@
   An exit would be as safe, but a member without a supervisor would then need an operator.
 - **Test:** `HungZooKeeperDiskTest.shouldKeepTheTransactionsThatFollowAFailedWrite`.
 - **Cost:** the member rejoins up to 3 s later. A failed log's file descriptor stays open until a garbage collection.
-- **Remaining:** a member that cannot write its epoch file retries every few milliseconds and logs each attempt, until space is freed.
+- **Related:** [a member that cannot write its epoch file](full-disk-fills-zookeeper-log.md).

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A ZooKeeper member that resigns as the ensemble's leader when {@link LeaderHealth} finds a fault. It only closes its
  * followers' connections and delays its next vote, as a network fault could, so ZooKeeper's safety is unaffected.
- * After a failed write of its transaction log, it reloads its data as at a start.
+ * After a failed write it delays its vote too, and if the write was to its transaction log, it reloads its data as at a start.
  */
 final class ResigningQuorumPeer extends QuorumPeer {
     private static final Logger LOG = LoggerFactory.getLogger(ResigningQuorumPeer.class);
@@ -35,6 +35,7 @@ final class ResigningQuorumPeer extends QuorumPeer {
     private static final long VOTE_DELAY_MILLIS = 3_000;
 
     private final AtomicBoolean resignedForSlowLinks = new AtomicBoolean();
+    private final AtomicBoolean epochWriteFailed = new AtomicBoolean();
     private volatile @Nullable MonitoredLeader currentLeader;
 
     ResigningQuorumPeer() throws SaslException {}
@@ -63,7 +64,7 @@ final class ResigningQuorumPeer extends QuorumPeer {
     protected Election makeLEStrategy() {
         MonitoredLeader previous = currentLeader;
         currentLeader = null;
-        if (previous != null && previous.resigned) {
+        if (epochWriteFailed.getAndSet(false) || (previous != null && previous.resigned)) {
             delayVote();
         }
         if (getTxnFactory() instanceof FailStopTransactionLog log && log.hasFailed()) {
@@ -83,6 +84,26 @@ final class ResigningQuorumPeer extends QuorumPeer {
             super.setTxnFactory(new FailStopTransactionLog(template));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void setAcceptedEpoch(long epoch) throws IOException {
+        try {
+            super.setAcceptedEpoch(epoch);
+        } catch (IOException e) {
+            epochWriteFailed.set(true);
+            throw e;
+        }
+    }
+
+    @Override
+    public void setCurrentEpoch(long epoch) throws IOException {
+        try {
+            super.setCurrentEpoch(epoch);
+        } catch (IOException e) {
+            epochWriteFailed.set(true);
+            throw e;
         }
     }
 

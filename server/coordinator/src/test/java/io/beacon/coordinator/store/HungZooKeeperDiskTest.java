@@ -2,6 +2,7 @@ package io.beacon.coordinator.store;
 
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
@@ -15,6 +16,7 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.Field;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.jute.BinaryOutputArchive;
+import org.apache.zookeeper.metrics.MetricsProvider;
+import org.apache.zookeeper.server.ServerMetrics;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
@@ -45,11 +49,11 @@ class HungZooKeeperDiskTest {
                     Role.ZOOKEEPER, index, FreePorts.LOOPBACK_HOST, FreePorts.findRange(Member.PORT_COUNT), false))
             .toList();
     private final List<EmbeddedZooKeeper> servers = new ArrayList<>();
+    private final Catalog catalog = new Catalog(0, members, List.of(), 1, List.of(), List.of());
     private ZooKeeperStore store;
 
     @BeforeEach
     void startEnsemble(@TempDir Path directory) throws Exception {
-        Catalog catalog = new Catalog(0, members, List.of(), 1, List.of(), List.of());
         for (Member member : members) {
             servers.add(EmbeddedZooKeeper.start(catalog, member, directory.resolve(member.getName()), SECRET, null));
         }
@@ -116,6 +120,42 @@ class HungZooKeeperDiskTest {
         File directory = peer.getTxnFactory().getSnapDir().getParentFile();
         assertThat(new ZKDatabase(new FileTxnSnapLog(directory, directory)).loadDataBase())
                 .isGreaterThan(failedZxid + 1);
+    }
+
+    /** A directory in place of each temporary epoch file fails its write, as a full disk does. */
+    @Test
+    void shouldDelayTheNextElectionAfterAFailedWriteOfAnEpoch() throws Exception {
+        QuorumPeer peer = findPeer(ServerState.FOLLOWING);
+        Member member = getMember(peer);
+        servers.get(member.index()).close();
+        servers.get(member.index()).getTermination().join();
+        Path directory = peer.getTxnFactory().getSnapDir().toPath();
+        List<Path> obstacles = List.of(directory.resolve("acceptedEpoch.tmp"), directory.resolve("currentEpoch.tmp"));
+        for (Path obstacle : obstacles) {
+            Files.createDirectory(obstacle);
+        }
+        MetricsProvider previousMetrics = ServerMetrics.getMetrics().getMetricsProvider();
+
+        servers.set(member.index(), EmbeddedZooKeeper.start(catalog, member, directory.getParent(), SECRET, null));
+        while (ServerMetrics.getMetrics().getMetricsProvider() == previousMetrics || countElections() < 2) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+        long startNanos = System.nanoTime();
+        Thread.sleep(2_000);
+
+        assertThat(countElections()).isLessThanOrEqualTo(3 + NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
+        assertThat(isReady(member)).isFalse();
+        for (Path obstacle : obstacles) {
+            Files.delete(obstacle);
+        }
+        while (!isReady(member)) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+    }
+
+    /** The members of this process share the metrics, which each start replaces. */
+    private static long countElections() {
+        return ServerMetrics.getMetrics().LOOKING_COUNT.get();
     }
 
     private static long getLastProcessedZxid(QuorumPeer peer) {
