@@ -6,5 +6,4 @@
 - **Fix:** The leader records the former address among the removed members, which every reader of a file already ignores, also in release 0.4.0. It logs a warning for a file that lists one.
 - **Cost:** A file can no longer move a member back. That takes `member add` with the old address and `member remove`. A process that still runs at a former address ends.
 - **Test:** `ClusterFileTimingTest.shouldNotMoveAMemberBackToTheAddressInAnOutdatedFile`.
-- **Remaining:** The file still decides the home partitions, the zone rules, the coordinators and the ZooKeeper members (`shouldNotReturnToTheZonesOfAnOutdatedFile`).
-  No command sets those, so a record of former values would make each change irreversible. A fix needs such commands, or a revision number in the file. Neither was built.
+- **Remaining:** See [the zones, homes and coordinators](outdated-file-undoes-zones.md), which no command sets.

@@ -352,6 +352,8 @@
     <!-- How many of each role the sender hears. -->
     <field name="heardGatewayCount" id="2" type="int32"/>
     <field name="heardPartitionCount" id="3" type="int32"/>
+    <!-- Identifies the sender's cluster file. -->
+    <field name="fileDigest" id="4" type="int64" sinceVersion="1"/>
   </sbe:message>
 
   <!-- Coordinator or gateway to a partition, or gateway to a feed, which returns it at once. At most one is outstanding per connection. -->

@@ -53,7 +53,7 @@ final class CatalogParser {
         requireRange("pairs", pairs.size() - 1, 1, MAX_PAIR_COUNT);
         return new Catalog(0, List.copyOf(members), List.copyOf(pairs), document.feedCopyCount, List.of(), List.of())
                 .withZones(new ZonesParser(sourceName).parseZones(document.zones, members))
-                .withMemberChanges(new MemberChanges(listRestoredReplicas(), List.of(), List.of()));
+                .withMemberChanges(new MemberChanges(listRestoredReplicas(), List.of(), List.of(), List.of()));
     }
 
     private List<Member> listRestoredReplicas() {

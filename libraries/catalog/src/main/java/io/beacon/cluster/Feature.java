@@ -62,6 +62,9 @@ public enum Feature {
      */
     DURABLE_QUORUM_REPORTS(3),
 
+    /** {@link MemberChanges#fileDigests}, which a leader of release 0.4.0 would not update when it applies its file. */
+    APPLIED_FILES(3),
+
     /** Version 2 of a feed's blocks. */
     FEED_BLOCK_2(2),
 

@@ -14,15 +14,20 @@ import org.jspecify.annotations.Nullable;
  * @param removed are ignored if a cluster file lists them, by their role and address. They include the former addresses of the
  *     members that a file has moved.
  * @param drainingGatewayIndexes the gateways that hand their sessions over, besides those of draining zones
+ * @param fileDigests identify the cluster files that leaders have applied, the newest first
  */
 public record MemberChanges(
         List<Member> added,
         List<Member> removed,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> drainingGatewayIndexes) {
-    public static final MemberChanges EMPTY = new MemberChanges(List.of(), List.of(), List.of());
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> drainingGatewayIndexes,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> fileDigests) {
+    public static final MemberChanges EMPTY = new MemberChanges(List.of(), List.of(), List.of(), List.of());
+
+    private static final int MAX_FILE_DIGEST_COUNT = 100;
 
     public MemberChanges {
         drainingGatewayIndexes = Objects.requireNonNullElse(drainingGatewayIndexes, List.of());
+        fileDigests = Objects.requireNonNullElse(fileDigests, List.of());
     }
 
     /** Returns whether a command has drained gateway, or its zone. */
@@ -38,7 +43,21 @@ public record MemberChanges(
         return catalog.withMemberChanges(new MemberChanges(
                 changes.added,
                 changes.removed,
-                (draining ? Stream.concat(otherIndexes, Stream.of(gateway.index())) : otherIndexes).toList()));
+                (draining ? Stream.concat(otherIndexes, Stream.of(gateway.index())) : otherIndexes).toList(),
+                changes.fileDigests));
+    }
+
+    /** Makes fileDigest the first of fileDigests. */
+    public static Catalog recordFileDigest(Catalog catalog, long fileDigest) {
+        MemberChanges changes = catalog.memberChanges();
+        return catalog.withMemberChanges(new MemberChanges(
+                changes.added,
+                changes.removed,
+                changes.drainingGatewayIndexes,
+                Stream.concat(Stream.of(fileDigest), changes.fileDigests.stream())
+                        .distinct()
+                        .limit(MAX_FILE_DIGEST_COUNT)
+                        .toList()));
     }
 
     /** Returns the removed member that had the role and the address of member, or null. */
@@ -68,6 +87,7 @@ public record MemberChanges(
                 drainingGatewayIndexes.stream()
                         .filter(index -> Stream.concat(removedMembers.stream(), addedMembers.stream())
                                 .noneMatch(member -> member.role() == Role.GATEWAY && member.index() == index))
-                        .toList());
+                        .toList(),
+                fileDigests);
     }
 }

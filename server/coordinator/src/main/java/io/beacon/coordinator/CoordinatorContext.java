@@ -3,6 +3,7 @@ package io.beacon.coordinator;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
+import io.beacon.coordinator.catalog.AppliedFiles;
 import io.beacon.coordinator.catalog.CatalogCopies;
 import io.beacon.coordinator.detection.CommitStalls;
 import io.beacon.coordinator.detection.CoordinatorReports;
@@ -32,6 +33,7 @@ public final class CoordinatorContext {
 
     public final Member member;
     public final Catalog fileCatalog;
+    public final long fileDigest;
     public final CoordinatorSettings settings;
     public final RunClock clock;
     /** Includes this coordinator's own delays, so it must not time a failure. */
@@ -76,6 +78,7 @@ public final class CoordinatorContext {
         random = environment.getRandom();
         keyNonceSource = random;
         this.fileCatalog = fileCatalog;
+        fileDigest = AppliedFiles.computeDigest(fileCatalog);
         this.settings = settings;
         clock = new RunClock(environment, MAX_CLOCK_STEP_NANOS);
         elapsedClock = new RunClock(environment, Long.MAX_VALUE);

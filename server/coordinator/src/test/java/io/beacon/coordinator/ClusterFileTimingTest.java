@@ -14,13 +14,11 @@ import io.beacon.cluster.Zones;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.ClusterFileChanges;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A leader applies the file that its process has read, at the start of its term and at a finalization. */
 class ClusterFileTimingTest {
@@ -100,25 +98,6 @@ class ClusterFileTimingTest {
         assertThat(MemberNumbering.createNodeCatalog(outdatedFile, stored, original)
                         .members())
                 .isEqualTo(newFile.members());
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "an outdated file cannot be told from one that undoes a change",
-            withExceptions = BrokenPromiseException.class)
-    void shouldNotReturnToTheZonesOfAnOutdatedFile() {
-        Catalog outdatedFile = new ScriptedCluster(1).fileCatalog.withZones(Zones.createModulo(3));
-        Catalog stored = ClusterFileChanges.applyFile(
-                        outdatedFile.withVersion(Catalog.MIN_COMMITTED_VERSION),
-                        outdatedFile.withZones(Zones.createModulo(4)),
-                        member -> true)
-                .catalog();
-        assertThat(stored.zones().count()).isEqualTo(4);
-
-        Catalog next = ClusterFileChanges.applyFile(stored, outdatedFile, member -> true)
-                .catalog();
-
-        checkPromise(next.zones().count() == 4, "zones=" + next.zones());
     }
 
     /** Only one coordinator has read the file with the added partition. It leads, and then fails. */

@@ -35,6 +35,7 @@ public final class CatalogKeeper {
     private final ApiKeys apiKeys;
     private final Runnable distributeCatalog;
     private final RestoreDetector restores;
+    private final AppliedFiles appliedFiles;
     private final TradingStatusPublisher statusPublisher = new TradingStatusPublisher();
     private final UncommittedVersions uncommittedVersions;
     private final long termStartNanos;
@@ -48,6 +49,7 @@ public final class CatalogKeeper {
 
     private boolean appended;
     private boolean fileApplied;
+    private boolean fileIgnored;
     private boolean awaitingNewHistory;
     private int uncommittedRestoreCount;
     private boolean synchronizedOnce;
@@ -69,6 +71,7 @@ public final class CatalogKeeper {
             distributeCatalog.run();
         });
         restores = new RestoreDetector(context, log);
+        appliedFiles = new AppliedFiles(context);
         termStartNanos = context.clock.getNanos();
         Catalog stored = log.getCatalog();
         if (!stored.isCommitted()) {
@@ -89,6 +92,11 @@ public final class CatalogKeeper {
     /** Returns the conflicts with the cluster file, or what the first version waits for. */
     public List<String> getProblems() {
         return problems;
+    }
+
+    /** Describes an outdated cluster file of this leader. */
+    public List<String> listWarnings() {
+        return fileIgnored ? List.of(appliedFiles.describeOutdatedFile()) : List.of();
     }
 
     /** Returns whether the log, the nodes and the cluster file have been reconciled in this term. */
@@ -133,7 +141,7 @@ public final class CatalogKeeper {
 
     /** Call it in each round. onOldDisks runs if only a node's copy shows that the log has lost entries, and must start a new history. */
     public void synchronizeCatalog(Runnable onOldDisks) {
-        if (restores.pollGroupReports()) {
+        if (restores.pollGroupReports() || (fileIgnored && !appliedFiles.isFileOutdated(getLatest()))) {
             fileApplied = false;
         }
         List<Catalog> copies = context.copies.listUnimportedCopies(getLatest());
@@ -176,7 +184,7 @@ public final class CatalogKeeper {
 
     /** Applies the cluster file's changes that have waited for a higher feature level or for a change of members. */
     public void retryConflicts() {
-        if (fileApplied && !problems.isEmpty()) {
+        if (fileApplied && (!problems.isEmpty() || appliedFiles.isRecordDue(getLatest()))) {
             Catalog next = applyClusterFile(getLatest());
             if (!next.equals(getLatest())) {
                 storeCatalog(next, () -> {});
@@ -257,13 +265,18 @@ public final class CatalogKeeper {
     }
 
     private Catalog applyClusterFile(Catalog stored) {
-        ClusterFileChanges changes = ClusterFileChanges.applyFile(
-                stored, omitPostponedPairs(context.fileCatalog, stored), this::isMemberInUse);
+        fileIgnored = appliedFiles.isFileOutdated(stored);
+        ClusterFileChanges changes = fileIgnored
+                ? ClusterFileChanges.ignoreFile(stored)
+                : ClusterFileChanges.applyFile(
+                        stored, omitPostponedPairs(context.fileCatalog, stored), this::isMemberInUse);
         fileApplied = true;
+        listWarnings().forEach(LOG::warn);
         problems = changes.conflicts();
         problems.forEach(LOG::error);
         // An adopted log names no cluster, and that of a separate copy names the original.
-        Catalog next = applySecret(changes.catalog()).withClusterId(context.fileCatalog.clusterId());
+        Catalog next = applySecret(fileIgnored ? changes.catalog() : appliedFiles.recordFile(changes.catalog()))
+                .withClusterId(context.fileCatalog.clusterId());
         return next.keys().legacyKeysListed()
                 ? next
                 : next.withKeys(next.keys().withLegacyKeys(log.getKeys().streamDigests()));

@@ -57,6 +57,12 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
                 FeedAssignment.assignFeeds(merged.withFeeds(file.feedCopyCount(), Map.of()), stored), conflicts);
     }
 
+    /** Only assigns feeds to the pairs that an import has added. */
+    static ClusterFileChanges ignoreFile(Catalog stored) {
+        return new ClusterFileChanges(
+                FeedAssignment.assignFeeds(stored.withFeeds(stored.feedCopyCount(), Map.of()), stored), List.of());
+    }
+
     public static List<String> listMemberConflicts(Catalog stored, Catalog file) {
         return MemberNumbering.listConflicts(file, stored).stream()
                 .map(conflict -> CONFLICT_PREFIX + conflict)

@@ -63,7 +63,8 @@ public final class ActingLeader {
         message.beginMessage(new LeaderStatusEncoder())
                 .contact(reportedContact)
                 .heardGatewayCount(context.failures.countRunningNodes(Role.GATEWAY))
-                .heardPartitionCount(context.failures.countRunningNodes(Role.PARTITION));
+                .heardPartitionCount(context.failures.countRunningNodes(Role.PARTITION))
+                .fileDigest(context.fileDigest);
         coordinators.broadcast(message.getBuffer(), message.getLength());
     }
 

@@ -112,6 +112,9 @@ public final class StatusBuilder {
         listPairs().stream()
                 .filter(pair -> isUnreconciled(pair) && hasTradingStatus(pair, TradingStatus.DELISTED))
                 .forEach(pair -> warnings.add(pair.definition.symbol() + ClusterStatus.UNRECONCILED_SUFFIX));
+        if (leader != null) {
+            warnings.addAll(leader.catalogs.listWarnings());
+        }
         if (catalog.isCommitted() && catalog.featureLevel() < Feature.NEWEST_LEVEL) {
             warnings.add(
                     "the cluster is at feature level " + catalog.featureLevel()

@@ -259,6 +259,9 @@ public final class NodeConnections {
                 node.leaderContact = contact;
                 node.heardGatewayCount = status.heardGatewayCount();
                 node.heardPartitionCount = status.heardPartitionCount();
+                if (node.connectionNumber == connectionNumber) {
+                    node.fileDigest = status.fileDigest();
+                }
             }
         }
 
@@ -341,6 +344,7 @@ public final class NodeConnections {
                 sender.connection = connection;
                 sender.connectionNumber = connectionNumber;
                 sender.connectedNanos = context.clock.getNanos();
+                sender.fileDigest = 0;
                 if (sender.member.role() == Role.JOURNAL) {
                     // The last report may describe another process, on another disk.
                     sender.peers.setStatus(Role.PARTITION, PeerStatuses.ANY_WRITER_INDEX, PeerStatus.UNREACHABLE);

@@ -51,6 +51,9 @@ public class NodeView {
     public int heardGatewayCount;
     public int heardPartitionCount;
 
+    /** Identifies the cluster file of a coordinator's connected process, and is 0 until that has reported it. */
+    public long fileDigest;
+
     public @Nullable String notReadyReason;
 
     /** Only reported: a degraded node does its job. */

@@ -58,7 +58,7 @@ class ImportRulesTest {
                     List.of(new DuplicateRange(new SessionIdRange(FIRST_ID + 10, FIRST_ID + 12), 2)),
                     true,
                     true),
-            new MemberChanges(List.of(ADDED_GATEWAY), List.of(REMOVED_GATEWAY), List.of(0)),
+            new MemberChanges(List.of(ADDED_GATEWAY), List.of(REMOVED_GATEWAY), List.of(0), List.of(1L)),
             Map.of(1, TradingStatus.HALTED),
             "other-cluster",
             SkippedVersions.EMPTY.withGap(10, 20),
@@ -102,6 +102,7 @@ class ImportRulesTest {
             entry("memberChanges.added", Rule.IMPORT),
             entry("memberChanges.removed", Rule.KEEP), // An operator repeats removals and drains.
             entry("memberChanges.drainingGatewayIndexes", Rule.KEEP),
+            entry("memberChanges.fileDigests", Rule.KEEP),
             entry("tradingStatusesByPairId", Rule.IMPORT),
             entry("statusRevisionsByPairId", Rule.IMPORT),
             entry("clusterId", Rule.KEEP),

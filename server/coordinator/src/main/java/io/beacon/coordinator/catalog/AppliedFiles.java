@@ -1,0 +1,74 @@
+package io.beacon.coordinator.catalog;
+
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
+import io.beacon.cluster.Json;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.MemberChanges;
+import io.beacon.cluster.MemberNumbering;
+import io.beacon.cluster.Role;
+import io.beacon.coordinator.CoordinatorContext;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * Tells an outdated cluster file from one that undoes a change. Both equal a file that another has replaced in the catalog,
+ * but an operator who undoes a change gives the earlier file to every coordinator.
+ */
+public final class AppliedFiles {
+    private final CoordinatorContext context;
+
+    AppliedFiles(CoordinatorContext context) {
+        this.context = context;
+    }
+
+    /** Covers what a leader applies, and so neither comments nor the paths and settings of one machine. */
+    public static long computeDigest(Catalog file) {
+        UUID digest = UUID.nameUUIDFromBytes(Json.encodeJson(List.of(
+                file.members(),
+                file.memberChanges().added(),
+                file.pairs(),
+                file.feedCopyCount(),
+                file.zones().count(),
+                new TreeMap<>(file.zones().namesByHost()))));
+        return digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
+    }
+
+    /** Returns whether stored has applied this coordinator's file and then another one, and a coordinator may still have that. */
+    boolean isFileOutdated(Catalog stored) {
+        return stored.memberChanges().fileDigests().indexOf(context.fileDigest) > 0
+                && !MemberNumbering.isRelocated(context.fileCatalog, stored)
+                && !listUnconfirmedCoordinators().isEmpty();
+    }
+
+    /** Returns whether {@link #recordFile} would change stored. */
+    boolean isRecordDue(Catalog stored) {
+        return stored.isEnabled(Feature.APPLIED_FILES)
+                && stored.memberChanges().fileDigests().indexOf(context.fileDigest) != 0;
+    }
+
+    /** Returns applied with this coordinator's file as the newest one. */
+    Catalog recordFile(Catalog applied) {
+        return isRecordDue(applied) ? MemberChanges.recordFileDigest(applied, context.fileDigest) : applied;
+    }
+
+    String describeOutdatedFile() {
+        return context.member.getName()
+                + " leads with a cluster file that a later one has replaced, so the file is ignored;"
+                + " restart it with the later file, or, to undo that change, also run these coordinators with its file: "
+                + String.join(", ", listUnconfirmedCoordinators());
+    }
+
+    /** A stopped coordinator may have the later file. One that this coordinator's file omits counts only while it runs. */
+    private List<String> listUnconfirmedCoordinators() {
+        return context.view.nodes.stream()
+                .filter(node -> node.member.role() == Role.COORDINATOR && node.member.index() != context.member.index())
+                .filter(node -> node.connection == null
+                        ? context.fileCatalog.findMember(Role.COORDINATOR, node.member.index()) != null
+                        : node.fileDigest != context.fileDigest)
+                .map(node -> node.member)
+                .map(Member::getName)
+                .toList();
+    }
+}
