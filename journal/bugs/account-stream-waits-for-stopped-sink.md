@@ -6,5 +6,5 @@
   once the row exists, so the reports are late and not lost.
 - **Fix:** Each connection of a sink writes a row of `sink_heartbeats` every second. While a row is missing or 3 s old, the stream says so with `new_pairs_delayed`, and afterwards sends `new_pairs_resumed`.
 - **Options:** Ending the stream would also withhold the reports of the known pairs, which need no sink. Finding new pairs without the sink would make each API process read every pair's complete outcome stream.
-- **Cost:** One write per second and sink connection, and up to four queries per second and API process. A sink that runs but is behind, or that no feed serves one pair, still delays a new pair without the message.
+- **Cost:** One write per second and sink connection, and up to four queries per second and API process. See also [a sink that runs but is behind](account-stream-waits-for-unserved-pair.md).
 - **Test:** `ReaderFailuresIT.shouldAnnounceThatNewPairsAreDelayedWhileTheSinkIsStopped` and `shouldRequireAHeartbeatOfEveryConnectionOfEveryShard`.

@@ -37,6 +37,7 @@ public final class FeedClient implements AutoCloseable {
     private final NettyEnvironment environment;
     private final ClientContext context;
     private final KeyChecker keyChecker;
+    private volatile long unservedUntilNanos = System.nanoTime();
 
     /** Uses {@link ClientTls#createDefault}. */
     public FeedClient(List<Address> feeds, String apiKey) {
@@ -108,6 +109,11 @@ public final class FeedClient implements AutoCloseable {
         return new PositionWatch(environment::execute, context, feeds, apiKey, pairId, sequence, timestampNanos);
     }
 
+    /** Returns whether no feed has served some subscription for about 10 s. The result stays true for up to 20 s after a feed returns. */
+    public boolean hasUnservedSubscription() {
+        return unservedUntilNanos - System.nanoTime() > 0;
+    }
+
     /** Reads all pairs of the cluster. The future fails with ClientException if the key is refused or the client closes. */
     @SuppressWarnings("FutureReturnValueIgnored") // The dependent actions cannot fail.
     public CompletableFuture<List<Pair>> listPairs() {
@@ -137,7 +143,13 @@ public final class FeedClient implements AutoCloseable {
             }
         };
         OutcomeSubscriber subscriber = new OutcomeSubscriber(
-                context, feeds, apiKey, pairId, firstSequence, dropCopy, new Events(pairId, filter, subscription));
+                context,
+                feeds,
+                apiKey,
+                pairId,
+                firstSequence,
+                dropCopy,
+                new Events(pairId, filter, subscription, this::recordUnservedSubscription));
         subscriber.setPreviousTimestampNanos(previousTimestampNanos);
         environment.execute(subscriber::start);
         subscription.whenComplete((unused, failure) -> environment.execute(subscriber::close));
@@ -151,12 +163,21 @@ public final class FeedClient implements AutoCloseable {
         return subscription;
     }
 
+    /** A subscriber that stays unserved repeats its report within two of its timeouts. */
+    private void recordUnservedSubscription() {
+        unservedUntilNanos = System.nanoTime() + 2 * OutcomeSubscriber.UNSERVED_TIMEOUT_NANOS;
+    }
+
     @Override
     public void close() {
         environment.close();
     }
 
-    private record Events(int subscribedPairId, Consumer<Report> listener, CompletableFuture<Void> subscription)
+    private record Events(
+            int subscribedPairId,
+            Consumer<Report> listener,
+            CompletableFuture<Void> subscription,
+            Runnable recordUnserved)
             implements OutcomeSubscriber.Listener {
         @Override
         public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
@@ -172,6 +193,7 @@ public final class FeedClient implements AutoCloseable {
         @Override
         public void onUnserved(String cause) {
             LOG.warn("no feed of the client's list serves pairId={}, retrying: {}", subscribedPairId, cause);
+            recordUnserved.run();
         }
 
         @Override

@@ -41,7 +41,7 @@ public final class OutcomeSubscriber {
     /** Unlike a session, a subscriber does not know that a message is due, so only a heartbeat reveals a failed feed. */
     static final int MAX_HEARTBEAT_MILLIS = 1000;
 
-    private static final long UNSERVED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    static final long UNSERVED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final ClientContext context;
     private final String apiKey;

@@ -111,7 +111,7 @@ final class SinkWorker {
                 }
                 Batch batch = buffer.takeBatch();
                 BatchWriter.writeBatch(connection, batch);
-                if (heartbeatDue.getAndSet(false)) {
+                if (heartbeatDue.getAndSet(false) && !client.hasUnservedSubscription()) {
                     heartbeat.writeRow(connection);
                 }
                 batch.cursorsByPairId

@@ -54,6 +54,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ReaderFailuresIT {
     private static final int CONDITION_TIMEOUT_SECONDS = 120;
 
+    private static final int UNSERVED_PAIR_ID = 10;
+
     private final List<Process> processes = new ArrayList<>();
     private final ExecutorService executor = Executors.newCachedThreadPool();
     private PostgresServer database;
@@ -69,7 +71,7 @@ class ReaderFailuresIT {
         cluster = new TestCluster("""
                 {gateways: 1, partitions: 1, spares: 0, journals: 3, feeds: 2, coordinators: 1, zookeepers: 1, feed_copy_count: 1,
                  pairs: [{symbol: FIRST}, {symbol: SECOND}, {symbol: LOST}, {symbol: LOCKED}, {symbol: PAGED}, {symbol: ROTATED},
-                         {symbol: STAGED}, {symbol: NEWEST}, {symbol: UNCOPIED}],
+                         {symbol: STAGED}, {symbol: NEWEST}, {symbol: UNCOPIED}, {symbol: UNSERVED}],
                  settings: {partition: {warm_up_millis: 0}}}
                 """, clusterDirectory);
         cluster.start();
@@ -249,6 +251,72 @@ class ReaderFailuresIT {
                 assertThat(type).isNotEqualTo("disconnect");
                 missingTypes.remove(type);
             }
+        }
+    }
+
+    @Test
+    void shouldAnnounceThatNewPairsAreDelayedWhileNoFeedServesAPair() throws Exception {
+        startSink();
+        waitUntil(this::isSinkRunning);
+        try (AccountStream stream = openStreamAndTradeWithoutFeed()) {
+            assertThat(readUntilAnyType(stream, "new_pairs_delayed", "fill")).isEqualTo("new_pairs_delayed");
+
+            runCommand("cluster start");
+
+            readUntilAnyType(stream, "fill");
+        } finally {
+            runCommand("cluster start");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a sink does not know whether it has reached the end of a pair's stream",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotResumeNewPairsBeforeAStartedSinkHasCopiedThem() throws Exception {
+        startSink();
+        killProcesses();
+        executeSql("DELETE FROM beacon.sink_heartbeats");
+        try (AccountStream stream = openStreamAndTradeWithoutFeed()) {
+            readUntilAnyType(stream, "new_pairs_delayed");
+
+            startSink();
+
+            for (int messageCount = 0; messageCount < 60; messageCount++) {
+                checkPromise(
+                        !stream.readMessage().required("type").asText().equals("new_pairs_resumed"),
+                        "new_pairs_resumed precedes the account's fill");
+            }
+        } finally {
+            runCommand("cluster start");
+        }
+    }
+
+    /** The stream's account then has its first fill on a pair whose only feed is stopped. */
+    private AccountStream openStreamAndTradeWithoutFeed() throws Exception {
+        AccountStream stream = startApi().openStream(ApiClient.createLogin(createReadOnlyKey(lastAccountId + 1)));
+        assertThat(stream.readMessage().required("type").asText()).isEqualTo("login_accepted");
+        new AdminClient(cluster.file).getCatalog().getFeeds(UNSERVED_PAIR_ID).forEach(cluster.processes::killMember);
+        executeTrades("UNSERVED", 1);
+        return stream;
+    }
+
+    /** Returns the type of the first message that has one of expectedTypes. */
+    private static String readUntilAnyType(AccountStream stream, String... expectedTypes) throws Exception {
+        for (int messageCount = 0; messageCount < 2 * CONDITION_TIMEOUT_SECONDS; messageCount++) {
+            JsonNode message = stream.readMessage();
+            String type = message.required("type").asText();
+            assertThat(type).as(message.toString()).isNotEqualTo("disconnect");
+            if (List.of(expectedTypes).contains(type)) {
+                return type;
+            }
+        }
+        throw new AssertionError("the stream has no message of expectedTypes=" + List.of(expectedTypes));
+    }
+
+    private boolean isSinkRunning() throws SQLException {
+        try (Connection connection = new Database(database.url, Map.of()).openConnection()) {
+            return SinkHeartbeat.isEveryShardRunning(connection);
         }
     }
 
