@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import io.beacon.protocol.Records;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
@@ -52,6 +53,18 @@ class AddedPairsHeapTest {
         run.world.runFor(3 * SECOND);
 
         assertThat(countPairsWithoutOwner()).isZero();
+    }
+
+    @Test
+    void shouldTakeOverTheSessionRegistryWhileEveryHeapIsFull() {
+        addPairsToSmallHeaps();
+        run.world.runFor(15 * SECOND);
+        Member owner = run.cluster.findOwner(Records.SESSION_REGISTRY_PAIR_ID);
+
+        run.injectFault(owner, NodeFault.KILL, 100 * SECOND);
+        run.world.runFor(3 * SECOND);
+
+        assertThat(run.cluster.findOwner(Records.SESSION_REGISTRY_PAIR_ID)).isNotNull().isNotEqualTo(owner);
     }
 
     private long countPairsWithoutOwner() {

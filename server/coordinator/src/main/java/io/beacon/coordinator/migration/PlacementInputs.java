@@ -230,11 +230,19 @@ public final class PlacementInputs {
                         ? Math.min(pair.surge.getBaselineRate(), (double) pair.surge.getDemand())
                         : 0,
                 pair.surge.getThresholdRate(),
-                pair.getRequiredBytes(),
+                owner == null && isRegistryWithoutMemory(pair) ? 0 : pair.getRequiredBytes(),
                 pair.getSizeBytes(),
                 owner != null && owner.outOfMemory,
                 pair.lastOwner == null ? 0 : StandbyPlanner.estimateLoadMillis(pair.lastOwner, context),
                 pair.surge.getStateNanos(context.clock.getNanos()));
+    }
+
+    /** A partition with a full heap reports no memory, but accepts the session registry, which every login needs. */
+    private boolean isRegistryWithoutMemory(PairView pair) {
+        return pair.getId() == Records.SESSION_REGISTRY_PAIR_ID
+                && context.view.partitions.stream()
+                        .filter(context.failures::isReady)
+                        .allMatch(partition -> pair.describeMissingMemory(partition) != null);
     }
 
     /** A pair between two owners counts as arriving at the next one, so that a spare stays reserved for it. */
