@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import io.beacon.protocol.Records;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
@@ -10,6 +9,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.AddPairRequest;
 import io.beacon.coordinator.api.AdminService;
+import io.beacon.protocol.Records;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -64,7 +64,9 @@ class AddedPairsHeapTest {
         run.injectFault(owner, NodeFault.KILL, 100 * SECOND);
         run.world.runFor(3 * SECOND);
 
-        assertThat(run.cluster.findOwner(Records.SESSION_REGISTRY_PAIR_ID)).isNotNull().isNotEqualTo(owner);
+        assertThat(run.cluster.findOwner(Records.SESSION_REGISTRY_PAIR_ID))
+                .isNotNull()
+                .isNotEqualTo(owner);
     }
 
     private long countPairsWithoutOwner() {
