@@ -7,5 +7,5 @@
 - **Fix:** Generations decide first. A partition that names itself with a lower generation gets a `ConfirmOwner`, and its route counts once it responds. The journal confirms no owner of a discarded history.
 - **Options:** Ignoring every lower generation would strand a gateway that runs while newer disks are put back. Ignoring only rejections would not cover the reconnection.
 - **Cost:** After newer disks are put back, a running gateway or feed has its route one journal round trip later.
-- **Limit:** A partition of release 0.4.0 names no generation, so its higher epoch still replaces a route.
+- **Limit:** A partition of release 0.4.0 names no generation, so its higher epoch still replaces a route (`RouteHistoryTest.shouldIgnoreALostEpochOfRelease040`, expected to fail).
 - **Test:** `LostEntriesTest.shouldKeepTheNewHistorysRouteIfACutOffOwnerOfALostEpochReconnects` failed without the fix. `RouteHistoryTest` covers the rejection and the confirmation.

@@ -14,6 +14,7 @@ import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A consumer follows an owner in epoch 2 of a new history. The other partition has a route of an earlier one. */
 class RouteHistoryTest implements PairSubscription.Listener {
@@ -150,6 +152,18 @@ class RouteHistoryTest implements PairSubscription.Listener {
         owner.sendRoute(4, NEW_GENERATION);
 
         assertRoute(owner, 4);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the route names no history, so it equals that of a successor on release 0.4.0",
+            withExceptions = BrokenPromiseException.class)
+    void shouldIgnoreALostEpochOfRelease040() {
+        formerOwner.sendRoute(5, RouteDecoder.historyGenerationNullValue());
+
+        BrokenPromiseException.checkPromise(
+                subscription.getOwnerPartitionId() == owner.member.index(),
+                "the lost epoch has the route: partitionId=" + subscription.getOwnerPartitionId());
     }
 
     private void assertRoute(ScriptedPartition expectedOwner, long expectedEpoch) {
