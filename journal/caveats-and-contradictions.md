@@ -19,7 +19,7 @@ C and X number those of the core, and CC and CX those of the clients. "Invariant
 | C7 | A backup's directory after a replacement; an interrupted restore | Text | A backup succeeds only if it reaches every log's end, and a partly restored replica does not start. |
 | C8 | Old replicas, and a copy at the original's addresses | Open | Such a copy equals the original's recovery, so it is a precaution. |
 | C9 | Cursors, exchanged disks and a backup from before funds | Open | Three precautions; each has the input of a correct case. |
-| C10 | A gateway with `no route` after `accept-loss` | Open | The caveat had been deleted, but [the bug remains](bugs/gateway-keeps-route-of-lost-epoch.md). |
+| C10 | A gateway with `no route` after `accept-loss` | Open | [Fixed](bugs/gateway-keeps-route-of-lost-epoch.md), except for a [former owner that runs 0.4.0](bugs/lost-epoch-replaces-route.md). |
 | C11 | Archive files of 0.3.0; machines without `cluster_id` | Open | A foreign file is [served until its comparison](bugs/foreign-archive-before-finalization.md). Separate clusters refuse each other. |
 | C12, CC20 | Fixes and features that wait for the finalization | Inherent | The previous release could not read their data. Those with wrong results are known issues. |
 | C13 | A copied link to offloaded files; deleted files | Fixed | A replica [refuses another disk's files](bugs/offload-volume-of-another-history.md), and notices a [missing segment](bugs/missing-last-segment.md). |
@@ -34,13 +34,13 @@ C and X number those of the core, and CC and CX those of the clients. "Invariant
 | C22 | Cancel-on-disconnect in an upgrade | Inherent | The client has asked for it. A grace period keeps the orders. |
 | C23 | `export` after a restore or an interrupted takeover | Open | It [fails without an owner](bugs/export-fails-without-owner.md). A reused sequence needs its time. |
 | X1 | An export from old disks | Fixed | Replicas with a [witnessed loss](bugs/replicas-vote-after-witnessed-loss.md) serve none. |
-| X2 | What the cluster file may change | Open | It no longer removes a gateway, feed, partition or replica. An [outdated file](bugs/outdated-file-undoes-move.md) still decides zones, homes and coordinators. |
+| X2 | What the cluster file may change | Open | It removes no gateway, feed, partition or replica. An outdated file [still applies](bugs/outdated-file-undoes-zones.md) if the catalog does not know it. |
 | X3 | Placement in zones | Text | It needs members in those zones, and `status` warns without them. Added zones add feeds. |
 | X4 | Whether a restore discards a history | Text | It starts a new one. Newer data stays and can be put back, which is what the invariant requires. |
 | X5 | The runbook removed every catalog | Fixed | It [keeps the other members' directories](bugs/restore-review-omits-pairs.md). |
 | X6 | Keys from lost entries | Text | They are refused unless a copy of the catalog has kept their session. |
 | X7 | Where a new machine learns its cluster | Text | From `cluster_id`, or else the committed catalog of a leader that its own file names, never from a link's peer. |
-| X8 | "No operator action" | Text | The guarantees list the three cases that need one; see C5, C10 and C21. |
+| X8 | "No operator action" | Text | The guarantees list the cases that need one; see C5 and C21. |
 | X9 | Books that cannot be regenerated | Open | See C18. A resume can also [wait for a feed](bugs/regeneration-exceeds-page-budget.md). |
 | X11 | Waits without a bound | Open | A refusal of a forwarded command could be false. The manual [lists each wait](../docs/overload.md#waits-during-an-outage). |
 | X13 | The time to replace a paused owner | Text | 400 to 600 ms holds with regular heartbeats. The guarantees state both extensions, which prevent needless takeovers. |
@@ -64,9 +64,9 @@ C and X number those of the core, and CC and CX those of the clients. "Invariant
 | CC13 | FIX resets, resends and old `ClOrdID`s | Open | A [forgotten identifier](bugs/fix-forgotten-cl-ord-id.md) executes again, unless it is of a counter. Resets and resends follow the FIX standard. |
 | CC14 | FIX without group 0, and with little memory | Open | `AvgPx` [can be 0](bugs/fix-unstored-orders-lack-prices.md). The session logs are in group 0, and a discarded status gets an error. |
 | CC15 | An outdated `pair_count`; the rate limit | Text | The client [gets the new list](bugs/outdated-pair-count-gets-no-list.md) before the last result. A disconnect loses nothing. |
-| CC16 | Missed public trades; a ticker's last trade | Open | The [ticker lacks it](bugs/ticker-lacks-old-last-trade.md). `resumed` false reports the gap in the trades. |
+| CC16 | Missed public trades; a ticker's last trade | Fixed | The feed [searches for the last trade](bugs/ticker-lacks-old-last-trade.md). `resumed` false reports the gap in the trades. |
 | CC17 | Callbacks, futures and the `error` listener | Inherent | A sent command cannot be withdrawn, and the rest are the conventions of an event loop. |
-| CC18 | An account stream without the sink | Open | It [omits a new pair](bugs/account-stream-waits-for-stopped-sink.md) without an error. |
+| CC18 | An account stream without the sink | Open | It [reports a stopped sink](bugs/account-stream-waits-for-stopped-sink.md), but not one that [lags](bugs/account-stream-waits-for-unserved-pair.md). |
 | CC19 | The order of REST fills; a rotation | Fixed | The [sink continues](bugs/rotation-stops-readers.md). Pairs have no common order. |
 | CX1 | The maker in an uncross | Text | Both pages make a sole post-only order the maker. |
 | CX2 | A cut-off feed's tickers | Text | Streams and books end within 3 s. Statistics also follow the outcome stream, and end within 4.5 s. |
