@@ -5,7 +5,7 @@
 - **Cause:** a new session through a follower takes two round trips to ZooKeeper's leader, and the client waits for a third of the 1.5 s session timeout.
   The followers keep a leader up to a round trip of 2 s, and an election chose the same member again.
 - **Fix:** the leader resigns if, in a window of 5 s, most commits took over 250 ms, two sessions ended, and its connected followers are a majority.
-  It closes their connections, and votes only 3 s later (`ResigningQuorumPeer`, `LeaderHealth`). A network fault can do both, so ZooKeeper's safety is unaffected.
+  It closes their connections, and delays its vote (`ResigningQuorumPeer`, `LeaderHealth`). A network fault can do both, so ZooKeeper's safety is unaffected.
   The ended sessions are the evidence of harm: an ensemble that is slow everywhere, and whose clients have a longer timeout, keeps its leader.
 - **Rejected without a trial:** a `syncLimit` below the round trip would drop followers at every slow sync. A longer session timeout would lengthen each failover, and only move the threshold.
 - **Tests:** `SlowZooKeeperLeaderTest`, `LeaderHealthTest`.

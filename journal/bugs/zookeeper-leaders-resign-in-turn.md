@@ -9,4 +9,4 @@
 - **Rejected without a trial:** to ignore the sessions that an election closes leaves the series at any delay that ends sessions by itself.
   A time limit on the record of a resignation would only lengthen the series' period.
 - **Tests:** `LeaderHealthTest.shouldNotReportCommitsThatEquallySlowDisksExplain` and `shouldReportSlowLinksAgainOnlyAfterAWindowOfFastCommits`.
-- **Remaining:** a member that has resigned, and wins a later election while its links are slow, keeps the leadership until it is restarted (`shouldReportSlowLinksAfterALaterElection`).
+- **Later:** the allowance for the leader's sync hid slow links, and a member that had resigned kept a later leadership. See [the next fix](impaired-zookeeper-leader-stays.md).

@@ -33,9 +33,11 @@ final class ResigningQuorumPeer extends QuorumPeer {
     private static final long CHECK_INTERVAL_MILLIS = 100;
     /** The others elect a leader meanwhile. This member has the newest transaction, so it would win again. */
     private static final long VOTE_DELAY_MILLIS = 3_000;
+    /** With packet loss, a follower notices the end of the term late, and may spend seconds reconnecting to this member. */
+    private static final long SLOW_LINKS_VOTE_DELAY_MILLIS = 10_000;
 
-    private final AtomicBoolean resignedForSlowLinks = new AtomicBoolean();
     private final AtomicBoolean epochWriteFailed = new AtomicBoolean();
+    private final LeaderHealth.Resignation lastResignation = new LeaderHealth.Resignation();
     private volatile @Nullable MonitoredLeader currentLeader;
 
     ResigningQuorumPeer() throws SaslException {}
@@ -64,11 +66,11 @@ final class ResigningQuorumPeer extends QuorumPeer {
     protected Election makeLEStrategy() {
         MonitoredLeader previous = currentLeader;
         currentLeader = null;
-        if (epochWriteFailed.getAndSet(false) || (previous != null && previous.resigned)) {
-            delayVote();
-        }
+        delayVote(Math.max(
+                epochWriteFailed.getAndSet(false) ? VOTE_DELAY_MILLIS : 0,
+                previous == null ? 0 : previous.voteDelayMillis));
         if (getTxnFactory() instanceof FailStopTransactionLog log && log.hasFailed()) {
-            delayVote();
+            delayVote(VOTE_DELAY_MILLIS);
             // The tree in memory may have transactions that the log lacks. The vote loads the new database from the
             // disk.
             setTxnFactory(log);
@@ -76,6 +78,16 @@ final class ResigningQuorumPeer extends QuorumPeer {
             initConfigInZKDatabase();
         }
         return super.makeLEStrategy();
+    }
+
+    /** The term ends up to a tick after a resignation. A follower that read LEADING meanwhile would follow this member again. */
+    @Override
+    public synchronized ServerState getPeerState() {
+        MonitoredLeader monitored = currentLeader;
+        ServerState peerState = super.getPeerState();
+        return peerState == ServerState.LEADING && monitored != null && monitored.hasResigned()
+                ? ServerState.LOOKING
+                : peerState;
     }
 
     @Override
@@ -107,9 +119,13 @@ final class ResigningQuorumPeer extends QuorumPeer {
         }
     }
 
-    private static void delayVote() {
+    private void delayVote(long delayMillis) {
         try {
-            Thread.sleep(VOTE_DELAY_MILLIS);
+            for (long elapsedMillis = 0;
+                    elapsedMillis < delayMillis && isRunning();
+                    elapsedMillis += CHECK_INTERVAL_MILLIS) {
+                Thread.sleep(CHECK_INTERVAL_MILLIS);
+            }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
@@ -122,13 +138,25 @@ final class ResigningQuorumPeer extends QuorumPeer {
         }
     }
 
+    /** Probes the quorum ports, on which followers do not listen, so that no member has to handle a connection. */
+    private boolean areLinksImpaired() {
+        long healthyLinkCount = getVotingView().values().stream()
+                .filter(server -> server.id != getMyId())
+                .filter(server -> !LinkProbe.isImpaired(server.addr.getOne(), LeaderHealth.SLOW_COMMIT_MILLIS))
+                .count();
+        return 2 * (healthyLinkCount + 1) <= getQuorumSize();
+    }
+
     private final class MonitoredLeader extends Leader {
         private final LeaderHealth health = new LeaderHealth(
                 MILLISECONDS.toNanos((long) getTickTime() * getSyncLimit()),
                 getQuorumSize(),
-                resignedForSlowLinks,
+                lastResignation,
+                // The term may end during the measurement, and is then not recorded as a resignation.
+                () -> areLinksImpaired() && currentLeader == this,
                 System::nanoTime);
-        private volatile boolean resigned;
+        /** Zero until the resignation. */
+        private volatile long voteDelayMillis;
 
         MonitoredLeader(LeaderZooKeeperServer server) throws IOException {
             super(ResigningQuorumPeer.this, server);
@@ -157,12 +185,19 @@ final class ResigningQuorumPeer extends QuorumPeer {
             return committed;
         }
 
+        boolean hasResigned() {
+            return voteDelayMillis > 0;
+        }
+
         /** Without followers, ZooKeeper ends the term within one tick, and stops serving before it waits for the disk. */
         void resignIfFaulty() {
-            String fault =
-                    resigned ? null : health.findFault(getForwardingFollowers().size());
-            resigned |= fault != null;
-            if (resigned) {
+            String fault = hasResigned()
+                    ? null
+                    : health.findFault(getForwardingFollowers().size());
+            if (fault != null) {
+                voteDelayMillis = health.isSyncOverdue() ? VOTE_DELAY_MILLIS : SLOW_LINKS_VOTE_DELAY_MILLIS;
+            }
+            if (hasResigned()) {
                 getLearners().forEach(LearnerHandler::shutdown);
             }
             if (fault != null) {

@@ -7,7 +7,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.simulatedruntime.BrokenPromiseException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,7 +15,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LeaderHealthTest {
     private long nowNanos;
     private long lastZxid;
-    private final AtomicBoolean resignedForSlowLinks = new AtomicBoolean();
+    private boolean linksImpaired;
+    private final LeaderHealth.Resignation lastResignation = new LeaderHealth.Resignation();
     private LeaderHealth health = startTerm();
 
     @Test
@@ -52,21 +52,39 @@ class LeaderHealthTest {
     @ParameterizedTest
     @CsvSource({"200, 400, false", "300, 300, false", "800, 1600, false", "400, 300, false", "200, 1000, true"})
     void shouldNotReportCommitsThatEquallySlowDisksExplain(long syncMillis, long commitMillis, boolean faultExpected) {
-        for (int index = 0; index < 5; index++) {
-            long proposalNanos = nowNanos;
-            health.recordProposal(++lastZxid, true);
-            for (long elapsedMillis = 0; elapsedMillis <= 2_000; elapsedMillis += 100) {
-                nowNanos = proposalNanos + MILLISECONDS.toNanos(elapsedMillis);
-                if (elapsedMillis == syncMillis) {
-                    health.recordLocalSync(lastZxid);
-                }
-                if (elapsedMillis == commitMillis) {
-                    health.recordCommit(lastZxid);
-                }
-            }
-        }
+        commitWithSlowSyncs(syncMillis, commitMillis);
 
         assertThat(health.findFault(2) != null).isEqualTo(faultExpected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 700", "700, 700", "900, 700"})
+    void shouldReportSlowLinksOfALeaderWithASlowDiskOnce(long syncMillis, long commitMillis) {
+        linksImpaired = true;
+        commitWithSlowSyncs(syncMillis, commitMillis);
+        assertThat(health.findFault(2)).isNotNull();
+
+        health = startTerm();
+        for (int index = 0; index < 3; index++) {
+            commitWithSlowSyncs(syncMillis, commitMillis);
+            assertThat(health.findFault(2)).isNull();
+        }
+    }
+
+    /** Packet loss delays a minority of the commits, and one follower is reconnecting at the end of the window. */
+    @ParameterizedTest
+    @CsvSource({"true, 2, 2, true", "false, 2, 2, false", "true, 1, 2, false", "true, 2, 1, false"})
+    void shouldReportPacketLossOnlyWithClosedSessionsAndAMajorityOfFollowers(
+            boolean hasPacketLoss, int closedSessionCount, int maxFollowerCount, boolean faultExpected) {
+        linksImpaired = hasPacketLoss;
+        assertThat(health.findFault(maxFollowerCount)).isNull();
+        health.recordProposal(++lastZxid, false);
+        health.recordLocalSync(lastZxid);
+        nowNanos += MILLISECONDS.toNanos(700);
+        health.recordCommit(lastZxid);
+        commitForOneWindow(1, closedSessionCount);
+
+        assertThat(health.findFault(1) != null).isEqualTo(faultExpected);
     }
 
     @Test
@@ -89,9 +107,6 @@ class LeaderHealthTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a leader cannot tell its own slow links from slow links between all members",
-            withExceptions = BrokenPromiseException.class)
     void shouldReportSlowLinksAfterALaterElection() {
         commitForOneWindow(700, 3);
         assertThat(health.findFault(2)).isNotNull();
@@ -100,11 +115,76 @@ class LeaderHealthTest {
         health = startTerm();
         commitForOneWindow(700, 3);
 
-        checkPromise(health.findFault(2) != null, "the leader does not resign after its successor has led for 1 h");
+        assertThat(health.findFault(2)).isNotNull();
+    }
+
+    @Test
+    void shouldNotContinueASeriesOfResignationsDuringALongTerm() {
+        commitForOneWindow(700, 3);
+        assertThat(health.findFault(2)).isNotNull();
+
+        nowNanos += SECONDS.toNanos(60);
+        health = startTerm();
+        for (int index = 0; index < 100; index++) {
+            commitForOneWindow(700, 3);
+            assertThat(health.findFault(2)).isNull();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a leader cannot tell its own slow links from slow links between all members",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReportSlowLinksAfterItsSuccessorRestarts() {
+        commitForOneWindow(700, 3);
+        assertThat(health.findFault(2)).isNotNull();
+
+        nowNanos += SECONDS.toNanos(60);
+        health = startTerm();
+        commitForOneWindow(700, 3);
+
+        checkPromise(health.findFault(2) != null, "the leader does not resign after its successor has led for 60 s");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a complete window of one term leads to a resignation",
+            withExceptions = BrokenPromiseException.class)
+    void shouldReportPacketLossThatEndsEachTermEarly() {
+        linksImpaired = true;
+        boolean hasFault = false;
+        for (int termIndex = 0; termIndex < 10; termIndex++) {
+            health = startTerm();
+            for (int index = 0; index < 4; index++) {
+                health.recordProposal(++lastZxid, true);
+                health.recordLocalSync(lastZxid);
+                nowNanos += SECONDS.toNanos(1);
+                health.recordCommit(lastZxid);
+                hasFault |= health.findFault(2) != null;
+            }
+        }
+
+        checkPromise(hasFault, "the member does not resign in 10 terms of 4 s with packet loss");
     }
 
     private LeaderHealth startTerm() {
-        return new LeaderHealth(SECONDS.toNanos(2), 3, resignedForSlowLinks, () -> nowNanos);
+        return new LeaderHealth(SECONDS.toNanos(2), 3, lastResignation, () -> linksImpaired, () -> nowNanos);
+    }
+
+    private void commitWithSlowSyncs(long syncMillis, long commitMillis) {
+        for (int index = 0; index < 5; index++) {
+            long proposalNanos = nowNanos;
+            health.recordProposal(++lastZxid, true);
+            for (long elapsedMillis = 0; elapsedMillis <= 2_000; elapsedMillis += 100) {
+                nowNanos = proposalNanos + MILLISECONDS.toNanos(elapsedMillis);
+                if (elapsedMillis == syncMillis) {
+                    health.recordLocalSync(lastZxid);
+                }
+                if (elapsedMillis == commitMillis) {
+                    health.recordCommit(lastZxid);
+                }
+            }
+        }
     }
 
     private void commitForOneWindow(long latencyMillis, int closedSessionCount) {
