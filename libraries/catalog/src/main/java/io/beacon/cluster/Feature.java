@@ -65,6 +65,12 @@ public enum Feature {
     /** {@link MemberChanges#fileDigests}, which a leader of release 0.4.0 would not update when it applies its file. */
     APPLIED_FILES(3),
 
+    /**
+     * A takeover order that names a new history, but no accepted loss. A partition of release 0.4.0 would not wait for that
+     * history, and its EPOCH_START would record no break.
+     */
+    HISTORIES_WITHOUT_LOSS(3),
+
     /** Version 2 of a feed's blocks. */
     FEED_BLOCK_2(2),
 

@@ -40,7 +40,7 @@ public final class Instructions {
         message.beginMessage(new TakeOverPairEncoder())
                 .pairId(pair.getId())
                 .lossAccepted(
-                        losses.hasAcceptance(pair.definition.journalGroup()) ? BooleanType.TRUE : BooleanType.FALSE)
+                        losses.hasAcceptedLoss(pair.definition.journalGroup()) ? BooleanType.TRUE : BooleanType.FALSE)
                 .maxDiskGeneration(maxDiskGeneration)
                 .acceptanceGeneration(
                         losses.getAcceptance(pair.definition.journalGroup()).generation())

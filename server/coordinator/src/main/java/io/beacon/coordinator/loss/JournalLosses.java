@@ -51,6 +51,12 @@ public final class JournalLosses {
     public record Acceptance(long generation, long lastTimestampNanos) {
         static final Acceptance NONE = new Acceptance(-1, Long.MIN_VALUE);
 
+        /**
+         * The lastTimestampNanos of an acceptance that stands for `journal restore` in a group that this command may not have
+         * reached. It covers no entry, and precedes the group's first takeover after the restore.
+         */
+        static final long RESTORE_TIMESTAMP_NANOS = Long.MIN_VALUE + 1;
+
         boolean supersedes(Acceptance other) {
             return generation > other.generation
                     || (generation == other.generation && lastTimestampNanos < other.lastTimestampNanos);
@@ -220,8 +226,13 @@ public final class JournalLosses {
         return acceptancesByGroup.getOrDefault(group, Acceptance.NONE);
     }
 
-    public boolean hasAcceptance(int group) {
+    boolean hasAcceptance(int group) {
         return acceptancesByGroup.containsKey(group);
+    }
+
+    /** Returns whether a pair of group may have reused sequences before its new history started, so that all are ambiguous. */
+    public boolean hasAcceptedLoss(int group) {
+        return hasAcceptance(group) && getAcceptance(group).lastTimestampNanos() != Acceptance.RESTORE_TIMESTAMP_NANOS;
     }
 
     /** Returns the last timestamp to accept for each group with evidence. The clock of an entry's owner may be ahead of epochNanos. */

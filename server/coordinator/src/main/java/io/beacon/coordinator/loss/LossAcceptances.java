@@ -1,6 +1,7 @@
 package io.beacon.coordinator.loss;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.beacon.cluster.Feature;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.loss.JournalLosses.Acceptance;
@@ -96,7 +97,10 @@ public final class LossAcceptances {
      */
     public boolean requireNewHistory(int group) {
         if (!acceptancesByGroup.containsKey(group) && !context.losses.hasAcceptance(group)) {
-            storeAcceptances(Map.of(group, createAcceptance(group, 0, Long.MIN_VALUE)), () -> {});
+            long lastTimestampNanos = context.view.getCatalog().isEnabled(Feature.HISTORIES_WITHOUT_LOSS)
+                    ? Acceptance.RESTORE_TIMESTAMP_NANOS
+                    : Long.MIN_VALUE;
+            storeAcceptances(Map.of(group, createAcceptance(group, 0, lastTimestampNanos)), () -> {});
         }
         return context.losses.hasAcceptance(group);
     }
@@ -129,7 +133,9 @@ public final class LossAcceptances {
             return;
         }
         generationQueriesByGroup.put(group, context.journalSource.apply(group).readHistoryGeneration(diskGeneration -> {
-            long lastTimestampNanos = context.losses.getAcceptance(group).lastTimestampNanos();
+            long lastTimestampNanos = context.losses.hasAcceptedLoss(group)
+                    ? context.losses.getAcceptance(group).lastTimestampNanos()
+                    : Long.MIN_VALUE;
             pendingGroups.remove(group);
             storeAcceptances(Map.of(group, createAcceptance(group, diskGeneration, lastTimestampNanos)), () -> {
                 if (!pendingGroups.contains(group)) {
