@@ -104,7 +104,8 @@ final class AccountEndpoints {
                 .append(SELECT_WITH_SYMBOL)
                 .append(source, accountId)
                 .appendIfPresent("AND pair_id = ?", pair == null ? null : pair.pairId());
-        Page page = new Page(query, pair == null ? null : new Query().append(selectMaxKey, pair.pairId()), parameters);
+        Page page = new Page(
+                query, pair == null ? null : new Query().append(selectMaxKey, pair.pairId()), false, parameters);
         return page.getResponse()
                 .set("sequences", database.readRows(page.getQuery(), pair, accountId, row -> page.addRow(row, writer)));
     }

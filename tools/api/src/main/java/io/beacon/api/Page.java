@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pages a list by the key (time, pair_id, row_key), so that new rows shift no later page. An owner with a slower clock can add rows
  * before the cursor. In the list of one pair from a time, the cursor therefore has the highest row_key that existed, and the next page
- * starts with such late rows.
+ * starts with such late rows. A list without a time range is paged by row_key alone if an index has that order.
  */
 final class Page {
     interface RowWriter {
@@ -40,12 +40,15 @@ final class Page {
      *
      * @param rows must end in a WHERE clause
      * @param maxRowKey selects the highest row_key of the list's pair, or is null for a list of several pairs
+     * @param hasRowKeyIndex whether rows are those of one pair, and an index has exactly them in the order of row_key
      */
-    Page(Query rows, @Nullable Query maxRowKey, Parameters parameters) {
+    Page(Query rows, @Nullable Query maxRowKey, boolean hasRowKeyIndex, Parameters parameters) {
         limit = parameters.getLimit();
         response.putNull("cursor");
         OffsetDateTime since = parameters.findTime("since");
-        rows.appendIfPresent("AND time >= ?", since).appendIfPresent("AND time < ?", parameters.findTime("until"));
+        OffsetDateTime until = parameters.findTime("until");
+        rows.appendIfPresent("AND time >= ?", since).appendIfPresent("AND time < ?", until);
+        boolean orderedByRowKey = hasRowKeyIndex && since == null && until == null;
         includesLateRows = since != null && maxRowKey != null;
         query.append("SELECT *, (")
                 .appendQuery(includesLateRows ? Objects.requireNonNull(maxRowKey) : new Query().append("0"))
@@ -58,7 +61,11 @@ final class Page {
                 throw ApiException.createInvalidField("cursor must be that of an earlier response");
             }
             lastPosition = parts.group("position");
-            appendComparison(nextRows, since == null ? "<" : ">", parts);
+            if (orderedByRowKey) {
+                nextRows.append("AND row_key < ?", Long.parseLong(parts.group(4)));
+            } else {
+                appendComparison(nextRows, since == null ? "<" : ">", parts);
+            }
             if (includesLateRows && parts.group("maxRowKey") != null) {
                 // An order by the bare key would make the planner scan every later row for a late one.
                 query.append("SELECT *, row_key AS late_row_key FROM (");
@@ -70,7 +77,9 @@ final class Page {
                         .append(") late_rows UNION ALL");
             }
         }
-        String order = "time %1$s, pair_id %1$s, row_key %1$s".formatted(since == null ? "DESC" : "ASC");
+        String order = orderedByRowKey
+                ? "row_key DESC"
+                : "time %1$s, pair_id %1$s, row_key %1$s".formatted(since == null ? "DESC" : "ASC");
         query.append("SELECT *, NULL::bigint AS late_row_key FROM (")
                 .appendQuery(nextRows)
                 .append("ORDER BY " + order + " LIMIT ?) next_rows) page", limit + 1)

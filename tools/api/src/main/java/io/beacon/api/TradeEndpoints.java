@@ -32,7 +32,7 @@ final class TradeEndpoints {
                 SELECT * FROM (
                     SELECT pair_id, sequence AS row_key, sequence AS trade_sequence, time, taker_side AS side, price, quantity FROM beacon.trades
                 ) trades WHERE pair_id = ?""", pair.pairId());
-        Page page = new Page(query, new Query().append(SELECT_MAX_TRADE_KEY, pair.pairId()), parameters);
+        Page page = new Page(query, new Query().append(SELECT_MAX_TRADE_KEY, pair.pairId()), true, parameters);
         return page.getResponse()
                 .set(
                         "sequences",

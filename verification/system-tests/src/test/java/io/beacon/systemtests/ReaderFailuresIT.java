@@ -71,7 +71,7 @@ class ReaderFailuresIT {
         cluster = new TestCluster("""
                 {gateways: 1, partitions: 1, spares: 0, journals: 3, feeds: 2, coordinators: 1, zookeepers: 1, feed_copy_count: 1,
                  pairs: [{symbol: FIRST}, {symbol: SECOND}, {symbol: LOST}, {symbol: LOCKED}, {symbol: PAGED}, {symbol: ROTATED},
-                         {symbol: STAGED}, {symbol: NEWEST}, {symbol: UNCOPIED}, {symbol: UNSERVED}],
+                         {symbol: STAGED}, {symbol: NEWEST}, {symbol: FILLED}, {symbol: UNCOPIED}, {symbol: UNSERVED}],
                  settings: {partition: {warm_up_millis: 0}}}
                 """, clusterDirectory);
         cluster.start();
@@ -192,37 +192,43 @@ class ReaderFailuresIT {
         String path = "trades?symbol=PAGED&since=0&limit=2";
         JsonNode page = api.getJson(path, null);
         executeTrades("PAGED", 3);
-        waitForTrades("PAGED", 6);
-        String pagedTrades = "beacon.trades JOIN beacon.pairs USING (pair_id) WHERE symbol = 'PAGED'";
 
-        executeSql("""
-                UPDATE beacon.trades SET time = time - interval '1 hour', timestamp_nanos = timestamp_nanos - 3600000000000
-                WHERE (pair_id, sequence) IN (SELECT pair_id, sequence FROM %s ORDER BY sequence DESC LIMIT 3)
-                """.formatted(pagedTrades));
+        List<String> expectedIds = backdateLastTrades("PAGED", 6, 3);
 
         List<String> tradeIds = new ArrayList<>(page.required("data").findValuesAsText("id"));
         while (!page.required("cursor").isNull()) {
             page = api.getJson(path + "&cursor=" + page.required("cursor").textValue(), null);
             tradeIds.addAll(page.required("data").findValuesAsText("id"));
         }
-        assertThat(tradeIds)
-                .containsExactlyInAnyOrderElementsOf(database.queryRows("SELECT sequence FROM " + pagedTrades));
+        assertThat(tradeIds).containsExactlyInAnyOrderElementsOf(expectedIds);
     }
 
     @Test
-    @ExpectedToFail(value = "the pages are ordered by time", withExceptions = BrokenPromiseException.class)
     void shouldListTheLastTradeFirstIfItHasAnEarlierTime() throws Exception {
         startSink();
         ApiClient api = startApi();
-        executeTrades("NEWEST", 2);
-        waitForTrades("NEWEST", 2);
-        String path = "trades?symbol=NEWEST&limit=1";
-        String lastTradeId = api.getJson(path, null).requiredAt("/data/0/id").textValue();
+        executeTrades("NEWEST", 5);
 
-        executeSql("UPDATE beacon.trades SET time = time - interval '1 hour' WHERE sequence = " + lastTradeId);
+        List<String> tradeIds = backdateLastTrades("NEWEST", 5, 3);
 
-        JsonNode page = api.getJson(path, null);
-        checkPromise(page.requiredAt("/data/0/id").textValue().equals(lastTradeId), "page=" + page);
+        assertThat(api.readAllPages("trades?symbol=NEWEST&limit=2", null))
+                .map(trade -> trade.required("id").textValue())
+                .containsExactlyElementsOf(tradeIds);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an account's pages are ordered by time", withExceptions = BrokenPromiseException.class)
+    void shouldListTheLastFillFirstIfItHasAnEarlierTime() throws Exception {
+        startSink();
+        ApiClient api = startApi();
+        String key = createReadOnlyKey(lastAccountId + 1);
+        executeTrades("FILLED", 2);
+
+        List<String> tradeIds = backdateLastTrades("FILLED", 2, 1);
+
+        waitUntil(() -> api.sendRequest("fills", key).statusCode() == 200);
+        JsonNode page = api.getJson("fills?symbol=FILLED&limit=1", key);
+        checkPromise(page.requiredAt("/data/0/id").textValue().equals(tradeIds.get(0)), "page=" + page);
     }
 
     @Test
@@ -485,6 +491,21 @@ class ReaderFailuresIT {
 
     private void waitForTrades(String symbolPattern, int tradeCount) throws Exception {
         waitUntil(() -> countTrades(symbolPattern) == tradeCount);
+    }
+
+    /**
+     * Waits for tradeCount trades, and gives the last backdatedCount of them the times of an owner with a slower clock.
+     * Returns the identifiers of all of them, the last one first.
+     */
+    private List<String> backdateLastTrades(String symbol, int tradeCount, int backdatedCount) throws Exception {
+        waitForTrades(symbol, tradeCount);
+        String trades = "beacon.trades JOIN beacon.pairs USING (pair_id) WHERE symbol = '" + symbol
+                + "' ORDER BY sequence DESC";
+        executeSql("""
+                UPDATE beacon.trades SET time = time - interval '1 hour', timestamp_nanos = timestamp_nanos - 3600000000000
+                WHERE (pair_id, sequence) IN (SELECT pair_id, sequence FROM %s LIMIT %d)
+                """.formatted(trades, backdatedCount));
+        return database.queryRows("SELECT sequence FROM " + trades);
     }
 
     private void executeSql(String sql) throws SQLException {
