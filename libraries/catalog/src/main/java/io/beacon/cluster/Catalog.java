@@ -272,7 +272,7 @@ public record Catalog(
 
     /** Returns whether a login under previous may have a key of lost entries, or use a pairId that now has another symbol. */
     public boolean invalidatesLogins(Catalog previous) {
-        return hasPairIdConflict(previous)
+        return (!pairs.equals(previous.pairs) && hasPairIdConflict(previous))
                 || (previous.isCommitted() && keys.legacyKeysListed() && !previous.keys.legacyKeysListed());
     }
 
@@ -331,6 +331,15 @@ public record Catalog(
         List<Member> feeds = new ArrayList<>(getMembers(Role.FEED));
         Collections.rotate(feeds, -pairId);
         return zones.sortDistinctZonesFirst(feeds).subList(0, Math.min(feedCopyCount, feeds.size()));
+    }
+
+    /** Returns whether other has the same pairs, and the same result of {@link #getFeeds} for each. */
+    public boolean hasSamePairsAndFeeds(Catalog other) {
+        return pairs.equals(other.pairs)
+                && feedIndexesByPairId.equals(other.feedIndexesByPairId)
+                && feedCopyCount == other.feedCopyCount
+                && members.equals(other.members)
+                && zones.equals(other.zones);
     }
 
     private Catalog copyWith(Consumer<CatalogDraft> change) {

@@ -104,14 +104,16 @@ public record CatalogChange(
             throw new IllegalArgumentException("the change applies to another catalog: expectedVersion=" + baseVersion
                     + ", actualVersion=" + base.version());
         }
-        Map<Integer, PairDefinition> pairsById = new TreeMap<>();
-        Stream.concat(base.pairs().stream(), pairs.stream()).forEach(pair -> pairsById.put(pair.pairId(), pair));
-        Map<Integer, List<Integer>> assignments = new TreeMap<>(base.feedIndexesByPairId());
-        assignments.putAll(feedIndexesByPairId);
+        // Event loops apply each change, and compare shared components in constant time.
+        Map<Integer, List<Integer>> assignments = base.feedIndexesByPairId();
+        if (!feedIndexesByPairId.isEmpty()) {
+            assignments = new TreeMap<>(assignments);
+            assignments.putAll(feedIndexesByPairId);
+        }
         Catalog result = new Catalog(
                 version,
                 requireNonNullElse(members, base.members()),
-                List.copyOf(pairsById.values()),
+                IndexedPairs.indexPairs(base.pairs()).mergePairs(pairs),
                 feedCopyCount,
                 assignments,
                 base.addRevokedSessions(revokedSessionIds).revokedSessionIds(),

@@ -87,9 +87,12 @@ final class PairStreams {
     }
 
     void updateCatalog(Catalog newCatalog) {
+        boolean assignmentChanged = !newCatalog.hasSamePairsAndFeeds(catalog);
         catalog = newCatalog;
         links.updateCatalog(catalog);
-        assignStreams();
+        if (assignmentChanged) {
+            assignStreams();
+        }
     }
 
     /** Lets other feeds return to this one's relay, also for pairs without a new outcome. */

@@ -111,6 +111,11 @@ public final class PartitionNode {
         return pairs.getPairs().size();
     }
 
+    /** Returns the number of pairs that the next tick visits. */
+    public int getActivePairCount() {
+        return pairs.getActivePairs().size();
+    }
+
     /** Returns the entries in memory, which is 0 when every pair is idle. */
     public long getQueuedEntryCount() {
         long entryCount = 0;
@@ -168,7 +173,7 @@ public final class PartitionNode {
         @Override
         public void onCatalog(Catalog catalog) {
             context.applyCatalog(catalog);
-            pairs.scheduleOwnedPairs();
+            pairs.applyCatalog(catalog);
             catalogListener.accept(catalog);
             routes.announceCatalog(catalog);
             routes.announceAccessLists(AccessLists.copyFromCatalog(catalog));

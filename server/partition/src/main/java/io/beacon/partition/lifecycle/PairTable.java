@@ -1,5 +1,7 @@
 package io.beacon.partition.lifecycle;
 
+import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.partition.admission.OrderCreditShare;
 import io.beacon.partition.admission.PartitionAdmission;
@@ -40,6 +42,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
     /** The books whose credit share may have to differ from equalCreditCount. */
     private final Set<PairLifecycle> creditPairs = new LinkedHashSet<>();
 
+    private Catalog appliedCatalog = Catalog.EMPTY;
     private long equalCreditCount;
     private long offeredCommandCount;
     private long appliedEntryCount;
@@ -91,7 +94,22 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
         activePairs.takeChangedPairIds(consumer);
     }
 
-    /** Call after a change of the catalog or of the feeds' limits, which every owner must apply. */
+    /**
+     * Schedules the owned pairs unless catalog has the same settings, feeds, feature level and access lists as its predecessor.
+     * An owner reads the trading status only when its epoch starts.
+     */
+    public void applyCatalog(Catalog catalog) {
+        Catalog previous = appliedCatalog;
+        appliedCatalog = catalog;
+        if (!catalog.hasSamePairsAndFeeds(previous)
+                || catalog.featureLevel() != previous.featureLevel()
+                || catalog.keys().accessRevision() != previous.keys().accessRevision()
+                || !AccessLists.copyFromCatalog(catalog).hasSameContent(AccessLists.copyFromCatalog(previous))) {
+            scheduleOwnedPairs();
+        }
+    }
+
+    /** Call after a change that every owner must apply, such as one of the feeds' limits. */
     public void scheduleOwnedPairs() {
         sizes.owned.forEachPairAbove(-1, PairLifecycle::scheduleRound);
     }
