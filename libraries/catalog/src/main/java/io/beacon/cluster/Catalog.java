@@ -335,11 +335,18 @@ public record Catalog(
 
     /** Returns whether other has the same pairs, and the same result of {@link #getFeeds} for each. */
     public boolean hasSamePairsAndFeeds(Catalog other) {
-        return pairs.equals(other.pairs)
-                && feedIndexesByPairId.equals(other.feedIndexesByPairId)
-                && feedCopyCount == other.feedCopyCount
-                && members.equals(other.members)
-                && zones.equals(other.zones);
+        return pairs.equals(other.pairs) && feedIndexesByPairId.equals(other.feedIndexesByPairId) && hasSameLayout(other);
+    }
+
+    /** Like {@link #hasSamePairsAndFeeds}, for one pair. */
+    public boolean hasSamePairAndFeeds(Catalog other, int pairId) {
+        return Objects.equals(findPair(pairId), other.findPair(pairId))
+                && Objects.equals(feedIndexesByPairId.get(pairId), other.feedIndexesByPairId.get(pairId))
+                && hasSameLayout(other);
+    }
+
+    private boolean hasSameLayout(Catalog other) {
+        return feedCopyCount == other.feedCopyCount && members.equals(other.members) && zones.equals(other.zones);
     }
 
     private Catalog copyWith(Consumer<CatalogDraft> change) {

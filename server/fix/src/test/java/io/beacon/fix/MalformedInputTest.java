@@ -3,6 +3,7 @@ package io.beacon.fix;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.ApiKeys;
 import io.beacon.fixprotocol.FixFramer;
 import io.beacon.fixprotocol.InboundMessage;
 import java.util.ArrayList;
@@ -32,6 +33,15 @@ class MalformedInputTest extends VenueTest {
                 .doesNotContain(forgedKey);
         client.expectClose();
         logOn(1);
+    }
+
+    /** The key is valid if the gateway's catalog is outdated, and QuickFIX for C++ would count a Logout as a message of its session. */
+    @Test
+    void shouldCloseWithoutALogoutIfTheKeyNamesAnUnknownRestore() {
+        String key = venue.apiKeys.issueKey(new ApiKeys.Identity(1, 1, false), 1, 1, new SplittableRandom(1));
+
+        sendLogon(0, key, 1, "").expectClose();
+        sendLogon(0, key.replace(".1.1.", ".1.2."), 1, "").expectMessage("35=5|34=0|58=AUTHENTICATION_FAILED...");
     }
 
     @ParameterizedTest

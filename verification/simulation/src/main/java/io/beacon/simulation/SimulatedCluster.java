@@ -229,6 +229,10 @@ final class SimulatedCluster {
         return pair == null ? null : findMember(Role.PARTITION, pair.ownerPartitionId());
     }
 
+    int getActivePairCount() {
+        return partitions.values().stream().mapToInt(PartitionNode::getActivePairCount).sum();
+    }
+
     /** Returns a description of a queue that is not empty or of memory that has not been returned, or null. */
     @Nullable
     String findUndrainedQueue() {

@@ -261,6 +261,17 @@ class ReaderFailuresIT {
     }
 
     @Test
+    void shouldAnnounceAStoppedSinkBeforeTheFirstHeartbeat() throws Exception {
+        startSink();
+        killProcesses();
+        executeSql("UPDATE beacon.sink_heartbeats SET time = now() - interval '1 minute'");
+
+        try (AccountStream stream = startApi().openStream(ApiClient.createLogin(createReadOnlyKey(++lastAccountId)))) {
+            assertThat(readUntilAnyType(stream, "new_pairs_delayed", "heartbeat")).isEqualTo("new_pairs_delayed");
+        }
+    }
+
+    @Test
     void shouldAnnounceThatNewPairsAreDelayedWhileNoFeedServesAPair() throws Exception {
         startSink();
         waitUntil(this::isSinkRunning);

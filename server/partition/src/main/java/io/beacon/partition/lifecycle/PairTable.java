@@ -95,17 +95,22 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
     }
 
     /**
-     * Schedules the owned pairs unless catalog has the same settings, feeds, feature level and access lists as its predecessor.
+     * Schedules each owned pair whose settings, feeds, feature level or access lists differ in catalog and its predecessor.
      * An owner reads the trading status only when its epoch starts.
      */
     public void applyCatalog(Catalog catalog) {
         Catalog previous = appliedCatalog;
         appliedCatalog = catalog;
-        if (!catalog.hasSamePairsAndFeeds(previous)
-                || catalog.featureLevel() != previous.featureLevel()
+        if (catalog.featureLevel() != previous.featureLevel()
                 || catalog.keys().accessRevision() != previous.keys().accessRevision()
                 || !AccessLists.copyFromCatalog(catalog).hasSameContent(AccessLists.copyFromCatalog(previous))) {
             scheduleOwnedPairs();
+        } else if (!catalog.hasSamePairsAndFeeds(previous)) {
+            sizes.owned.forEachPairAbove(-1, pair -> {
+                if (!catalog.hasSamePairAndFeeds(previous, pair.getPairId())) {
+                    pair.scheduleRound();
+                }
+            });
         }
     }
 
