@@ -335,7 +335,9 @@ public record Catalog(
 
     /** Returns whether other has the same pairs, and the same result of {@link #getFeeds} for each. */
     public boolean hasSamePairsAndFeeds(Catalog other) {
-        return pairs.equals(other.pairs) && feedIndexesByPairId.equals(other.feedIndexesByPairId) && hasSameLayout(other);
+        return pairs.equals(other.pairs)
+                && feedIndexesByPairId.equals(other.feedIndexesByPairId)
+                && hasSameLayout(other);
     }
 
     /** Like {@link #hasSamePairsAndFeeds}, for one pair. */

@@ -22,7 +22,8 @@ final class IndexedPairs extends AbstractList<PairDefinition> implements RandomA
         tradingPairs = pairs.stream().filter(PairDefinition::isTradingPair).toList();
         pairs.forEach(pair -> pairsById.putIfAbsent(pair.pairId(), pair));
         sortedById = IntStream.range(1, this.pairs.size())
-                .allMatch(index -> this.pairs.get(index - 1).pairId() < this.pairs.get(index).pairId());
+                .allMatch(index -> this.pairs.get(index - 1).pairId()
+                        < this.pairs.get(index).pairId());
     }
 
     /** Returns pairs itself if it is already indexed. */

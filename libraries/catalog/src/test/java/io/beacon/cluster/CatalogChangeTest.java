@@ -39,6 +39,7 @@ class CatalogChangeTest {
     }
 
     private static Catalog applyChange(Catalog previous, Catalog target) {
-        return CatalogChange.computeChange(previous, target.withVersion(previous.version() + 1)).applyTo(previous);
+        return CatalogChange.computeChange(previous, target.withVersion(previous.version() + 1))
+                .applyTo(previous);
     }
 }

@@ -162,21 +162,21 @@ public final class AccountStream implements Session.Listener {
                 () -> services.listPositions(services.access.authenticateKey(key), knownPairIds, true),
                 positions -> {
                     positions.forEach(this::subscribeToPair);
-                    reportSinkState();
-                    if (queuedBytes == 0) {
-                        sendMessage(services.output.beginMessage("heartbeat"));
-                    }
-                    services.environment.schedule(REFRESH_INTERVAL_NANOS, this::refreshPairs);
+                    services.checkSink(this::finishRefresh);
                 },
                 this::disconnect);
     }
 
     /** Only the sink's tables name a new pair of the account. The other pairs need no sink, so the stream continues. */
-    private void reportSinkState() {
-        if (services.pollSinkRunning() != sinkRunning) {
-            sinkRunning = !sinkRunning;
+    private void finishRefresh(boolean currentSinkRunning) {
+        if (currentSinkRunning != sinkRunning) {
+            sinkRunning = currentSinkRunning;
             sendMessage(services.output.beginMessage(sinkRunning ? "new_pairs_resumed" : "new_pairs_delayed"));
         }
+        if (queuedBytes == 0) {
+            sendMessage(services.output.beginMessage("heartbeat"));
+        }
+        services.environment.schedule(REFRESH_INTERVAL_NANOS, this::refreshPairs);
     }
 
     private void subscribeToPair(Position position) {

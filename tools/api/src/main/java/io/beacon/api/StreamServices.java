@@ -20,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the account streams share. They run on the environment's thread, and make their blocking calls on the workers. */
 final class StreamServices implements AutoCloseable {
@@ -39,8 +40,8 @@ final class StreamServices implements AutoCloseable {
     private final ExecutorService workers = Executors.newFixedThreadPool(WORKER_COUNT);
     private final PairDirectory pairs;
     private final HistoryDatabase database;
-    private boolean sinkRunning = true;
-    private boolean sinkCheckPending;
+    private final List<Consumer<Boolean>> sinkResultHandlers = new ArrayList<>();
+    private @Nullable Boolean recentSinkRunning;
 
     StreamServices(FeedConnections feeds, AccessControl access, PairDirectory pairs, HistoryDatabase database) {
         this.feeds = feeds;
@@ -56,21 +57,27 @@ final class StreamServices implements AutoCloseable {
         return current.addresses();
     }
 
-    /** Returns the result of the last check of the sink's heartbeats, and starts the next one if it is due. All streams share the checks. */
-    boolean pollSinkRunning() {
-        if (!sinkCheckPending) {
-            sinkCheckPending = true;
+    /** Passes resultHandler whether the sink runs. All streams share a check of its heartbeats for SINK_CHECK_INTERVAL_NANOS. */
+    void checkSink(Consumer<Boolean> resultHandler) {
+        if (recentSinkRunning != null) {
+            resultHandler.accept(recentSinkRunning);
+            return;
+        }
+        sinkResultHandlers.add(resultHandler);
+        if (sinkResultHandlers.size() == 1) {
             runBlocking(
                     () -> CompletableFuture.completedFuture(database.isSinkRunning()),
                     this::recordSinkCheck,
                     failure -> recordSinkCheck(false));
         }
-        return sinkRunning;
     }
 
     private void recordSinkCheck(boolean running) {
-        sinkRunning = running;
-        environment.schedule(SINK_CHECK_INTERVAL_NANOS, () -> sinkCheckPending = false);
+        recentSinkRunning = running;
+        environment.schedule(SINK_CHECK_INTERVAL_NANOS, () -> recentSinkRunning = null);
+        List<Consumer<Boolean>> handlers = List.copyOf(sinkResultHandlers);
+        sinkResultHandlers.clear();
+        handlers.forEach(handler -> handler.accept(running));
     }
 
     /**

@@ -230,7 +230,9 @@ final class SimulatedCluster {
     }
 
     int getActivePairCount() {
-        return partitions.values().stream().mapToInt(PartitionNode::getActivePairCount).sum();
+        return partitions.values().stream()
+                .mapToInt(PartitionNode::getActivePairCount)
+                .sum();
     }
 
     /** Returns a description of a queue that is not empty or of memory that has not been returned, or null. */

@@ -31,7 +31,7 @@ class CatalogChangeCostTest {
 
     @Test
     void shouldVisitNoOtherPairAfterAChangeOfSettings() {
-        PairSettings settings = Json.parseJson("{\"min_quantity\": \"2\"}", PairSettings.class);
+        PairSettings settings = Json.parseJson("{\"min_quantity_lots\": 2}", PairSettings.class);
 
         assertThat(measureActivePairCount(admin -> admin.changePairSettings(PAIR_COUNT, settings)))
                 .isBetween(1, MAX_ACTIVE_PAIR_COUNT);

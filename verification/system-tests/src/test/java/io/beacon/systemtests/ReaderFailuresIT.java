@@ -267,7 +267,8 @@ class ReaderFailuresIT {
         executeSql("UPDATE beacon.sink_heartbeats SET time = now() - interval '1 minute'");
 
         try (AccountStream stream = startApi().openStream(ApiClient.createLogin(createReadOnlyKey(++lastAccountId)))) {
-            assertThat(readUntilAnyType(stream, "new_pairs_delayed", "heartbeat")).isEqualTo("new_pairs_delayed");
+            assertThat(readUntilAnyType(stream, "new_pairs_delayed", "heartbeat"))
+                    .isEqualTo("new_pairs_delayed");
         }
     }
 
