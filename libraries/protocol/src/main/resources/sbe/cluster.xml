@@ -473,7 +473,7 @@
       <field name="unreconciled" id="141" type="uint8" sinceVersion="1"/>
       <!-- 0 unless the pair is in an auction with an end time. -->
       <field name="auctionEndNanos" id="142" type="int64" sinceVersion="1"/>
-      <!-- Rises from 0 to 1 while the checkpoint of a pair without a state arrives. -->
+      <!-- Rises from 0 to 1 while the checkpoint of a pair without a state arrives, and again when its takeover adopts the log. -->
       <field name="loadedShare" id="143" type="float" sinceVersion="1"/>
     </group>
     <!-- For each journal group in turn: how long a probe has waited for its quorum. -->

@@ -15,10 +15,13 @@ import io.beacon.protocol.codec.TakeOverPairDecoder;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** All replicas of a journal group have the same sync latency, so no partition commits faster than another. */
+/** Every quorum of a journal group has the same sync latency, so no partition commits faster than another. */
 class SlowJournalDisksTest {
     private static final int SECOND_PAIR_ID = 2;
+    private static final long DETECTION_MILLIS = 200;
 
     @Test
     void shouldOrderNoTakeoverWhileTwoSyncsAreShorterThanTheCommitStallTimeout() {
@@ -38,6 +41,41 @@ class SlowJournalDisksTest {
     @Test
     void shouldNotSealAPairWhileTwoSyncsExceedTheHandoffTimeout() {
         assertThat(listAbortReasonsOfDrain(250)).isNotEmpty().doesNotContain("HANDOFF_UNCONFIRMED");
+    }
+
+    /** With syncMillis=950, the fence and the commit together exceed takeover_timeout_millis. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 950})
+    void shouldReplaceAKilledOwnerWithinFourSyncs(int syncMillis) {
+        ScriptedRun run = startTrading();
+        setSyncLatency(run, syncMillis);
+        run.world.runFor(5 * SECOND);
+
+        assertThat(measureTakeoverMillis(run)).isLessThan(4L * syncMillis + DETECTION_MILLIS);
+    }
+
+    @Test
+    void shouldReplaceAKilledOwnerWithinFourSyncsIfTheQuorumNeedsTheOnlySlowReplica() {
+        int syncMillis = 700;
+        ScriptedRun run = startTrading();
+        run.cluster
+                .getDisk(run.journals.get(1))
+                .setSyncLatencyNanos(syncMillis * MILLISECOND, syncMillis * MILLISECOND);
+        run.world.runFor(5 * SECOND);
+        run.injectFault(run.journals.get(0), NodeFault.KILL, 60 * SECOND);
+
+        assertThat(measureTakeoverMillis(run)).isLessThan(4L * syncMillis + DETECTION_MILLIS);
+    }
+
+    /** Kills the owner, and returns the time until its successor publishes an outcome. */
+    private static long measureTakeoverMillis(ScriptedRun run) {
+        assertThat(run.simulation.monitor.getOwnerHost(PAIR_ID)).isEqualTo(run.source.host());
+        long startNanos = run.world.getMonotonicNanos();
+        run.injectFault(run.source, NodeFault.KILL, 60 * SECOND);
+        assertThat(run.world.runUntil(
+                        () -> !run.simulation.monitor.getOwnerHost(PAIR_ID).equals(run.source.host()), 30 * SECOND))
+                .isTrue();
+        return (run.world.getMonotonicNanos() - startNanos) / MILLISECOND;
     }
 
     private static int countTakeoverOrders(int syncMillis) {

@@ -75,6 +75,11 @@ public final class CommitMonitor {
         return clocks[replicaIndex].getOffset();
     }
 
+    /** Returns the shorter of the replica's last two syncs, or 0 if it has reported none on this connection. */
+    long getSyncNanos(int replicaIndex) {
+        return syncNanos[replicaIndex];
+    }
+
     /** An append takes a round trip and syncCount syncs, and at least as long as the last probe, which waited for the earlier writes. */
     long estimateAppendNanos(int replicaIndex, long linkRoundTripNanos, int syncCount) {
         return Math.max(linkRoundTripNanos + syncCount * syncNanos[replicaIndex], roundTripNanos[replicaIndex]);

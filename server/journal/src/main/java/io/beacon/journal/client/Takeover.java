@@ -27,6 +27,10 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
 
     private static final int MIN_COMMIT_TIMEOUT_TICKS = 10;
     private static final int MAX_COMMIT_TIMEOUT_TICKS = 320;
+
+    /** A write waits for the running sync and for its own, and a replica may have to write the adopted entries first. */
+    private static final int MAX_COMMIT_SYNC_COUNT = 4;
+
     private static final int MAX_BACKOFF_SHIFT = 5;
     private static final int MAX_FENCE_INTERVAL_TICKS = 8;
 
@@ -242,7 +246,7 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
             }
             return;
         }
-        scheduleNextTerm(commitTimeoutTicks);
+        scheduleNextTerm(Math.min(commitTimeoutTicks + estimateSyncTicks(), MAX_COMMIT_TIMEOUT_TICKS));
         commitTimeoutTicks = Math.min(2 * commitTimeoutTicks, MAX_COMMIT_TIMEOUT_TICKS);
         listener.onLogAdopted(Arrays.stream(grants)
                 .filter(grant -> grant != null && grant.end().equals(end))
@@ -250,6 +254,17 @@ public final class Takeover implements LogWriter, WriterChannel.Endpoint {
                 .reduce(ClockOffset.UNKNOWN, ClockOffset::intersectOffset));
         writer = new EpochWriter(channel, pairId, promise, end, 0, diskGeneration, new WriterListener());
         writer.startEpoch(incarnation);
+    }
+
+    /** Returns how long EPOCH_START can wait for syncs. A slow replica that has granted no fence does not count. */
+    private int estimateSyncTicks() {
+        long syncNanos = 0;
+        for (int index = 0; index < grants.length; index++) {
+            if (grants[index] != null) {
+                syncNanos = Math.max(syncNanos, channel.getCommitMonitor().getSyncNanos(index));
+            }
+        }
+        return (int) (MAX_COMMIT_SYNC_COUNT * syncNanos / WriterChannel.TIMER_NANOS);
     }
 
     /** The first conflict only shows that minimumEpoch was old. Later ones suggest a competitor, hence the backoff. */

@@ -78,6 +78,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     private boolean readerPaused;
     private boolean caughtUp;
     private boolean takingBack;
+    private boolean logAdopted;
 
     FollowedPair(
             PairServices services, Transitions transitions, CheckpointSchedule checkpoints, PairDefinition definition) {
@@ -376,6 +377,12 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
     }
 
     @Override
+    public void onLogAdopted() {
+        logAdopted = true;
+        transitions.scheduleRound(); // Updates the pair's row in the next load report.
+    }
+
+    @Override
     public void onCommit(long committedSequence) {
         // The reader delivers the entries, and may have delivered EPOCH_START already.
         transitions.scheduleRound();
@@ -487,6 +494,9 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
 
     @Override
     public double getLoadedShare() {
+        if (logAdopted) {
+            return 1; // Later terms do not change it, so a takeover that cannot commit still times out.
+        }
         return replica != null || checkpointLoad == null ? 0 : checkpointLoad.getLoadedShare();
     }
 
@@ -516,6 +526,7 @@ final class FollowedPair implements HostedPair, MigrationTarget, LogReader.Liste
         writerEvents = null;
         takeoverMinimumEpoch = NO_TAKEOVER;
         takingBack = false;
+        logAdopted = false;
         replayEndSequence = -1;
         inheritedDisconnectedMillis.clear();
         transitions.onRoleChange();

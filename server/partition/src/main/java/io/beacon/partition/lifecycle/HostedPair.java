@@ -25,7 +25,10 @@ public interface HostedPair {
     /** Returns the size of the copy, or the size that it will have once it is loaded. */
     long getChargedBytes();
 
-    /** Returns the share of its first checkpoint that has arrived, from 0 to 1, or 0 once the pair has a state. */
+    /**
+     * Returns the share of its first checkpoint that has arrived, from 0 to 1. Once the pair has a state it returns 0, or 1
+     * while a takeover has adopted the log. The leader counts each rise as progress.
+     */
     default double getLoadedShare() {
         return 0;
     }

@@ -10,6 +10,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Receives a log writer's events, first for the follower that opened the writer and then for the owner it becomes. */
 public final class WriterEvents implements LogWriter.Listener {
     public interface Receiver {
+        /** A quorum has granted a takeover's fence. Runs once for each of its terms. */
+        default void onLogAdopted() {}
+
         void onCommit(long committedSequence);
 
         void onFenced(long higherEpoch, int ownerPartitionId);
@@ -44,6 +47,7 @@ public final class WriterEvents implements LogWriter.Listener {
     @Override
     public void onLogAdopted(ClockOffset clockOffset) {
         adoptedClockOffset = clockOffset;
+        receiver.onLogAdopted();
     }
 
     /** Returns the clock of the predecessor's timestamps less the local monotonic clock. */
