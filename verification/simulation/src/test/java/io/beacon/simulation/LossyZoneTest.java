@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -11,6 +12,7 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.TakeOverPairDecoder;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Member i of each role is in zone i. The leader is in zone 0, and the pairs' owners are in the other zones. */
 class LossyZoneTest {
@@ -108,6 +111,28 @@ class LossyZoneTest {
         assertThat(pauseLeaderAndKillOwner()).isNotEqualTo(getOwner());
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "the journal's stall and zone 1's silence look like packet loss in the leader's zone",
+            withExceptions = BrokenPromiseException.class)
+    void shouldMoveAnIdlePairIntoTheLeadersZoneAfterAShortJournalStall() {
+        startTrading(1, 2 * ZONE_COUNT);
+        for (int index : List.of(2, 5)) {
+            run.injectFault(run.cluster.getMember(Role.PARTITION, index), NodeFault.KILL, 60 * SECOND);
+        }
+        flows.forEach(CommandFlow::stopSending);
+        run.world.runFor(7 * SECOND);
+        Member owner = getOwner();
+
+        for (Member member : List.of(owner, run.cluster.getMember(Role.PARTITION, 4), run.journals.get(1))) {
+            run.injectFault(member, NodeFault.PAUSE, 60 * SECOND);
+        }
+        run.injectFault(run.journals.get(2), NodeFault.PAUSE, 200 * MILLISECOND);
+        run.world.runFor(600 * MILLISECOND);
+
+        checkPromise(!getOwner().equals(owner), "the pair has no new owner after 600 ms");
+    }
+
     private void losePacketsTemporarily(int zoneIndex, long recoveryNanos) {
         setPacketLoss((first, second) -> first == zoneIndex && second != zoneIndex, 0.3);
         run.world.runFor(8 * SECOND);
@@ -143,12 +168,16 @@ class LossyZoneTest {
     }
 
     private void startTrading(long seed) {
+        startTrading(seed, ZONE_COUNT);
+    }
+
+    private void startTrading(long seed, int partitionCount) {
         List<PairDefinition> pairs = List.of(
                 PairDefinition.createSessionRegistry(2),
                 PairDefinition.createDefault(PAIR_ID, "PAIR-1", 0, 1),
                 PairDefinition.createDefault(2, "PAIR-2", 0, 2));
         Catalog catalog =
-                ClusterPlan.spreadOverZones(ClusterPlan.createFixed().catalog().withPairs(pairs), ZONE_COUNT, 0);
+                ClusterPlan.spreadOverZones(ClusterPlan.createFixed().catalog().withPairs(pairs), partitionCount, 0);
         run = new ScriptedRun(seed, TestPlans.createPlan(catalog, "coordinator: {recovery_target_millis: 0}"));
         while (run.cluster.findLeader().index() != 0) {
             run.cluster.ensemble.expireLeaderSession();
