@@ -6,5 +6,18 @@
 - **Fix:** While logins are suspended, an owner only notes those sessions. It revokes them at the confirmation, or before the pair's next command or [resume](lost-key-trades-at-resume.md), because either can reach the owner first.
 - **Test:** `StateAfterRestoreTest.shouldNotRevokeAValidKeyOnAnotherGroupsPairOnceNewerDisksReturn`, `shouldCancelTheOrdersOfALostKeyAtTheConfirmation` and `shouldNotFillTheOrderOfALostKeyBeforeItsOwnerLearnsOfTheConfirmation`.
 - **Cost:** Those orders rest, and show in market data, until the confirmation.
-- **Limit:** If the newer disks return after the confirmation or a `pair resume`, the key is still listed as valid (`shouldListAKeyAsRevokedIfNewerDisksReturnAfterTheConfirmation`). Importing each confirmed range as a revocation
-  would also revoke every later key of a cluster whose groups were all put back. A fix needs the pairs to report their revoked sessions, or an entry that lifts a revocation.
+
+## Newer disks that return after the confirmation or a resume
+
+- **Symptom:** The pair had already revoked the key, which was still listed as valid.
+- **Fix:** The owner's scan of its sessions also finds those that the pair has revoked and the catalog permits. The partition sends them in `UnlistedRevocations` every second until its catalog has them,
+  and the leader revokes those keys. It needs feature level 3.
+- **Test:** `shouldListAKeyAsRevokedIfNewerDisksReturnAfterTheConfirmation` and `shouldListOnlyTheKeyThatAPairHasRevokedIfNewerDisksReturnAfterAResume`.
+- **Cost:** Such a key also loses its orders on the other pairs. It is listed as valid until about a second after that pair has an owner.
+
+| Other option | Result |
+|---|---|
+| Import the lost range of a confirmed restore as a revocation | Built. It revoked keys that no pair had revoked, which failed five tests of `CatalogImportTest` and `DiscardedRunCopyTest`. It also needs a surviving copy of the discarded catalog, and did not fix the test. |
+| An entry that lifts a revocation | Not built. It changes the matching rules, and the cancelled orders would still be gone. |
+
+On real processes, `recovery/valid_key_stays_revoked_after_disks_return` with an `access confirm` before the disks return showed the bug without the leader's import, and held with it, in one run each.

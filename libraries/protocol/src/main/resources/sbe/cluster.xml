@@ -328,6 +328,13 @@
     </group>
   </sbe:message>
 
+  <!-- Partition to each coordinator, every second: sessions that one of its pairs has revoked, and that its catalog permitted. -->
+  <sbe:message name="UnlistedRevocations" id="178">
+    <group name="sessions" id="1">
+      <field name="sessionId" id="2" type="int32"/>
+    </group>
+  </sbe:message>
+
   <!-- A partition's probe thread to each coordinator, on a connection of its own: first, and after each Ping. -->
   <sbe:message name="ProbeResponse" id="187">
     <field name="partitionId" id="1" type="int32"/>

@@ -71,6 +71,9 @@ public enum Feature {
      */
     HISTORIES_WITHOUT_LOSS(3),
 
+    /** A partition's message UnlistedRevocations. */
+    UNLISTED_REVOCATIONS(3),
+
     /** Version 2 of a feed's blocks. */
     FEED_BLOCK_2(2),
 

@@ -250,12 +250,12 @@ public final class PairState implements AutoCloseable {
     }
 
     /**
-     * Visits up to maxSessionCount sessions from cursor on, and passes each that has had no
-     * REVOKE_SESSION. The first cursor is 0. Returns the next cursor, which also precedes all sessions added later.
+     * Visits up to maxSessionCount sessions from cursor on. The first cursor is 0.
+     * Returns the next cursor, which also precedes all sessions added later.
      */
-    public int visitUnrevokedSessions(int cursor, int maxSessionCount, SessionVisitor visitor) {
+    public int visitSessions(int cursor, int maxSessionCount, SessionVisitor visitor) {
         requireOpen();
-        return sessions.visitUnrevokedSessions(cursor, maxSessionCount, visitor);
+        return sessions.visitSessions(cursor, maxSessionCount, visitor);
     }
 
     /** Captures the state in constant time. It must be between entries and have no open snapshot. */

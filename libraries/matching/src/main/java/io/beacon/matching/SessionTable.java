@@ -297,13 +297,14 @@ final class SessionTable extends RecordPool {
         }
     }
 
-    /** Implements {@link PairState#visitUnrevokedSessions}; a cursor is a record index. */
-    int visitUnrevokedSessions(int cursor, int maxSessionCount, SessionVisitor visitor) {
+    /** Implements {@link PairState#visitSessions}; a cursor is a record index. */
+    int visitSessions(int cursor, int maxSessionCount, SessionVisitor visitor) {
         int endCursor = (int) Math.min(getEndIndex(), (long) cursor + maxSessionCount);
         for (int index = cursor; index < endCursor; index++) {
-            if (!isPageHeader(index) && !isRevoked(getAddress(index))) {
+            if (!isPageHeader(index)) {
                 long session = getAddress(index);
-                visitor.visitSession(getSessionId(session), getAccountId(session), isDisabled(session));
+                visitor.visitSession(
+                        getSessionId(session), getAccountId(session), isDisabled(session), isRevoked(session));
             }
         }
         return endCursor;

@@ -121,6 +121,7 @@ public final class Leader {
             requests.expireRequests();
             keys.updateSessionIdLimit();
             accessChanges.replaceLostRevision();
+            keys.importPairRevocations(context.view.partitions);
         }
     }
 

@@ -70,6 +70,7 @@ final class LoadReporter {
         sentVersionsByConnection.keySet().removeIf(connection -> !connection.isOpen());
         context.forEachCoordinator(this::sendReport);
         ownersWithDisconnectedGateways.forEach(this::broadcastDisconnectedGateways);
+        context.getUnlistedRevocations().broadcastIfDue();
     }
 
     private void sendReport(Connection connection) {

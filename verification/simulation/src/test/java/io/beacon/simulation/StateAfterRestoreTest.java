@@ -152,7 +152,6 @@ class StateAfterRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no entry lifts a pair's revocation", withExceptions = BrokenPromiseException.class)
     void shouldListAKeyAsRevokedIfNewerDisksReturnAfterTheConfirmation() throws IOException {
         ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
         LostKey key = loseKeyWithAnOrderInGroup1(run);
@@ -161,9 +160,25 @@ class StateAfterRestoreTest {
 
         putNewerDisksBack(run, key);
 
-        checkPromise(
-                isRevoked(run, key) || countOrdersInGroup1(run) == 1,
-                "the key is valid, but its order in journal group 1 is gone");
+        assertThat(countOrdersInGroup1(run)).isZero();
+        assertThat(isRevoked(run, key)).isTrue();
+    }
+
+    @Test
+    void shouldListOnlyTheKeyThatAPairHasRevokedIfNewerDisksReturnAfterAResume() throws IOException {
+        ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
+        completeRequest(run, admin -> admin.setTradingStatus(2, TradingStatus.AUCTION, null));
+        LostKey key = loseKeyWithAnOrderInGroup1(run);
+        completeRequest(run, admin -> admin.setTradingStatus(2, TradingStatus.OPEN, null));
+        run.world.runFor(3 * SECOND);
+
+        putNewerDisksBack(run, key);
+
+        assertThat(countOrdersInGroup1(run)).isZero();
+        AccessLists lists =
+                AccessLists.copyFromCatalog(run.cluster.listGatewayCatalogs().get(0));
+        assertThat(lists.revokedSessionIds()).containsExactly(key.sessionId());
+        assertThat(lists.isRevoked(key.sessionId() + 1)).isFalse();
     }
 
     @Test

@@ -18,14 +18,19 @@ import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
 import io.beacon.coordinator.loss.JournalLosses;
+import io.beacon.coordinator.view.PartitionView;
 import io.beacon.runtime.RunClock;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates API keys and registers them. A new key is one append, and no message to any other node. */
 public final class KeyIssuer {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyIssuer.class);
     private static final long LIMIT_UPDATE_INTERVAL_MILLIS = 1_000;
     private static final int PAGE_KEY_COUNT = 10_000;
 
@@ -108,15 +113,39 @@ public final class KeyIssuer {
     /** Returns the latest catalog with the revocation. The limit applies only to a key that a range can revoke instead. */
     public Catalog revokeKey(int sessionId) {
         Catalog catalog = log.getCatalog();
-        if (!log.getKeys().containsSession(sessionId)
-                && catalog.revokedSessionIds().size() >= KeyRegistry.MAX_KEY_COUNT
-                && !catalog.revokedSessionIds().contains(sessionId)) {
+        if (!hasRevocationCapacity(sessionId) && !catalog.revokedSessionIds().contains(sessionId)) {
             throw new AdminException(
                     Kind.CONFLICT,
                     "the catalog lists no further unregistered key; run `beacon key revoke-unregistered`: revokedKeyCount="
                             + catalog.revokedSessionIds().size());
         }
         return catalog.addRevokedSessions(List.of(sessionId));
+    }
+
+    /** Stores the revocations that only a pair's log has, so that no key counts as valid while that pair rejects it. */
+    public void importPairRevocations(Collection<PartitionView> partitions) {
+        for (PartitionView partition : partitions) {
+            if (partition.unlistedRevocations.isEmpty()) {
+                continue;
+            }
+            AccessLists lists = AccessLists.copyFromCatalog(log.getCatalog());
+            List<Integer> sessionIds = partition.unlistedRevocations.stream()
+                    .filter(sessionId ->
+                            !lists.isRevoked(sessionId) && mayHaveKey(sessionId) && hasRevocationCapacity(sessionId))
+                    .toList();
+            partition.unlistedRevocations.clear();
+            if (!sessionIds.isEmpty()) {
+                LOG.warn(
+                        "revoking keys that a pair has revoked in a discarded history of the catalog: sessionIds={}",
+                        sessionIds);
+                catalogs.storeCatalog(log.getCatalog().addRevokedSessions(sessionIds), () -> {});
+            }
+        }
+    }
+
+    private boolean hasRevocationCapacity(int sessionId) {
+        return log.getKeys().containsSession(sessionId)
+                || log.getCatalog().revokedSessionIds().size() < KeyRegistry.MAX_KEY_COUNT;
     }
 
     public KeyPage listKeysAfter(int sessionId) {

@@ -29,6 +29,7 @@ import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ProbeResponseDecoder;
 import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
+import io.beacon.protocol.codec.UnlistedRevocationsDecoder;
 import io.beacon.protocol.codec.WaitingPairsDecoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
@@ -133,6 +134,14 @@ public final class NodeConnections {
                 case DisconnectedGatewaysDecoder.TEMPLATE_ID -> {
                     if (partition != null) {
                         context.loadReports.applyDisconnectedGateways(partition, buffer, offset, length);
+                    }
+                }
+                case UnlistedRevocationsDecoder.TEMPLATE_ID -> {
+                    if (partition != null) {
+                        partition.unlistedRevocations.clear();
+                        Messages.wrapMessage(new UnlistedRevocationsDecoder(), buffer, offset)
+                                .sessions()
+                                .forEach(row -> partition.unlistedRevocations.add(row.sessionId()));
                     }
                 }
                 case PairFailureDecoder.TEMPLATE_ID -> {

@@ -30,6 +30,8 @@ public final class PartitionView extends NodeView {
     public final ProcessProbe process;
     /** When it last reached each journal group. Set by {@link CommitStalls}. */
     public final Map<Integer, Long> journalContactNanosByGroup = new HashMap<>();
+    /** The session identifiers of its last UnlistedRevocations, until a leader has imported them. */
+    public final Set<Integer> unlistedRevocations = new LinkedHashSet<>();
 
     public long incarnation;
     long reportCount;

@@ -54,6 +54,7 @@ public final class PartitionContext {
     private final SpareConnections spareConnections;
     private final List<JournalClient> journals = new ArrayList<>();
     private final PeerMonitor peers;
+    private final UnlistedRevocations unlistedRevocations;
 
     private AccessRules accessRules;
 
@@ -81,6 +82,7 @@ public final class PartitionContext {
         peers = new PeerMonitor(environment, coordinators, settings.handoffTimeoutMillis());
         losses = new LossReporter(environment, catalog, member);
         spareConnections = new SpareConnections(environment, partitionId);
+        unlistedRevocations = new UnlistedRevocations(this);
         applyCatalog(catalog);
     }
 
@@ -146,6 +148,10 @@ public final class PartitionContext {
 
     public AccessRules getAccessRules() {
         return accessRules;
+    }
+
+    public UnlistedRevocations getUnlistedRevocations() {
+        return unlistedRevocations;
     }
 
     public Catalog getCatalog() {

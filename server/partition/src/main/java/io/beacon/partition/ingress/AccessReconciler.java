@@ -27,7 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class AccessReconciler {
     private record Correction(EntryType entryType, int sessionId, int accountId) {}
 
-    private record ScanResult(List<Correction> corrections, List<Correction> provisionalRevocations, int nextCursor) {}
+    private record ScanResult(
+            List<Correction> corrections,
+            List<Correction> provisionalRevocations,
+            List<Integer> unlistedSessionIds,
+            int nextCursor) {}
 
     private enum Phase {
         IDLE,
@@ -154,7 +158,14 @@ final class AccessReconciler {
     private static ScanResult scanSessions(PairState state, AccessRules rules, int cursor) {
         List<Correction> corrections = new ArrayList<>();
         List<Correction> provisionalRevocations = new ArrayList<>();
-        int nextCursor = state.visitUnrevokedSessions(cursor, SESSIONS_PER_QUERY, (sessionId, accountId, disabled) -> {
+        List<Integer> unlistedSessionIds = new ArrayList<>();
+        int nextCursor = state.visitSessions(cursor, SESSIONS_PER_QUERY, (sessionId, accountId, disabled, revoked) -> {
+            if (revoked) {
+                if (!rules.isSessionRevoked().test(sessionId)) {
+                    unlistedSessionIds.add(sessionId);
+                }
+                return;
+            }
             boolean provisional = rules.isRevocationProvisional().test(sessionId);
             if (provisional) {
                 provisionalRevocations.add(new Correction(EntryType.REVOKE_SESSION, sessionId, accountId));
@@ -166,7 +177,7 @@ final class AccessReconciler {
                 corrections.add(new Correction(entryType, sessionId, accountId));
             }
         });
-        return new ScanResult(corrections, provisionalRevocations, nextCursor);
+        return new ScanResult(corrections, provisionalRevocations, unlistedSessionIds, nextCursor);
     }
 
     private void applyScanResult(ScanResult result) {
@@ -176,6 +187,7 @@ final class AccessReconciler {
         result.corrections().forEach(this::enqueueCorrection);
         result.corrections().forEach(provisionalRevocations::remove);
         provisionalRevocations.addAll(result.provisionalRevocations());
+        context.getUnlistedRevocations().addSessions(result.unlistedSessionIds());
         phase = result.nextCursor() - sessionCursor < SESSIONS_PER_QUERY ? Phase.IDLE : Phase.SCANNING;
         sessionCursor = result.nextCursor();
         if (phase == Phase.IDLE) {
