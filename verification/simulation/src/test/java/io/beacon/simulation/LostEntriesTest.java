@@ -134,6 +134,11 @@ class LostEntriesTest extends JournalRollbackFixture {
     @Test
     void shouldKeepTheNewHistorysRouteIfACutOffOwnerOfALostEpochReconnects() {
         placeOrdersAfterTakeovers();
+        // Only run.target is no pair's home. A restarted cluster waits placement_timeout_millis for a cut-off home.
+        if (!run.target.equals(run.cluster.findOwner(PAIR_ID))) {
+            run.waitUntilFinished(run.startMigration());
+            run.simulation.waitUntilReady();
+        }
         Member formerOwner = Objects.requireNonNull(run.cluster.findOwner(PAIR_ID));
         List<Member> gateways = run.cluster.catalog.getMembers(Role.GATEWAY);
         run.cluster.catalog.members().stream()
