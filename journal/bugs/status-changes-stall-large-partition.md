@@ -8,5 +8,7 @@
   `CatalogChange.applyTo` shares unchanged pairs and feed assignments, so the comparisons with which partitions, gateways and feeds now skip their work take constant time.
 - **Result:** In one run each on a loaded 32-core machine, with two series of 138 delistings, the auctions opened after 283 to 791 ms before the fix and after 15 to 24 ms with it.
   The slowest command on another pair took 660 ms before and 50 ms with it.
-- **Remaining:** Each revocation or disabled account still visits every owned pair, because each journals the access revision. The coordinator still compares the status of every pair for each version.
-- **Tests:** `CatalogChangeCostTest` and `CatalogChangeTest`.
+- **Remaining:** Each revocation or disabled account still visits every owned pair, because each journals the access revision.
+  In one run with 7,000 pairs, auctions opened up to 164 ms late after one revocation and 554 ms late during 138, when a command took up to 1 s. No fix was built: spreading the visits over rounds
+  would delay the revocations, for which an opening auction waits. The coordinator also still compares the status of every pair for each version.
+- **Tests:** `CatalogChangeCostTest` and `CatalogChangeTest`. `shouldNotVisitAllPairsAtOnceAfterADisabledAccount` is expected to fail.

@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,11 +11,13 @@ import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A partition visits only the pairs that a new catalog affects, so a series of changes does not stall its event loop. */
 class CatalogChangeCostTest {
@@ -35,6 +38,16 @@ class CatalogChangeCostTest {
 
         assertThat(measureActivePairCount(admin -> admin.changePairSettings(PAIR_COUNT, settings)))
                 .isBetween(1, MAX_ACTIVE_PAIR_COUNT);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "every pair journals each access revision immediately",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotVisitAllPairsAtOnceAfterADisabledAccount() {
+        int activeCount = measureActivePairCount(admin -> admin.setAccountDisabled(1_000, true));
+
+        checkPromise(activeCount < PAIR_COUNT, "activeCount=" + activeCount);
     }
 
     /** Returns the maximum number of active pairs in the second after request, which must succeed. */
