@@ -61,6 +61,9 @@ public final class OutcomeSubscriber {
     /** A paused feed cannot tell how long a request has waited in its socket, so a request for "now" follows a heartbeat. */
     private boolean awaitingHeartbeat;
 
+    /** Whether the current feed has responded to a heartbeat, and has not refused the subscription. An idle pair has no other evidence. */
+    private boolean served;
+
     private boolean failing;
     private long firstFailureNanos;
     private long lastFailureNanos;
@@ -159,6 +162,7 @@ public final class OutcomeSubscriber {
                     || (dropCopy ? outcome.sequence() < nextSequence : outcome.sequence() != nextSequence)) {
                 String description = "unexpected outcome: expectedPairId=" + pairId + ", pairId=" + batch.pairId()
                         + ", expectedSequence=" + nextSequence + ", sequence=" + outcome.sequence();
+                served = false;
                 listener.onProtocolViolation(description);
                 link.failOver(description);
                 return;
@@ -200,6 +204,7 @@ public final class OutcomeSubscriber {
 
         @Override
         public void onHeartbeat() {
+            served = true;
             if (awaitingHeartbeat) {
                 awaitingHeartbeat = false;
                 sendDropCopyRequest();
@@ -221,6 +226,7 @@ public final class OutcomeSubscriber {
 
         @Override
         public void onDisconnectMessage(DisconnectReason reason, boolean retryable, String text) {
+            served = false;
             if (!retryable) {
                 close();
                 listener.onTerminated(reason, text);
@@ -232,9 +238,10 @@ public final class OutcomeSubscriber {
         public void onConnectionLost(String cause) {
             listener.onConnectionLost(cause);
             long nowNanos = context.environment.getMonotonicNanos();
-            if (!failing || nowNanos - lastFailureNanos > UNSERVED_TIMEOUT_NANOS) {
+            if (!failing || (served && !isWaiting()) || nowNanos - lastFailureNanos > UNSERVED_TIMEOUT_NANOS) {
                 firstFailureNanos = nowNanos;
             }
+            served = false;
             failing = true;
             lastFailureNanos = nowNanos;
             if (nowNanos - firstFailureNanos > UNSERVED_TIMEOUT_NANOS && !link.isClosed()) {

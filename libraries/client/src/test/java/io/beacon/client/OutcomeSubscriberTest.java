@@ -2,7 +2,9 @@ package io.beacon.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.FeedLoginDecoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.StreamOutcomesEncoder;
 import io.beacon.protocol.codec.SubscribeDropCopyDecoder;
 import io.beacon.protocol.codec.SubscribeOutcomesDecoder;
@@ -10,6 +12,7 @@ import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +23,7 @@ class OutcomeSubscriberTest {
     private final ScriptedServer first = new ScriptedServer(world, "feed-0");
     private final ScriptedServer second = new ScriptedServer(world, "feed-1");
     private final List<String> outcomes = new ArrayList<>();
+    private final List<String> unservedCauses = new ArrayList<>();
     private OutcomeSubscriber subscriber;
 
     @BeforeEach
@@ -31,8 +35,17 @@ class OutcomeSubscriberTest {
                     "key",
                     PAIR_ID,
                     5,
-                    (pairId, partitionId, epoch, outcome) ->
-                            outcomes.add(outcome.sequence() + "@" + partitionId + "/" + epoch));
+                    new OutcomeSubscriber.Listener() {
+                        @Override
+                        public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
+                            outcomes.add(outcome.sequence() + "@" + partitionId + "/" + epoch);
+                        }
+
+                        @Override
+                        public void onUnserved(String cause) {
+                            unservedCauses.add(cause);
+                        }
+                    });
             subscriber.start();
         });
         assertThat(awaitSubscription(first)).isEqualTo(5);
@@ -60,6 +73,28 @@ class OutcomeSubscriberTest {
         assertThat(second.frames).isEmpty();
         subscriber.requireSequence(5);
         assertThat(awaitSubscription(second)).isEqualTo(5);
+    }
+
+    @Test
+    void shouldNotReportAnIdlePairAsUnservedIfItsFeedsRestartInTurn() {
+        endConnectionsInTurn(ScriptedServer::closeConnection);
+
+        assertThat(unservedCauses).isEmpty();
+    }
+
+    @Test
+    void shouldReportAPairAsUnservedIfEachFeedRefusesItAfterItsHeartbeats() {
+        endConnectionsInTurn(feed -> feed.sendDisconnect(DisconnectReason.UNAVAILABLE, true));
+
+        assertThat(unservedCauses).hasSize(1);
+    }
+
+    private void endConnectionsInTurn(Consumer<ScriptedServer> endConnection) {
+        for (ScriptedServer feed : List.of(first, second, first)) {
+            world.runFor(TimeUnit.SECONDS.toNanos(6));
+            endConnection.accept(feed);
+            assertThat(awaitSubscription(feed == first ? second : first)).isEqualTo(5);
+        }
     }
 
     @Test

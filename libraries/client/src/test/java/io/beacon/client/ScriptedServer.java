@@ -68,6 +68,10 @@ final class ScriptedServer implements ConnectionHandler {
                 .text("test"));
     }
 
+    void closeConnection() {
+        process.execute(() -> connection.close());
+    }
+
     @Override
     public void onOpen(Connection opened) {
         connection = opened;
