@@ -173,6 +173,11 @@ public final class ApiKeys {
         return SecretRotation.applySecrets(state, secrets.listAccepted(), registeredDigests);
     }
 
+    /** Returns state with the earlier secrets that copy holds for its unregistered keys. state must be current. */
+    public KeyState importRangeSecrets(KeyState state, KeyState copy) {
+        return SecretRotation.importRangeSecrets(state, copy, secrets.listAccepted());
+    }
+
     /** Derives a key from the secret alone, for a tool that holds it. Both identifiers range from 1 to 999,999,999. */
     public synchronized String createKey(Identity identity) {
         loadSecrets();

@@ -57,6 +57,10 @@ public record KeyState(
         public boolean containsSession(int sessionId) {
             return sessionId >= first && sessionId < limit;
         }
+
+        SessionIdRange computeIntersection(SessionIdRange other) {
+            return new SessionIdRange(Math.max(first, other.first), Math.min(limit, other.limit));
+        }
     }
 
     /**
@@ -155,6 +159,11 @@ public record KeyState(
         return range.isEmpty()
                 ? this
                 : copyWith(draft -> draft.unregisteredRanges = appendDistinct(unregisteredRanges, Stream.of(range)));
+    }
+
+    /** Puts ranges before the other unregistered ranges. The caller replaces wrappedSecrets, which follows that order. */
+    KeyState withFirstUnregisteredRanges(List<SessionIdRange> ranges) {
+        return copyWith(draft -> draft.unregisteredRanges = appendDistinct(ranges, unregisteredRanges.stream()));
     }
 
     /** New session identifiers continue after range. */

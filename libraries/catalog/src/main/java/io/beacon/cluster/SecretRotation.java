@@ -2,12 +2,14 @@ package io.beacon.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.beacon.cluster.KeyState.SessionIdRange;
 import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.runtime.security.Hmac;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,6 +49,39 @@ public final class SecretRotation {
                 && rangeSecrets.size() < state.unregisteredRanges().size()) {
             rangeSecrets.add(recordedSecret.get());
         }
+        return state.withSecrets(computeFingerprint(secrets.get(0)), wrapSecrets(rangeSecrets, secrets))
+                .addEarlierSecretDigests(registeredDigests)
+                .revokeUnregisteredRanges(rangeSecrets.size());
+    }
+
+    /**
+     * Adds the earlier secrets that copy holds for unregistered keys of state, each for only the sessions that it has signed. The result
+     * equals state if no element of secrets decrypts them. state must be current for secrets.
+     */
+    static KeyState importRangeSecrets(KeyState state, KeyState copy, List<byte[]> secrets) {
+        Map<SessionIdRange, byte[]> secretsByRange = mapSecretsByRange(state, secrets);
+        int storedCount = secretsByRange.size();
+        mapSecretsByRange(copy, secrets).forEach((copyRange, secret) -> state.unregisteredRanges().stream()
+                .map(copyRange::computeIntersection)
+                .filter(range -> !range.isEmpty())
+                .forEach(range -> secretsByRange.putIfAbsent(range, secret)));
+        return secretsByRange.size() == storedCount
+                ? state
+                : state.withFirstUnregisteredRanges(List.copyOf(secretsByRange.keySet()))
+                        .withSecrets(
+                                state.secretFingerprint(), wrapSecrets(List.copyOf(secretsByRange.values()), secrets));
+    }
+
+    /** The iteration order is that of the unregistered ranges. */
+    private static Map<SessionIdRange, byte[]> mapSecretsByRange(KeyState state, List<byte[]> secrets) {
+        Map<SessionIdRange, byte[]> secretsByRange = new LinkedHashMap<>();
+        for (byte[] secret : unwrapSecrets(state, secrets)) {
+            secretsByRange.put(state.unregisteredRanges().get(secretsByRange.size()), secret);
+        }
+        return secretsByRange;
+    }
+
+    private static Map<String, String> wrapSecrets(List<byte[]> rangeSecrets, List<byte[]> secrets) {
         Map<String, String> wrappedSecrets = new TreeMap<>();
         if (!rangeSecrets.isEmpty()) {
             byte[] plaintext = Json.formatJson(rangeSecrets).getBytes(UTF_8);
@@ -54,9 +89,7 @@ public final class SecretRotation {
                     computeFingerprint(secret),
                     Base64.getEncoder().encodeToString(runCipher(Cipher.ENCRYPT_MODE, secret, plaintext))));
         }
-        return state.withSecrets(computeFingerprint(secrets.get(0)), wrappedSecrets)
-                .addEarlierSecretDigests(registeredDigests)
-                .revokeUnregisteredRanges(rangeSecrets.size());
+        return wrappedSecrets;
     }
 
     /** Returns the secrets of the first unregistered ranges, or none if no element of secrets decrypts them. */

@@ -56,6 +56,40 @@ class SecretRotationTest {
         assertThat(apiKeys.authenticateKey(unregisteredKey)).isNull();
     }
 
+    @Test
+    void shouldImportAnEarlierSecretOnlyForTheUnregisteredSessionsThatItHasSigned() {
+        acceptSecrets(0);
+        acceptSecrets(1, 0);
+        acceptSecrets(1);
+        KeyState copy = state;
+        ApiKeys earlierKeys = new ApiKeys(createSecret(0));
+        String laterKey = apiKeys.createKey(REGISTERED);
+        state = apiKeys.applySecrets(KeyState.EMPTY, Stream.empty())
+                .withSessionIdLimit(300)
+                .withUnregisteredRange(UNREGISTERED.sessionId());
+
+        state = apiKeys.importRangeSecrets(state, copy);
+
+        assertThat(apiKeys.importRangeSecrets(state, copy)).isEqualTo(state);
+        acceptSecrets(2, 1);
+        acceptSecrets(2);
+        assertThat(apiKeys.authenticateKey(unregisteredKey)).isEqualTo(UNREGISTERED);
+        assertThat(apiKeys.authenticateKey(laterKey)).isEqualTo(REGISTERED);
+        for (int sessionId : new int[] {UNREGISTERED.sessionId() - 1, copy.sessionIdLimit()}) {
+            assertThat(apiKeys.authenticateKey(earlierKeys.createKey(new ApiKeys.Identity(sessionId, 1, false))))
+                    .isNull();
+        }
+    }
+
+    @Test
+    void shouldNotImportAnEarlierSecretForRevokedRanges() {
+        acceptSecrets(0);
+        acceptSecrets(1, 0);
+        KeyState revoked = state.revokeUnregisteredRanges(0);
+
+        assertThat(apiKeys.importRangeSecrets(revoked, state)).isEqualTo(revoked);
+    }
+
     private void acceptSecrets(int... numbers) {
         secrets.replaceSecrets(
                 IntStream.of(numbers).mapToObj(SecretRotationTest::createSecret).toList());

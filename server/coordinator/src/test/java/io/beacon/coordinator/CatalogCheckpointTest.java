@@ -2,6 +2,7 @@ package io.beacon.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
@@ -43,9 +44,9 @@ class CatalogCheckpointTest {
         }
 
         // With another secret, only its registered digest authenticates a key.
-        cluster.secret = new byte[] {1};
+        cluster.secrets = new ClusterSecrets(new byte[] {1});
         restartCoordinators();
-        ApiKeys apiKeys = new ApiKeys(new ClusterSecrets(cluster.secret), getCatalog()::keys);
+        ApiKeys apiKeys = new ApiKeys(cluster.secrets, getCatalog()::keys);
         assertThat(createdKeys).allMatch(key -> apiKeys.authenticateKey(key.key()) != null);
     }
 

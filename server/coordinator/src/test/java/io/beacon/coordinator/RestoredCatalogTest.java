@@ -3,6 +3,7 @@ package io.beacon.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
@@ -127,7 +128,7 @@ class RestoredCatalogTest {
     void shouldMergeACopyWithoutAClusterIdAfterASecretChange() {
         Catalog backup = createCatalog().withClusterId(ClusterIdentity.NONE);
         writeReleasedCatalog(backup);
-        cluster.secret = "the replacement secret".getBytes(UTF_8);
+        cluster.secrets = new ClusterSecrets("the replacement secret".getBytes(UTF_8));
         startOtherMembers();
 
         Member holder = new Member(Role.PARTITION, 99, "holder", 1, false);

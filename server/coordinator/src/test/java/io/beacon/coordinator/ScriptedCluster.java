@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
+import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
@@ -73,7 +75,7 @@ public final class ScriptedCluster {
     public final Set<TakeoverOrder> takeoverOrders = new LinkedHashSet<>();
     public final List<CoordinatorClient> gatewayShards = new ArrayList<>();
     public Catalog fileCatalog = createCatalog().withClusterId("00000000000000aa");
-    byte[] secret = SECRET;
+    ClusterSecrets secrets = new ClusterSecrets(SECRET);
     /** Without DEFAULT_STANDBYS only a large pair has a standby, so that the others exercise recovery without one. */
     CoordinatorSettings settings = DEFAULT_STANDBYS
             ? CoordinatorSettings.createDefault()
@@ -123,7 +125,7 @@ public final class ScriptedCluster {
                             environment,
                             fileCatalog,
                             member,
-                            new ApiKeys(secret),
+                            new ApiKeys(secrets, () -> KeyState.EMPTY),
                             ensemble.connect(environment),
                             settings);
                     coordinators.put(member.index(), node);

@@ -260,6 +260,7 @@ public final class CatalogKeeper {
                     copy.version(),
                     getLatest().version());
             result = CatalogImport.importCopy(result, copy, log.getKeys(), log.getCommands(), runStart);
+            result = result.withKeys(apiKeys.importRangeSecrets(result.keys(), copy.keys()));
         }
         return result;
     }

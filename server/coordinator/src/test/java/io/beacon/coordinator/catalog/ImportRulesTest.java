@@ -90,8 +90,8 @@ class ImportRulesTest {
             entry("keys.sessionIdLimit", Rule.IMPORT),
             entry("keys.unregisteredRanges", Rule.IMPORT),
             entry("keys.revokedRanges", Rule.IMPORT),
-            entry("keys.secretFingerprint", Rule.KEEP), // These two follow the leader's secret.
-            entry("keys.wrappedSecrets", Rule.KEEP),
+            entry("keys.secretFingerprint", Rule.KEEP), // It follows the leader's secret.
+            entry("keys.wrappedSecrets", Rule.KEEP), // ApiKeys.importRangeSecrets imports it with the leader's secret.
             entry("keys.earlierSecretDigests", Rule.IMPORT),
             entry("keys.accessRevision", Rule.IMPORT),
             entry("keys.lostRanges", Rule.IMPORT),
