@@ -4,18 +4,24 @@ import io.beacon.client.FeedClient;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
+import io.beacon.cluster.Feature;
+import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
+import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.runtime.security.ListenerOwners;
 import io.beacon.sink.FeedAccess;
 import io.beacon.sink.FeedAccessMonitor;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,49 +30,93 @@ final class ClusterFeedReader implements FeedAccessMonitor.Reader {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterFeedReader.class);
     private static final int PROBE_TIMEOUT_SECONDS = 2;
 
+    enum ProbeResult {
+        ACCEPTED,
+        REFUSED,
+        UNANSWERED
+    }
+
     private final ClusterFile file;
+    private final Supplier<Catalog> catalogSource;
+    private final BiFunction<Address, FeedAccess, ProbeResult> feedProbe;
     private Catalog catalog;
 
+    /**
+     * Whether the key names the cluster although {@link Feature#NAMED_TOOL_KEYS} is not enabled. A restored copy refuses that key, but so
+     * does a feed of release 0.4.0.
+     */
+    private boolean namesCluster;
+
     ClusterFeedReader(ClusterFile file) throws IOException {
+        this(file, PairLookup.readCatalog(file), () -> new AdminClient(file).getCatalog(), ClusterFeedReader::probeFeed);
+    }
+
+    /** catalogSource returns the leader's catalog, or throws AdminException. */
+    ClusterFeedReader(
+            ClusterFile file,
+            Catalog firstCatalog,
+            Supplier<Catalog> catalogSource,
+            BiFunction<Address, FeedAccess, ProbeResult> feedProbe) {
         this.file = file;
-        catalog = PairLookup.readCatalog(file);
+        this.catalogSource = catalogSource;
+        this.feedProbe = feedProbe;
+        catalog = firstCatalog;
     }
 
     @Override
     public FeedAccess readAccess() throws IOException {
         try {
-            catalog = new AdminClient(file).getCatalog().withMembersOf(file.getCatalog());
+            catalog = catalogSource.get().withMembersOf(file.getCatalog());
         } catch (AdminException e) {
             LOG.warn("cannot read the cluster's feeds, keeping the last list: {}", e.getMessage());
+            // The feeds may be those of a copy, so their answers must not select a key that a copy accepts.
+            namesCluster |= e.getKind() == AdminException.Kind.UNAUTHORIZED;
+            return selectSecret(namesCluster);
         }
         return createAccess();
     }
 
-    /** A staged secret is used once a feed refuses the old one. Its machine has then committed, so every feed has the new one. */
+    /** Call it only after the cluster itself has supplied the catalog. A feed that refuses the named key is then of release 0.4.0. */
     FeedAccess createAccess() throws IOException {
+        if (!catalog.isEnabled(Feature.NAMED_TOOL_KEYS)) {
+            List<ProbeResult> results = probeFeeds(selectSecret(true)).toList();
+            namesCluster = !results.contains(ProbeResult.REFUSED)
+                    && (namesCluster || !results.contains(ProbeResult.UNANSWERED));
+        }
+        return selectSecret(namesCluster);
+    }
+
+    /** A staged secret is used once a feed refuses the old one. Its machine has then committed, so every feed has the new one. */
+    private FeedAccess selectSecret(boolean named) throws IOException {
         List<byte[]> secrets = file.readSecrets().listAccepted();
-        FeedAccess access = createAccess(secrets.get(secrets.size() - 1));
-        return secrets.size() > 1 && access.addresses().stream().anyMatch(feed -> isRefused(feed, access))
-                ? createAccess(secrets.get(0))
+        FeedAccess access = createAccess(secrets.get(secrets.size() - 1), named);
+        return secrets.size() > 1 && probeFeeds(access).anyMatch(ProbeResult.REFUSED::equals)
+                ? createAccess(secrets.get(0), named)
                 : access;
     }
 
-    private FeedAccess createAccess(byte[] secret) throws IOException {
+    private FeedAccess createAccess(byte[] secret, boolean named) throws IOException {
         List<Address> feeds = catalog.getMembers(Role.FEED).stream()
                 .map(Member::getClientAddress)
                 .toList();
-        String apiKey = ApiKeys.createForTool(secret, catalog).createKey(ReplayCommand.REPLAY_IDENTITY);
+        ApiKeys keys = named
+                ? new ApiKeys(new ClusterSecrets(secret), () -> KeyState.EMPTY, catalog.clusterId())
+                : ApiKeys.createForTool(secret, catalog);
         ListenerOwners owners = file.getPlaintextOwners();
         ClientTls tls =
                 owners == null ? file.createClientSecurity(catalog).clientTls() : ClientTls.createDefault(owners);
-        return new FeedAccess(feeds, apiKey, tls);
+        return new FeedAccess(feeds, keys.createKey(ReplayCommand.REPLAY_IDENTITY), tls);
     }
 
-    private static boolean isRefused(Address feed, FeedAccess access) {
+    private Stream<ProbeResult> probeFeeds(FeedAccess access) {
+        return access.addresses().stream().map(feed -> feedProbe.apply(feed, access));
+    }
+
+    private static ProbeResult probeFeed(Address feed, FeedAccess access) {
         try (FeedClient client = new FeedClient(List.of(feed), access.apiKey(), access.tls())) {
             return client.listPairs()
-                    .handle((pairs, failure) -> failure != null)
-                    .completeOnTimeout(false, PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .handle((pairs, failure) -> failure == null ? ProbeResult.ACCEPTED : ProbeResult.REFUSED)
+                    .completeOnTimeout(ProbeResult.UNANSWERED, PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                     .join();
         }
     }
