@@ -51,3 +51,7 @@ slice. With that bound, `CapacityMonitor` proves the overload, and the seed pass
 
 Seed 55083481 still fails there. One slow partition inherits all six pairs, and its matcher does 2,109 of the 2,224 work units that the 9 s
 allow. Detecting the owner's failure accounts for most of the difference. A load at the capacity, and not above it, is not excused.
+
+On releases 0.4.0 and 0.5.0 that seed draws another scenario, and passes. A scripted run on 0.5.0 therefore repeated its main faults, without its one-way cut: a partition with the seed's work limits
+and a round delay from 1 to 60 ms inherits six pairs from a paused owner. None of 1,016 runs at 30 to 300 commands/s failed the check. Of the first 416, 12 reached the timeout with a proven overload, and
+at least one other waited for 8.8 s. The other 600 also had the seed's gateway limits and outcome retention, and none reached the timeout. No fix is known to apply, so a load near the capacity may still exceed the 9 s.

@@ -12,3 +12,5 @@
   its last entries and those of the volume's newest file. The second condition protects a copy of the cluster that shares the volume, whose older files have only common entries.
   Nothing is deleted, because a copy that has offloaded no diverging entry yet passes both. The tests are `shouldOffloadAgainAfterReturningToAnOlderDisk` and
   `shouldKeepEveryFileOfAVolumeWhoseNewestFileIsOfAnotherHistory`.
+- **A backup that succeeds after such files were swapped in is correct.** In two runs under recorded load, the discarded history's files replaced the offloaded ones of each group's first replica while it ran.
+  A backup to a new directory waited for 18 and 35 s, and then copied the second replica. Its restore had every order, fill and transfer that was acknowledged before the backup.

@@ -2,7 +2,6 @@ package io.beacon.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.CreatedKey;
 import io.beacon.runtime.security.ClusterSecrets;
-import io.beacon.cluster.Role;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
 import java.util.List;
@@ -53,7 +53,12 @@ class RestoreWithNewSecretTest {
         // Only the marker of `journal restore` reveals a second restore of the same disks.
         restores.forEach(Runnable::run);
         for (Member replica : cluster.fileCatalog.getMembers(Role.JOURNAL)) {
-            cluster.world.getHost(replica.host()).getDisk().openDisk().openFile("journal/wal/restored").close();
+            cluster.world
+                    .getHost(replica.host())
+                    .getDisk()
+                    .openDisk()
+                    .openFile("journal/wal/restored")
+                    .close();
         }
         restartAndConfirmRestore();
 
@@ -61,7 +66,8 @@ class RestoreWithNewSecretTest {
     }
 
     private String createKey() {
-        return cluster.<CreatedKey>completeRequest(admin -> admin.createKey(7, false)).key();
+        return cluster.<CreatedKey>completeRequest(admin -> admin.createKey(7, false))
+                .key();
     }
 
     private boolean isAccepted(String key) {

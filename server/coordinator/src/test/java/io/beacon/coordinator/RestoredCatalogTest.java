@@ -3,7 +3,6 @@ package io.beacon.coordinator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
@@ -23,6 +22,7 @@ import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.security.ClusterIdentity;
+import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;

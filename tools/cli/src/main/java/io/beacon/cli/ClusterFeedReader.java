@@ -48,7 +48,11 @@ final class ClusterFeedReader implements FeedAccessMonitor.Reader {
     private boolean namesCluster;
 
     ClusterFeedReader(ClusterFile file) throws IOException {
-        this(file, PairLookup.readCatalog(file), () -> new AdminClient(file).getCatalog(), ClusterFeedReader::probeFeed);
+        this(
+                file,
+                PairLookup.readCatalog(file),
+                () -> new AdminClient(file).getCatalog(),
+                ClusterFeedReader::probeFeed);
     }
 
     /** catalogSource returns the leader's catalog, or throws AdminException. */

@@ -108,6 +108,7 @@ class ClusterFeedReaderTest {
     }
 
     private boolean isAccepted(FeedAccess access, String clusterId) {
-        return new ApiKeys(file.readSecrets(), () -> KeyState.EMPTY, clusterId).authenticateKey(access.apiKey()) != null;
+        return new ApiKeys(file.readSecrets(), () -> KeyState.EMPTY, clusterId).authenticateKey(access.apiKey())
+                != null;
     }
 }
