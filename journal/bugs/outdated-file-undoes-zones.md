@@ -14,3 +14,5 @@
 - **Cost:** A change can be undone only while every coordinator of the earlier file runs, or with a file that differs from it. `LeaderStatus` has 8 more bytes.
 - **Tests:** `OutdatedClusterFileTest`. It replaces `ClusterFileTimingTest.shouldNotReturnToTheZonesOfAnOutdatedFile`, which called `applyFile` without coordinators, so that its input also described an intended undo.
 - **Remaining:** A file that no leader has applied at feature level 3 counts as new (`shouldNotApplyAnOutdatedFileThatNoLeaderHasApplied`). The right file applies again once every coordinator runs with it.
+  That is worse than before the fix, when the next leader with the right file corrected it; an independent model-run check found this. The warning had called that file outdated, and now names both cases.
+  Below level 3 nothing has changed (`shouldNotApplyAnOutdatedFileBeforeTheFinalization`).

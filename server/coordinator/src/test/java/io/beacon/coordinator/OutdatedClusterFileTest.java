@@ -151,6 +151,23 @@ class OutdatedClusterFileTest {
                 "zones=" + getCatalog().zones());
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "release 0.4.0 cannot read a catalog with the digests of the applied files",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotApplyAnOutdatedFileBeforeTheFinalization() {
+        Catalog unfinalizedFile = originalFile.withVersion(Catalog.LAYOUT_VERSION);
+        startCluster(unfinalizedFile);
+        Catalog changedFile = Change.ZONES.applyTo(unfinalizedFile);
+        applyFile(changedFile);
+
+        stopCoordinator(0);
+
+        checkPromise(
+                getCatalog().zones().equals(changedFile.zones()),
+                "zones=" + getCatalog().zones());
+    }
+
     /** The coordinator-1 receives a first change as a follower, and leads only after a second one. Returns the second file. */
     private Catalog applyUnknownOutdatedFile() {
         startCluster(originalFile);

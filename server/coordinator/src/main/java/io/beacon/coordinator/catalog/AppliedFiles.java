@@ -56,7 +56,7 @@ public final class AppliedFiles {
     String describeOutdatedFile() {
         return context.member.getName()
                 + " leads with a cluster file that a later one has replaced, so the file is ignored;"
-                + " restart it with the later file, or, to undo that change, also run these coordinators with its file: "
+                + " if that file is outdated, restart it with the right one, and otherwise also run these coordinators with it: "
                 + String.join(", ", listUnconfirmedCoordinators());
     }
 
