@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's pairs, as a feed last listed them. Thread safe. */
 final class PairDirectory {
@@ -47,7 +49,7 @@ final class PairDirectory {
         return getListedPair(symbol);
     }
 
-    /** As {@link #getPair}, but it uses the last list if no feed provides another. */
+    /** As {@link #getPair}, but it uses the last list if no feed answers. */
     Pair getPublicPair(String symbol) {
         if (isOutdated() && listing.pairsBySymbol.containsKey(symbol)) {
             Request request = requestPairs(nanoClock.getAsLong() - MAX_AGE_NANOS);
@@ -83,6 +85,7 @@ final class PairDirectory {
                     pairSource
                             .get()
                             .orTimeout(ApiException.TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                            .whenComplete((listed, failure) -> discardPairsIfRefused(failure))
                             .thenApply(listed -> storePairs(listed, requestNanos)),
                     requestNanos);
         }
@@ -96,6 +99,13 @@ final class PairDirectory {
             if (request.startNanos - minRequestNanos >= 0) {
                 return pairs;
             }
+        }
+    }
+
+    /** A feed that refuses the key may belong to a restored copy. Its market data needs no key, so only this list prevents its use. */
+    private void discardPairsIfRefused(@Nullable Throwable failure) {
+        if (failure != null && !(failure instanceof TimeoutException)) {
+            listing = new Listing(Map.of(), 0);
         }
     }
 

@@ -1,12 +1,15 @@
 package io.beacon.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.client.Pair;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class PairDirectoryTest {
@@ -14,6 +17,7 @@ class PairDirectoryTest {
     private long nowNanos;
     private int requestCount;
     private boolean silent;
+    private @Nullable Exception requestFailure;
 
     @Test
     void shouldNoticeThatASymbolHasAnotherIdentifierAfterARestore() {
@@ -50,8 +54,36 @@ class PairDirectoryTest {
         assertThat(directory.getPublicPair("A-B").pairId()).isEqualTo(4);
     }
 
+    @Test
+    void shouldKeepAPairForPublicDataAfterATimeout() {
+        PairDirectory directory = new PairDirectory(this::listPairs, () -> nowNanos);
+        assertThat(directory.getPublicPair("A-B").pairId()).isEqualTo(3);
+        requestFailure = new TimeoutException();
+        nowNanos += TimeUnit.SECONDS.toNanos(6);
+
+        assertThat(directory.getPublicPair("A-B").pairId()).isEqualTo(3);
+    }
+
+    /** The feeds of a restored copy refuse the key, and serve their market data without one. */
+    @Test
+    void shouldProvideNoPairForPublicDataWhileTheFeedsRefuseTheKey() {
+        PairDirectory directory = new PairDirectory(this::listPairs, () -> nowNanos);
+        assertThat(directory.getPublicPair("A-B").pairId()).isEqualTo(3);
+        requestFailure = new IllegalStateException("the feed refused the request");
+        nowNanos += TimeUnit.SECONDS.toNanos(6);
+
+        assertThatThrownBy(() -> directory.getPublicPair("A-B")).isInstanceOf(ApiException.class);
+
+        requestFailure = null;
+        nowNanos++;
+        assertThat(directory.getPublicPair("A-B").pairId()).isEqualTo(3);
+    }
+
     private CompletableFuture<List<Pair>> listPairs() {
         requestCount++;
+        if (requestFailure != null) {
+            return CompletableFuture.failedFuture(requestFailure);
+        }
         if (silent) {
             return new CompletableFuture<>();
         }
