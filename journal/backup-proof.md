@@ -41,6 +41,15 @@ These are seeds 1 to 200, with parts of the fix removed:
 | All three of those, but not the proof | 0 |
 | Nothing | 0, and 0 of seeds 1,000 to 3,999 |
 
+## Groups from different runs
+
+An independent model-run check of the promises noted that `journal restore` accepts a group from an earlier run than group 0. That stays so. A backup that is killed between two
+renames of its manifests leaves this state, and must stay restorable. The catalog is also newer than the other groups in every backup, because group 0 is copied last.
+
+On real processes, a second backup was killed before it renamed the manifest of group 1. Between the two runs, one pair of that group was added, one halted, one delisted, and a key was revoked.
+The restore printed each group's own time. Group 1 had the orders of the first run, except those that the revocation and the delisting cancelled. The added pair started empty, and the halt held.
+`JournalBackupTest.shouldRestorePreviousManifestOfAGroupIfBackupFailsBetweenRenames` keeps this state restorable, and the runbook describes it.
+
 ## On real processes
 
 Four backups of two groups took 3 to 5 s each at 64,000 commands per second, two of them with one replica of each group stopped. With the trigger of the first bug, the command

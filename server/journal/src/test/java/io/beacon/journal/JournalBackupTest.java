@@ -173,6 +173,24 @@ class JournalBackupTest {
     }
 
     @Test
+    void shouldRestorePreviousManifestOfAGroupIfBackupFailsBetweenRenames() throws Exception {
+        List<Manifest> previous = updateBackup();
+        commitEntry();
+        JournalBackup.CatalogReader failSecondRename = manifest -> {
+            Files.delete(directory.resolve("backup/journal-3/backup.json.pending"));
+            return file.getCatalog();
+        };
+
+        assertThatThrownBy(() -> backup.updateBackup(client, file.getCatalog(), failSecondRename))
+                .hasMessageContaining("backup.json.pending");
+
+        assertThat(restoreReplica("journal-3", null)).isEqualTo(previous.get(1));
+        assertThat(restoreReplica("journal-0", null).startTime())
+                .isNotEqualTo(previous.get(0).startTime());
+        assertRestoredLog("journal-0", 1);
+    }
+
+    @Test
     void shouldNameTheClusterInABackupAndInARestoredJournal() throws Exception {
         String clusterId = "00000000000000aa";
         updateBackup();
