@@ -24,29 +24,16 @@ final class DetachedLogin implements SessionTransport {
     private final Environment environment;
     private final GatewayShard node;
     private final String apiKey;
-
-    /** The registry's first outcome sequence that may be newer than the Logon. It keeps this login from ending a later one. */
-    private long position;
+    private final LogonPosition position;
 
     private long nonce;
     private @Nullable Session core;
 
-    DetachedLogin(Environment environment, GatewayShard node, String apiKey) {
+    DetachedLogin(Environment environment, GatewayShard node, String apiKey, LogonPosition position) {
         this.environment = environment;
         this.node = node;
         this.apiKey = apiKey;
-    }
-
-    /**
-     * Call it when the Logon arrives.
-     *
-     * @param cursor a sequence that the registry had reached before the connection
-     * @param maxPosition the position at the Logon's SendingTime
-     */
-    void requestPosition(long acceptDelayNanos, long cursor, long maxPosition) {
-        position = Math.min(maxPosition, cursor + 1);
-        node.requestRegistryPosition(
-                acceptDelayNanos, sequence -> position = Math.min(maxPosition, Math.max(cursor, sequence) + 1));
+        this.position = position;
     }
 
     /**
@@ -65,7 +52,10 @@ final class DetachedLogin implements SessionTransport {
         } else {
             // Its registry entry may have no position, so a repeat after a fault could end a later login.
             environment.schedule(MAX_DELAY_NANOS, () -> {
-                if (!started.isClosed() && started.getGeneration() == 0) {
+                if (started.isClosed() || started.getGeneration() > 0) {
+                    return;
+                }
+                if (node.getCatalog().isEnabled(Feature.FIX_LOGIN_POSITIONS) || !started.tryDisableLoginResend()) {
                     started.close();
                     startLogin();
                 }
@@ -87,7 +77,7 @@ final class DetachedLogin implements SessionTransport {
 
     @Override
     public long getLoginPosition() {
-        return position;
+        return position.getPosition();
     }
 
     @Override

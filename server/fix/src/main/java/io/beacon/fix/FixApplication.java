@@ -24,6 +24,11 @@ interface FixApplication {
         return 0;
     }
 
+    /** The answer to the Logon is suspended until this returns true. See {@link LogonPosition}. */
+    default boolean pollLoginPosition() {
+        return true;
+    }
+
     /** The Logon is valid, and the stored state is loaded. */
     void start();
 

@@ -244,19 +244,19 @@ public final class FixGateway {
             FixConnection connection = session.getConnection();
             GatewayShard binaryShard = requireNonNull(context.shardSource().get());
             LongSupplier positionSource = LogonOrder.createPositionSource(logon, connection, binaryShard);
+            LogonPosition position = null;
             DetachedLogin detachedLogin = null;
             if (!logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y")) {
-                detachedLogin = new DetachedLogin(environment, started.node(), logon.getValue(Password.FIELD));
-                detachedLogin.requestPosition(
-                        connection.getAcceptDelayNanos(),
-                        binaryShard.findRegistryCursor(connection.getDelayedAgeNanos()),
-                        positionSource.getAsLong());
+                position = new LogonPosition(started.node(), binaryShard, positionSource);
+                positionSource = position::getPosition;
+                detachedLogin = new DetachedLogin(environment, started.node(), logon.getValue(Password.FIELD), position);
             }
             return new TradingSession(
                     session,
                     accountId,
                     logon,
                     positionSource,
+                    position,
                     detachedLogin,
                     started.node(),
                     started.pairs(),

@@ -263,7 +263,7 @@ final class FixSession {
 
     /** Commits what this round has produced. Returns true if other pollers now have work. */
     boolean poll() {
-        boolean keyChecked = !logonAnswer.isKeyConfirmed() && logonAnswer.pollKeyConfirmation();
+        boolean keyChecked = !logonAnswer.isKeyConfirmed() && logonAnswer.pollKeyConfirmation(application);
         if (keyChecked && !logonAnswer.isKeyConfirmed()) {
             return false;
         }

@@ -64,10 +64,10 @@ final class LogonAnswer {
         return keyConfirmed;
     }
 
-    /** Returns true once the key is confirmed, or the connection is closed. */
-    boolean pollKeyConfirmation() {
+    /** Returns true once the key is confirmed and application has its login position, or the connection is closed. */
+    boolean pollKeyConfirmation(FixApplication application) {
         try {
-            keyConfirmed = logonHandler.pollKeyConfirmation(stored.sessionId, logonNanos);
+            keyConfirmed = logonHandler.pollKeyConfirmation(stored.sessionId, logonNanos) && application.pollLoginPosition();
             updateSuspension();
             return keyConfirmed;
         } catch (LogonException e) {

@@ -51,6 +51,9 @@ final class TradingSession implements FixApplication, SessionTransport {
     private final int cancelGraceMillis;
     private final LongSupplier positionSource;
 
+    /** Null with cancel-on-disconnect. Otherwise positionSource reads it. */
+    private final @Nullable LogonPosition position;
+
     /** Null with cancel-on-disconnect. */
     private final @Nullable DetachedLogin detachedLogin;
 
@@ -83,6 +86,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     /** Whether the pairs are fenced, and may not have committed the end of an earlier grace period. */
     private boolean awaitingDeadlines;
 
+    private boolean startDeferred;
     private boolean loginOrdered = true;
     private boolean resuming;
     private long replayedReportCount;
@@ -101,6 +105,7 @@ final class TradingSession implements FixApplication, SessionTransport {
             int accountId,
             InboundMessage logon,
             LongSupplier positionSource,
+            @Nullable LogonPosition position,
             @Nullable DetachedLogin detachedLogin,
             GatewayShard node,
             PairIndex pairs,
@@ -108,6 +113,7 @@ final class TradingSession implements FixApplication, SessionTransport {
         this.session = session;
         this.node = node;
         this.positionSource = positionSource;
+        this.position = position;
         this.detachedLogin = detachedLogin;
         apiKey = logon.getValue(Password.FIELD);
         cancelOnDisconnect = logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y");
@@ -150,7 +156,16 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
+    public boolean pollLoginPosition() {
+        return position == null || position.pollPosition();
+    }
+
+    @Override
     public void start() {
+        startDeferred = position != null && !position.isKnown() && isEnabled(Feature.FIX_LOGIN_POSITIONS);
+        if (startDeferred) {
+            return;
+        }
         cursorCheck.startLogin();
         importedPairs.startLogin();
         pairListCheck.cancelCheck();
@@ -192,6 +207,11 @@ final class TradingSession implements FixApplication, SessionTransport {
 
     @Override
     public boolean poll() {
+        boolean loginStarted = startDeferred && requireNonNull(position).isKnown();
+        if (loginStarted) {
+            startDeferred = false;
+            session.runUnlessClosing(this::start);
+        }
         if (awaitingDeadlines && core != null && !core.isClosed() && !core.hasRunningDeadline()) {
             awaitingDeadlines = false;
             session.getLogonAnswer().onDeadlinesStopped();
@@ -210,7 +230,7 @@ final class TradingSession implements FixApplication, SessionTransport {
         if (lists.isSending() && !session.isWritingCheckpoint()) {
             session.runUnlessClosing(lists::sendMessages);
         }
-        return submitCommands();
+        return submitCommands() || loginStarted;
     }
 
     @Override

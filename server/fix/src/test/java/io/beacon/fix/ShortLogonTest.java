@@ -3,6 +3,7 @@ package io.beacon.fix;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Role;
 import io.beacon.gateway.LoginRequest;
 import io.beacon.simulatedruntime.BrokenPromiseException;
@@ -16,12 +17,22 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key has a bid on BTC-USD. Its Logon has no grace period, and its connection or its gateway ends right after the answer. */
 class ShortLogonTest extends VenueTest {
-    private final String apiKey = venue.createKey(1, 1);
-    private final RawClient seller = sendLogon(1, venue.createKey(2, 2), 1, "");
-    private RawClient client = logOn(1);
+    private static final FixSettings LARGE_LOG_SETTINGS =
+            new FixSettings(1, "BEACON", 1024, 3000, 16, 2000, 20, 1_000_000, 64 << 20);
+
+    private String apiKey;
+    private RawClient seller;
+    private RawClient client;
 
     ShortLogonTest() {
-        super(new FixSettings(1, "BEACON", 1024, 3000, 16, 2000, 20, 1_000_000, 64 << 20));
+        super(LARGE_LOG_SETTINGS);
+        placeFirstOrders();
+    }
+
+    private void placeFirstOrders() {
+        apiKey = venue.createKey(1, 1);
+        seller = sendLogon(1, venue.createKey(2, 2), 1, "");
+        client = logOn(1);
         seller.expectMessage("35=A");
         placeOrder(seller, "ask", SELL + "|44=100|38=1");
         placeOrder(client, "bid", BUY + "|44=99|38=1");
@@ -119,6 +130,100 @@ class ShortLogonTest extends VenueTest {
         assertThat(trySellToBid()).isTrue();
     }
 
+    /** The closed logon's registry entry is in transit while the later login commits. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 35, 300, 700})
+    void shouldNotEndALaterLoginIfItsRegistryEntryIsDelayed(int delayMillis) {
+        checkLaterLoginWithDelayedEntry(delayMillis);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "below feature level 3, a FIX login has no position",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotEndALaterLoginIfItsRegistryEntryIsDelayedBeforeTheFinalization() {
+        restartAtFeatureLevel2();
+
+        checkLaterLoginWithDelayedEntry(35);
+    }
+
+    private void checkLaterLoginWithDelayedEntry(int delayMillis) {
+        client.disconnect();
+        venue.runForMillis(500);
+        delayRegistryLink(delayMillis);
+        delayJournalLinks("gateway-0", 20);
+        logOnAgain(0, "");
+        client.disconnect();
+
+        CoreClient other = new CoreClient(venue, apiKey);
+        venue.runForMillis(3000);
+
+        BrokenPromiseException.checkPromise(!other.isClosed(), "the closed logon has ended the later login");
+    }
+
+    /** The gateway's cursor lacks the other login, and the registry's response takes over SessionTransport.MAX_DELAY_NANOS. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldEndARecentGracePeriodIfTheRegistryLinkIsSlow(boolean connectionClosed) {
+        client.disconnect();
+        delayRegistryLink(60);
+        venue.runForMillis(500);
+        startGracePeriodOverAnotherProtocol(0);
+
+        logOnAgain(0, "");
+        if (connectionClosed) {
+            client.disconnect();
+        }
+
+        venue.runForMillis(500);
+        assertThat(trySellToBid()).isFalse();
+        assertThat(client.hasMessage("35=5")).isFalse();
+    }
+
+    @Test
+    void shouldEndAGracePeriodBeforeTheFinalizationIfTheRegistryIsSlow() {
+        restartAtFeatureLevel2();
+
+        shouldEndAnotherProtocolsGracePeriodIfTheLoginWaitsForTheRegistry(60);
+    }
+
+    /** The link fails after DetachedLogin has decided to await the outcome of the lost entry. */
+    @Test
+    void shouldNotResendALostRegistryEntryBeforeTheFinalization() {
+        restartAtFeatureLevel2();
+        client.disconnect();
+        venue.runForMillis(500);
+        venue.world.getNetwork().cut("gateway-0", "partition-0");
+        logOnAgain(0, "");
+        client.disconnect();
+        venue.runForMillis(100);
+        venue.world.getNetwork().resetConnections("partition-0", "gateway-0", 1);
+
+        CoreClient other = new CoreClient(venue, apiKey);
+        venue.world.getNetwork().healAll();
+        venue.runForMillis(2000);
+
+        assertThat(other.isClosed()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the registry refuses the login after the answer, because the other login follows the SendingTime",
+            withExceptions = BrokenPromiseException.class)
+    void shouldEndARecentGracePeriodOrRefuseTheLogonIfTheClientsClockIsBehind() {
+        client.disconnect();
+        venue.runForMillis(4000);
+        startGracePeriodOverAnotherProtocol(500);
+
+        client = connectClient(0);
+        client.sendText(RawClient.completeMessage(
+                "8=FIX.4.4|35=A|34=1|49=CLIENT|52=<TIME-3>|56=BEACON|98=0|108=30|141=Y|554=" + apiKey + "|"));
+        venue.runForMillis(100);
+
+        BrokenPromiseException.checkPromise(
+                !client.hasMessage("35=A") || !trySellToBid(), "the bid filled after the answer to the Logon");
+    }
+
     @Test
     @ExpectedToFail(
             value = "the answer precedes the fences unless the session's log knows the grace period",
@@ -173,6 +278,17 @@ class ShortLogonTest extends VenueTest {
         sendClosedOrders(client, 0, 3000);
         client.disconnect();
         delayJournalLinks("gateway-1", 20);
+    }
+
+    private void restartAtFeatureLevel2() {
+        venue.close();
+        venue = SimulatedVenue.startCluster(1, LARGE_LOG_SETTINGS, 1, catalog -> catalog.withVersion(Catalog.LAYOUT_VERSION)
+                .withMinFeatureLevel(2));
+        placeFirstOrders();
+    }
+
+    private void delayRegistryLink(int delayMillis) {
+        venue.world.getNetwork().setLinkDelayNanos("gateway-0", "partition-0", MILLISECONDS.toNanos(delayMillis));
     }
 
     private void delayJournalLinks(String host, int delayMillis) {

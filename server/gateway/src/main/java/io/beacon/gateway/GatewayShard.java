@@ -19,7 +19,6 @@ import io.beacon.runtime.metrics.MetricSink;
 import io.beacon.runtime.metrics.MetricSource;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,11 +140,6 @@ public final class GatewayShard {
     /** Returns a sequence that the session registry had reached ageNanos ago, or 0. Thread safe. */
     public long findRegistryCursor(long ageNanos) {
         return sessionManager.getRegistryPositions().findCursor(ageNanos);
-    }
-
-    /** Passes listener the session registry's last outcome that is taken to precede a connection, possibly during this call. */
-    public void requestRegistryPosition(long acceptDelayNanos, LongConsumer listener) {
-        sessionManager.getRegistryPositions().requestPosition(acceptDelayNanos).awaitSequence(listener);
     }
 
     public OwnerConfirmations getRegistryConfirmations() {

@@ -59,6 +59,7 @@ public final class Session {
     private boolean cancelOnDisconnect;
     private int cancelGraceMillis;
 
+    private boolean loginResendDisabled;
     private boolean accountDisabled;
     private boolean transferKey;
     private long nextRequestSequence;
@@ -91,6 +92,19 @@ public final class Session {
             transport = replacement;
         }
         return replaceable;
+    }
+
+    /**
+     * Keeps a new command stream of the registry from resending this login's entry; the login then ends at its timeout. Returns false,
+     * and has no effect, unless the current stream has the entry.
+     */
+    public boolean tryDisableLoginResend() {
+        loginResendDisabled = pairs.isRegistryEntrySent();
+        return loginResendDisabled;
+    }
+
+    boolean isLoginResendDisabled() {
+        return loginResendDisabled && generation == 0;
     }
 
     /** Returns whether a pair's last answer to this open login shows the running deadline of an earlier one. */

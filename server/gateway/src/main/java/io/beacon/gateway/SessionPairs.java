@@ -103,6 +103,10 @@ final class SessionPairs {
         registryPair.channel.submitEntry(registryPair, createSlot(registryPair, fields), false);
     }
 
+    boolean isRegistryEntrySent() {
+        return registryPair != null && registryPair.forwarded && registryPair.channel.hasOwner();
+    }
+
     /** A fence needs no record. Its SessionPair outlives it only with a chain, which every complete set of pairs includes. */
     void submitFence(PairChannel channel) {
         SessionPair sessionPair = addPair(channel, true);
