@@ -91,12 +91,12 @@ class LateLogonTest extends VenueTest {
         return client;
     }
 
-    private static void sendLogonWithMillis(RawClient client, String apiKey) {
+    static void sendLogonWithMillis(RawClient client, String apiKey) {
         String sendingTime = UtcTimestampConverter.convert(SystemTime.getLocalDateTime(), UtcTimestampPrecision.MILLIS);
         sendLogonWithTime(client, apiKey, sendingTime);
     }
 
-    private static void sendLogonWithTime(RawClient client, String apiKey, String sendingTime) {
+    static void sendLogonWithTime(RawClient client, String apiKey, String sendingTime) {
         client.nextNumber = 2;
         client.sendText(RawClient.completeMessage("8=FIX.4.4|35=A|34=1|49=CLIENT|52=" + sendingTime
                 + "|56=BEACON|98=0|108=30|141=Y|554=" + apiKey + "|"));

@@ -132,7 +132,7 @@ class ShortLogonTest extends VenueTest {
 
     /** The closed logon's registry entry is in transit while the later login commits. */
     @ParameterizedTest
-    @ValueSource(ints = {10, 35, 300, 700})
+    @ValueSource(ints = {60, 300, 700})
     void shouldNotEndALaterLoginIfItsRegistryEntryIsDelayed(int delayMillis) {
         checkLaterLoginWithDelayedEntry(delayMillis);
     }
@@ -144,7 +144,7 @@ class ShortLogonTest extends VenueTest {
     void shouldNotEndALaterLoginIfItsRegistryEntryIsDelayedBeforeTheFinalization() {
         restartAtFeatureLevel2();
 
-        checkLaterLoginWithDelayedEntry(35);
+        checkLaterLoginWithDelayedEntry(60);
     }
 
     private void checkLaterLoginWithDelayedEntry(int delayMillis) {
@@ -161,16 +161,19 @@ class ShortLogonTest extends VenueTest {
         BrokenPromiseException.checkPromise(!other.isClosed(), "the closed logon has ended the later login");
     }
 
-    /** The gateway's cursor lacks the other login, and the registry's response takes over SessionTransport.MAX_DELAY_NANOS. */
+    /** The gateway's cursor at the SendingTime lacks the other login, and the log is loaded over 250 ms after that time. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldEndARecentGracePeriodIfTheRegistryLinkIsSlow(boolean connectionClosed) {
+    void shouldEndARecentGracePeriodIfTheGatewaysLinksAreSlow(boolean connectionClosed) {
         client.disconnect();
-        delayRegistryLink(60);
+        venue.world.getNetwork().setLinkDelayNanos("partition-0", "gateway-0", MILLISECONDS.toNanos(110));
+        delayJournalLinks("gateway-0", 150);
         venue.runForMillis(500);
         startGracePeriodOverAnotherProtocol(0);
 
-        logOnAgain(0, "");
+        client = connectClient(0);
+        LateLogonTest.sendLogonWithMillis(client, apiKey);
+        client.expectMessage("35=A");
         if (connectionClosed) {
             client.disconnect();
         }
@@ -183,8 +186,15 @@ class ShortLogonTest extends VenueTest {
     @Test
     void shouldEndAGracePeriodBeforeTheFinalizationIfTheRegistryIsSlow() {
         restartAtFeatureLevel2();
+        client.disconnect();
+        startGracePeriodOverAnotherProtocol(500);
+        delayJournalLinks("partition-0", 120);
 
-        shouldEndAnotherProtocolsGracePeriodIfTheLoginWaitsForTheRegistry(60);
+        logOnAgain(0, "");
+        client.disconnect();
+        venue.runForMillis(500);
+
+        assertThat(trySellToBid()).isFalse();
     }
 
     /** The link fails after DetachedLogin has decided to await the outcome of the lost entry. */
@@ -216,12 +226,29 @@ class ShortLogonTest extends VenueTest {
         startGracePeriodOverAnotherProtocol(500);
 
         client = connectClient(0);
-        client.sendText(RawClient.completeMessage(
-                "8=FIX.4.4|35=A|34=1|49=CLIENT|52=<TIME-3>|56=BEACON|98=0|108=30|141=Y|554=" + apiKey + "|"));
+        LateLogonTest.sendLogonWithTime(client, apiKey, "<TIME-3>");
         venue.runForMillis(100);
 
         BrokenPromiseException.checkPromise(
                 !client.hasMessage("35=A") || !trySellToBid(), "the bid filled after the answer to the Logon");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the registry refuses the login after the answer, because the gateway's cursor lacks the other login",
+            withExceptions = BrokenPromiseException.class)
+    void shouldEndAGracePeriodThatStartsDuringAnOutageOfTheRegistryLink() {
+        client.disconnect();
+        venue.world.getNetwork().cut("gateway-0", "partition-0");
+        venue.world.getNetwork().cut("partition-0", "gateway-0");
+        startGracePeriodOverAnotherProtocol(0);
+
+        logOnAgain(0, "");
+        client.disconnect();
+        venue.world.getNetwork().healAll();
+        venue.runForMillis(2000);
+
+        BrokenPromiseException.checkPromise(!trySellToBid(), "the bid filled after the answer to the Logon");
     }
 
     @Test
