@@ -49,6 +49,8 @@ Two `Logon`s with equal `SendingTime` can be identical byte for byte, so nothing
 The registry ignores that after another `Logon`. Otherwise a client with a slow clock would be locked out by its own failed attempt. A position for every `Logon` was tried first: the cursor trails, so it
 refused a `Logon` right after a binary login, and nine tests failed.
 
+Without `CancelOnDisconnect` the answer can precede the login, so even a young `Logon` needs a position. `LogonPosition` [reads the registry's end between the `Logon` and the answer](bugs/closed-fix-logon-ends-later-login.md). That does not trail.
+
 ## What the message cannot carry
 
 A login without numbers has no time in it. A delay below 50 ms looks like ordinary scheduling. A client that gives up within that time, keeps the first connection open and completes another

@@ -25,7 +25,7 @@ interface FixApplication {
     }
 
     /** The answer to the Logon is suspended until this returns true. See {@link LogonPosition}. */
-    default boolean pollLoginPosition() {
+    default boolean pollLoginPosition(boolean keyConfirmed) {
         return true;
     }
 

@@ -249,7 +249,8 @@ public final class FixGateway {
             if (!logon.getValue(CustomTags.CANCEL_ON_DISCONNECT).equals("Y")) {
                 position = new LogonPosition(started.node(), binaryShard, positionSource);
                 positionSource = position::getPosition;
-                detachedLogin = new DetachedLogin(environment, started.node(), logon.getValue(Password.FIELD), position);
+                detachedLogin =
+                        new DetachedLogin(environment, started.node(), logon.getValue(Password.FIELD), position);
             }
             return new TradingSession(
                     session,

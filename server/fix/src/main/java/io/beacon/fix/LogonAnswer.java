@@ -67,7 +67,8 @@ final class LogonAnswer {
     /** Returns true once the key is confirmed and application has its login position, or the connection is closed. */
     boolean pollKeyConfirmation(FixApplication application) {
         try {
-            keyConfirmed = logonHandler.pollKeyConfirmation(stored.sessionId, logonNanos) && application.pollLoginPosition();
+            boolean confirmed = logonHandler.pollKeyConfirmation(stored.sessionId, logonNanos);
+            keyConfirmed = application.pollLoginPosition(confirmed) && confirmed;
             updateSuspension();
             return keyConfirmed;
         } catch (LogonException e) {

@@ -31,13 +31,18 @@ final class LogonPosition {
     /**
      * Returns whether the position is known, which must precede the answer. If the registry's owner is overdue or not connected, it is
      * binaryShard's cursor, which can lack a recent login. The registry then refuses this login as retryable.
+     *
+     * @param keyConfirmed false while the links of a new shard may still be connecting, so that the cursor must not be used
      */
-    boolean pollPosition() {
+    boolean pollPosition(boolean keyConfirmed) {
         if (isKnown()) {
             return true;
         }
         OwnerConfirmations registry = node.getRegistryConfirmations();
         OwnerConfirmations.Response response = registry.findResponse(requestId);
+        if (response == null && !keyConfirmed) {
+            return false;
+        }
         if (response == null && node.getCatalog().isEnabled(Feature.FIX_LOGIN_POSITIONS)) {
             if (!waitStarted) {
                 waitStarted = true;

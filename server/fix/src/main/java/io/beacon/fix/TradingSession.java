@@ -156,8 +156,8 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
-    public boolean pollLoginPosition() {
-        return position == null || position.pollPosition();
+    public boolean pollLoginPosition(boolean keyConfirmed) {
+        return position == null || position.pollPosition(keyConfirmed);
     }
 
     @Override

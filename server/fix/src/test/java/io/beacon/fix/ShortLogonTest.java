@@ -188,7 +188,8 @@ class ShortLogonTest extends VenueTest {
         restartAtFeatureLevel2();
         client.disconnect();
         startGracePeriodOverAnotherProtocol(500);
-        delayJournalLinks("partition-0", 120);
+        delayRegistryLink(60);
+        delayJournalLinks("gateway-0", 20);
 
         logOnAgain(0, "");
         client.disconnect();
@@ -235,7 +236,8 @@ class ShortLogonTest extends VenueTest {
 
     @Test
     @ExpectedToFail(
-            value = "the registry refuses the login after the answer, because the gateway's cursor lacks the other login",
+            value =
+                    "the registry refuses the login after the answer, because the gateway's cursor lacks the other login",
             withExceptions = BrokenPromiseException.class)
     void shouldEndAGracePeriodThatStartsDuringAnOutageOfTheRegistryLink() {
         client.disconnect();
@@ -309,8 +311,9 @@ class ShortLogonTest extends VenueTest {
 
     private void restartAtFeatureLevel2() {
         venue.close();
-        venue = SimulatedVenue.startCluster(1, LARGE_LOG_SETTINGS, 1, catalog -> catalog.withVersion(Catalog.LAYOUT_VERSION)
-                .withMinFeatureLevel(2));
+        venue = SimulatedVenue.startCluster(
+                1, LARGE_LOG_SETTINGS, 1, catalog -> catalog.withVersion(Catalog.LAYOUT_VERSION)
+                        .withMinFeatureLevel(2));
         placeFirstOrders();
     }
 
