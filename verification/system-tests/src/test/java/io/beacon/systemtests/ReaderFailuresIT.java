@@ -54,7 +54,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ReaderFailuresIT {
     private static final int CONDITION_TIMEOUT_SECONDS = 120;
 
-    private static final int UNSERVED_PAIR_ID = 10;
+    private static final int UNSERVED_PAIR_ID = 11;
 
     private final List<Process> processes = new ArrayList<>();
     private final ExecutorService executor = Executors.newCachedThreadPool();
