@@ -16,9 +16,9 @@
 - **Tests:** `LinkProbeTest`, and in `LeaderHealthTest` `shouldReportSlowLinksOfALeaderWithASlowDiskOnce`, `shouldReportPacketLossOnlyWithClosedSessionsAndAMajorityOfFollowers`,
   `shouldReportSlowLinksAfterALaterElection` and `shouldNotContinueASeriesOfResignationsDuringALongTerm`. The second cause was checked only on real processes with packet loss.
 - **Cost:** the measurement takes about 1.5 s with three members, and delays the check for a hung disk by that time. The ensemble has no redundancy for 10 s after the resignation.
-  If a follower fails in the window before it, or during those 10 s, ZooKeeper has no quorum until they end.
+  If a follower fails during those 10 s, or hangs just before them, ZooKeeper has no quorum until they end.
 - **Remaining:**
-  - With 30% loss, 0, 3, 5, 6, 7 and 16 of 28 seconds had no command, against 3, 3, 4 and 11 of 30 on 0.4.0. In the two worst trials the member did not resign:
+  - Before the [fix for a failed follower](zookeeper-leader-resigns-without-majority.md), with 30% loss, 0, 3, 5, 6, 7 and 16 of 28 seconds had no command, against 3, 3, 4 and 11 of 30 on 0.4.0. In the two worst trials the member did not resign:
     the loss closed at most one session per window or ended its terms, and it won the next elections (`shouldReportPacketLossThatEndsEachTermEarly`).
     A vote delay after every lost quorum was not tried, because it would lengthen the recovery from a short network partition.
   - A member that wins an election within 90 s of its resignation keeps that leadership (`shouldReportSlowLinksAfterItsSuccessorRestarts`).

@@ -54,7 +54,6 @@ final class LeaderHealth {
         private int slowCommitCount;
         private int overdueCommitCount;
         private int closedSessionCount;
-        private int maxFollowerCount;
 
         Window(long startNanos) {
             this.startNanos = startNanos;
@@ -122,7 +121,7 @@ final class LeaderHealth {
         if (isSyncOverdue()) {
             return "the transaction log is not synced: timeout_millis=" + NANOSECONDS.toMillis(syncTimeoutNanos);
         }
-        Window ended = pollEndedWindow(followerCount);
+        Window ended = pollEndedWindow();
         if (ended == null) {
             return null;
         }
@@ -131,7 +130,8 @@ final class LeaderHealth {
         }
         if (lastResignation.timeNanos != null
                 || ended.closedSessionCount < MIN_CLOSED_SESSION_COUNT
-                || !hasSlowLinks(ended, followerCount)) {
+                || 2 * followerCount <= memberCount
+                || !hasSlowLinks(ended)) {
             return null;
         }
         lastResignation.timeNanos = nanoClock.getAsLong();
@@ -141,13 +141,11 @@ final class LeaderHealth {
 
     /**
      * The latencies do not show slow links if the local disk is slow too, or if packet loss delays only some commits. A
-     * measurement decides then. Packet loss also disconnects followers temporarily.
+     * measurement decides then.
      */
-    private boolean hasSlowLinks(Window ended, int followerCount) {
-        if (2 * ended.overdueCommitCount > ended.commitCount && 2 * followerCount > memberCount) {
-            return true;
-        }
-        return ended.slowCommitCount > 0 && 2 * ended.maxFollowerCount > memberCount && linksImpaired.getAsBoolean();
+    private boolean hasSlowLinks(Window ended) {
+        return 2 * ended.overdueCommitCount > ended.commitCount
+                || (ended.slowCommitCount > 0 && linksImpaired.getAsBoolean());
     }
 
     synchronized boolean isSyncOverdue() {
@@ -155,10 +153,9 @@ final class LeaderHealth {
         return oldest != null && nanoClock.getAsLong() - oldest.getValue() > syncTimeoutNanos;
     }
 
-    private synchronized @Nullable Window pollEndedWindow(int followerCount) {
+    private synchronized @Nullable Window pollEndedWindow() {
         long nowNanos = nanoClock.getAsLong();
         Window current = window;
-        current.maxFollowerCount = Math.max(current.maxFollowerCount, followerCount);
         if (nowNanos - current.startNanos < WINDOW_NANOS) {
             return null;
         }

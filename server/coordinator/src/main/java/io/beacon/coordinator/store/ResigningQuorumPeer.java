@@ -152,8 +152,8 @@ final class ResigningQuorumPeer extends QuorumPeer {
                 MILLISECONDS.toNanos((long) getTickTime() * getSyncLimit()),
                 getQuorumSize(),
                 lastResignation,
-                // The term may end during the measurement, and is then not recorded as a resignation.
-                () -> areLinksImpaired() && currentLeader == this,
+                // The term may end or a follower may fail during the measurement.
+                () -> areLinksImpaired() && currentLeader == this && 2 * getForwardingFollowers().size() > getQuorumSize(),
                 System::nanoTime);
         /** Zero until the resignation. */
         private volatile long voteDelayMillis;

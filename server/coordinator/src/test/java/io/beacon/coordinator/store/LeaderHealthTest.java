@@ -71,20 +71,20 @@ class LeaderHealthTest {
         }
     }
 
-    /** Packet loss delays a minority of the commits, and one follower is reconnecting at the end of the window. */
+    /** Packet loss delays a minority of the commits. A follower that has left during the window may have failed. */
     @ParameterizedTest
     @CsvSource({"true, 2, 2, true", "false, 2, 2, false", "true, 1, 2, false", "true, 2, 1, false"})
     void shouldReportPacketLossOnlyWithClosedSessionsAndAMajorityOfFollowers(
-            boolean hasPacketLoss, int closedSessionCount, int maxFollowerCount, boolean faultExpected) {
+            boolean hasPacketLoss, int closedSessionCount, int lastFollowerCount, boolean faultExpected) {
         linksImpaired = hasPacketLoss;
-        assertThat(health.findFault(maxFollowerCount)).isNull();
+        assertThat(health.findFault(2)).isNull();
         health.recordProposal(++lastZxid, false);
         health.recordLocalSync(lastZxid);
         nowNanos += MILLISECONDS.toNanos(700);
         health.recordCommit(lastZxid);
         commitForOneWindow(1, closedSessionCount);
 
-        assertThat(health.findFault(1) != null).isEqualTo(faultExpected);
+        assertThat(health.findFault(lastFollowerCount) != null).isEqualTo(faultExpected);
     }
 
     @Test
