@@ -153,7 +153,9 @@ final class ResigningQuorumPeer extends QuorumPeer {
                 getQuorumSize(),
                 lastResignation,
                 // The term may end or a follower may fail during the measurement.
-                () -> areLinksImpaired() && currentLeader == this && 2 * getForwardingFollowers().size() > getQuorumSize(),
+                () -> areLinksImpaired()
+                        && currentLeader == this
+                        && 2 * getForwardingFollowers().size() > getQuorumSize(),
                 System::nanoTime);
         /** Zero until the resignation. */
         private volatile long voteDelayMillis;
