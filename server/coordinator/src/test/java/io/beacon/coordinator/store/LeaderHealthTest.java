@@ -78,13 +78,28 @@ class LeaderHealthTest {
             boolean hasPacketLoss, int closedSessionCount, int lastFollowerCount, boolean faultExpected) {
         linksImpaired = hasPacketLoss;
         assertThat(health.findFault(2)).isNull();
-        health.recordProposal(++lastZxid, false);
-        health.recordLocalSync(lastZxid);
-        nowNanos += MILLISECONDS.toNanos(700);
-        health.recordCommit(lastZxid);
-        commitForOneWindow(1, closedSessionCount);
+        commitWithOneRetransmission(closedSessionCount);
 
         assertThat(health.findFault(lastFollowerCount) != null).isEqualTo(faultExpected);
+    }
+
+    @Test
+    void shouldNotReportImpairedLinksWithoutASlowCommit() {
+        linksImpaired = true;
+        commitForOneWindow(1, 2);
+
+        assertThat(health.findFault(2)).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a leader measures only its own links, which are as impaired as those between its followers",
+            withExceptions = BrokenPromiseException.class)
+    void shouldNotReportPacketLossBetweenAllMembers() {
+        linksImpaired = true;
+        commitWithOneRetransmission(2);
+
+        checkPromise(health.findFault(2) == null, "the leader resigns although no member has better links");
     }
 
     @Test
@@ -185,6 +200,14 @@ class LeaderHealthTest {
                 }
             }
         }
+    }
+
+    private void commitWithOneRetransmission(int closedSessionCount) {
+        health.recordProposal(++lastZxid, false);
+        health.recordLocalSync(lastZxid);
+        nowNanos += MILLISECONDS.toNanos(700);
+        health.recordCommit(lastZxid);
+        commitForOneWindow(1, closedSessionCount);
     }
 
     private void commitForOneWindow(long latencyMillis, int closedSessionCount) {
