@@ -34,6 +34,6 @@ that ordering, the rules followed at the next timer tick, and 16 of the 24 seeds
 | The pair's state selects the oldest version that holds it | Chosen. New state begins at a journal entry, which the level already gates. |
 
 `ReleasedSnapshotTest` compares both directions with a snapshot that the build of 0.3.0 wrote. `UpgradeIT` goes forward, back to the real 0.3.0,
-forward again and finalizes, if `BEACON_PREVIOUS_LAUNCHER` names that build.
+forward again and finalizes, if `BEACON_LEVEL_1_LAUNCHER` names that build. It does the same with 0.4.0 and `BEACON_PREVIOUS_LAUNCHER`.
 
 [A later entry](rolling-upgrade.md) shows a rolling upgrade between two real builds, with link versions 6 and 7.

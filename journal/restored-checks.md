@@ -66,6 +66,14 @@ A model that wrote none of these changes compared each with 0.4.0, or with the t
 | `OmittedGroupTest`, `CatalogGroupOutageTest` | As strict | One helper method of each moved to a shared class, with the same effect. |
 | The reference matcher's fee remainder and `GATEWAY_LOST` | As documented | They follow docs/funds.md and docs/matching-rules.md, also before rules 5. `ReferenceComparisonTest` fails if the reference omits them. |
 | `matcher.py` of promise-check | Incomplete; fixed | Its changes follow the rules, and apply only from version 5. But it ignored the `quantity` 1 of a `GATEWAY_LOST`, as did the checks of market data and elapsed time. After a restore they would have reported a correct cancellation, and accepted a grace period. `GatewayLostTest` and `ElapsedTimeCheckTest` failed without the fix. |
+| `UpgradeIT` | Stricter | The return to 0.3.0 has the same steps and expected values, and CI still enables it, now by `BEACON_LEVEL_1_LAUNCHER`. The same steps also run with 0.4.0. |
+| `TradeStatisticsTest` | Stricter | Both earlier workloads remain, and the expected failure now passes. It requires the last trade's sequence, not only its presence. A longer gap and a pair without trades are new. |
+| `LeaderHealthTest.shouldReportPacketLossOnlyWithClosedSessionsAndAMajorityOfFollowers` | As strict, with one expectation reversed | A follower that left during the window had to cause a resignation, which was [the bug](bugs/zookeeper-leader-resigns-without-majority.md), and now must prevent it. Each negative case still differs from the positive one in one condition. The test does not cover the second count of the followers, after the measurement. |
+| `ReaderFailuresIT.UNSERVED_PAIR_ID` | As strict | `UNSERVED` became the eleventh pair, so 10 stopped another pair's feed. No assertion or timeout changed. |
+| `ImportRulesTest` | As strict | It has a rule and a differing value for the new `fileDigests`, and no other rule changed. `wrappedSecrets` is imported in a later step, which `SecretRotationTest` covers. |
+| `OutcomeSubscriberTest` | Stricter | The earlier cases are unchanged. The two new ones differ only in how a connection ends, and expect opposite results. |
+| `FailoverTest`, `ForgottenIdTest`, `UnstoredOrdersTest`, `RevokedSubscriberTest` | At least as strict | These are the verdicts of other readings. |
+| `OutdatedClusterFileTest` | Incomplete; completed | Another reading found that it lacked the case before the finalization. That is now an expected failure. |
 
 ## Stalls in promise-check
 
