@@ -12,6 +12,7 @@ import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.TakeOverPairDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,29 @@ class SlowJournalDisksTest {
         run.injectFault(run.journals.get(0), NodeFault.KILL, 60 * SECOND);
 
         assertThat(measureTakeoverMillis(run)).isLessThan(4L * syncMillis + DETECTION_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {600, 700, 800})
+    void shouldKeepAHealthyOwnerWhileIdlePairsAreTakenOver(int syncMillis) {
+        List<PairDefinition> pairs = new ArrayList<>(List.of(
+                PairDefinition.createSessionRegistry(2), PairDefinition.createDefault(PAIR_ID, "PAIR-1", 0, 0)));
+        for (int pairId = 2; pairId <= 12; pairId++) {
+            pairs.add(PairDefinition.createDefault(pairId, "PAIR-" + pairId, 0, 1));
+        }
+        ScriptedRun run = new ScriptedRun(
+                1, TestPlans.createPlan(ClusterPlan.createFixed().catalog().withPairs(pairs), "{}"));
+        new CommandFlow(run, 0).sendPeriodically(CommandFlow.UNFILLED_ORDER, 1, 20 * MILLISECOND);
+        run.world.runFor(3 * SECOND);
+        setSyncLatency(run, syncMillis);
+        run.world.runFor(3 * SECOND);
+
+        run.injectFault(run.target, NodeFault.KILL, 60 * SECOND);
+
+        assertThat(run.world.runUntil(
+                        () -> !run.simulation.monitor.getOwnerHost(PAIR_ID).equals(run.source.host()), 10 * SECOND))
+                .isFalse();
+        assertThat(run.cluster.findOwner(SECOND_PAIR_ID)).isNotNull().isNotEqualTo(run.target);
     }
 
     /** Kills the owner, and returns the time until its successor publishes an outcome. */

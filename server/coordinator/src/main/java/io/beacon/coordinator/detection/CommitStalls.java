@@ -210,8 +210,9 @@ public final class CommitStalls {
                     if (copy.getJournalWaitNanos() >= recentNanos
                             || nowNanos - copy.lastCommitStallNanos < getTimeoutNanos()) {
                         stallingCount++;
-                    } else if (nowNanos - copy.progressNanos < recentNanos) {
-                        committingCount++;
+                    } else if (nowNanos - copy.progressNanos < recentNanos
+                            && copy.progressNanos - copy.roleNanos >= recentNanos) {
+                        committingCount++; // The end of a takeover is progress too, however long its commit took.
                     }
                 }
             }
