@@ -691,3 +691,59 @@ Each pair of rows is of three alternating runs on one otherwise idle 32-core AMD
 
 With standbys, both builds missed 50 ms only in runs with steal time. Without standbys, every run missed it, so the [earlier replay](bugs/takeover-fences-before-replay.md) shows no gain in the response.
 In the runs without steal time, the newer builds' p50 is 0.4 to 1.2 ms higher. The cause of that cost is not known.
+
+## 0.5.0, alternately with 0.4.0
+
+One otherwise idle 32-core AMD EPYC virtual machine with OpenJDK 17.0.15 ran 212989dc (0.4.0) and ae0f26ba (0.5.0 shortly before its release; later fixes are not measured) in turn, three times each:
+
+```sh
+tools/run_scenarios.py slice choke weak-source --runs 1
+```
+
+No run was discarded or repeated, and none had a violation or an unresolved command. Times are in ms.
+
+```text
+# 212989dc, round 1: the virtual CPUs waited 180.41 s for the host
+slice errors=0 worst=28.5/28.2/28.4/27.9 p50=4.86 refused%=0 takeovers=0 cores=13.4 steal%=6 cutover=21.1 response=21.1 moves/reversed=2/0 delay=277 duration=224 pause=1.99
+choke errors=0 worst=30.7/26.4/28.4/22.5 p50=12.1 refused%=0 takeovers=0 cores=13.7 steal%=9 cutover=43 response=43 moves/reversed=1/0 delay=95.3 duration=8.66 pause=0
+weak-source errors=0 worst=24.8/35.6/35.6/27.4 p50=2.24 refused%=0 takeovers=10 recovery=30 max_latency=51.5 after_fault=7.46 cores=9.99 steal%=1 cutover=46.8 response=46.8 rate=257322
+# ae0f26ba, round 1: the virtual CPUs waited 9.78 s for the host
+slice errors=0 worst=14.2/8.89/12.5/8.77 p50=3.54 refused%=0 takeovers=0 cores=13.9 steal%=1 cutover=9.86 response=9.86 moves/reversed=2/0 delay=248 duration=204 pause=2.12
+choke errors=0 worst=22/49.2/22.7/15.6 p50=5.6 refused%=0 takeovers=0 cores=14.8 steal%=0 cutover=29.8 response=29.8 moves/reversed=1/0 delay=79 duration=12.6 pause=0
+weak-source errors=0 worst=14.7/25.5/23/17.8 p50=2.53 refused%=0 takeovers=10 recovery=23 max_latency=37.1 after_fault=12.1 cores=9.42 steal%=0 cutover=33.5 response=33.5 rate=257632
+# 212989dc, round 2: the virtual CPUs waited 19.07 s for the host
+slice errors=0 worst=9.54/12.3/11.2/12.2 p50=2.64 refused%=0 takeovers=0 cores=13.2 steal%=1 cutover=9.66 response=9.66 moves/reversed=2/0 delay=269 duration=201 pause=1.05
+choke errors=0 worst=21.8/17.4/21.5/14.8 p50=5.98 refused%=0 takeovers=0 cores=14.8 steal%=1 cutover=29.6 response=29.6 moves/reversed=1/0 delay=92.6 duration=14.3 pause=0
+weak-source errors=0 worst=18.7/28.7/28.3/21.5 p50=2.14 refused%=0 takeovers=10 recovery=25 max_latency=42 after_fault=12.7 cores=9.56 steal%=0 cutover=40.7 response=40.7 rate=257700
+# ae0f26ba, round 2: the virtual CPUs waited 120.06 s for the host
+slice errors=0 worst=34.6/26/31.7/27.6 p50=5.54 refused%=0 takeovers=0 cores=13.1 steal%=5 cutover=12.5 response=12.5 moves/reversed=2/0 delay=253 duration=198 pause=0.936
+choke errors=0 worst=38.7/18.3/34.3/18.6 p50=8.96 refused%=0.0125 takeovers=0 cores=14.3 steal%=3 cutover=47.4 response=47.1 moves/reversed=1/0 delay=95.3 duration=25.1 pause=0
+weak-source errors=0 worst=15.3/24.8/22.5/19.1 p50=3.76 refused%=0 takeovers=10 recovery=23 max_latency=40.2 after_fault=15.4 cores=10.1 steal%=6 cutover=36.1 response=36.1 rate=257571
+# 212989dc, round 3: the virtual CPUs waited 37.67 s for the host
+slice errors=0 worst=9.15/7.39/8.64/7.52 p50=2.7 refused%=0 takeovers=0 cores=13.4 steal%=1 cutover=13.5 response=13.5 moves/reversed=2/0 delay=222 duration=210 pause=0.474
+choke errors=0 worst=16.9/14.8/16.5/12.6 p50=7.2 refused%=0 takeovers=0 cores=14.2 steal%=2 cutover=22.1 response=22.1 moves/reversed=1/0 delay=89.7 duration=11.7 pause=0
+weak-source errors=0 worst=28.2/43.5/37.4/37.9 p50=2.25 refused%=0 takeovers=10 recovery=30 max_latency=57.9 after_fault=8.38 cores=9.73 steal%=1 cutover=54.3 response=54.3 rate=257158
+# ae0f26ba, round 3: the virtual CPUs waited 10.87 s for the host
+slice errors=0 worst=8.7/11.5/8.89/9.6 p50=3.13 refused%=0 takeovers=0 cores=13.5 steal%=0 cutover=9.79 response=9.79 moves/reversed=2/0 delay=267 duration=183 pause=1.08
+choke errors=0 worst=21/20/19.7/13.6 p50=6.53 refused%=0 takeovers=0 cores=14.8 steal%=0 cutover=23.8 response=23.8 moves/reversed=1/0 delay=90 duration=23.5 pause=0
+weak-source errors=0 worst=13.6/31.1/26/23.3 p50=2.46 refused%=0 takeovers=10 recovery=28 max_latency=42.8 after_fault=8.06 cores=9.6 steal%=0 cutover=39.9 response=39.9 rate=257285
+```
+
+The table has every measure whose median in 0.5.0 lies outside the range of 0.4.0's runs. A difference counts only if the medians are further apart than that range is wide.
+
+| Scenario | Measure | 0.4.0: median (range) | 0.5.0: median (range) | Difference |
+|---|---|---|---|---|
+| `slice` | Cores | 13.4 (13.2 to 13.4) | 13.5 (13.1 to 13.9) | Not established |
+| | Migration by snapshot | 210 (201 to 224) | 198 (183 to 204) | Not established |
+| `choke` | Worst window | 21.8 (16.9 to 30.7) | 38.7 (21 to 49.2) | Higher |
+| | Duration of the migration | 11.7 (8.66 to 14.3) | 23.5 (12.6 to 25.1) | Higher |
+| `weak-source` | Settled p50 | 2.24 (2.14 to 2.25) | 2.53 (2.46 to 3.76) | Higher |
+| | Recovery | 30 (25 to 30) | 23 (23 to 28) | Lower |
+| | Response | 46.8 (40.7 to 54.3) | 36.1 (33.5 to 39.9) | Not established, although every run was lower |
+| | Worst window | 35.6 (28.7 to 43.5) | 25.5 (24.8 to 31.1) | Not established |
+| | Longest latency | 51.5 (42 to 57.9) | 40.2 (37.1 to 42.8) | Not established |
+
+- No run of 0.5.0 missed the 50 ms bound. The closest were in `choke`: a cutover p99 of 47.4, and a worst window of 49.2. That scenario refused 0.0125% in one run; 0.4.0 refused nothing.
+- 0.4.0 missed the bound once, in `weak-source` of round 3, with 54.3 at 1% of steal time.
+- In the runs with at most 1% of steal time, the p50 of `slice` was 3.13 and 3.54, against 2.64 and 2.7. That agrees with the previous section, so a cost is likely, although the run of 0.4.0 with 6% of steal time widens its range beyond it.
+- The causes of the differences are not known. Three runs are few, and the steal time differed between the builds.
