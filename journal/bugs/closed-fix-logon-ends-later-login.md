@@ -8,6 +8,7 @@
   If the registry's owner is not connected or has been silent for 500 ms, the position is the gateway's cursor. An older `Logon` is still limited by its `SendingTime`.
 - **Cost:** The read shares the round trip that confirms the key. A silent registry delays the answer by up to 500 ms. After a response that takes over 250 ms, or none, a login over another protocol that the gateway's cursor lacks causes a retryable refusal,
   which [leaves its grace period running](short-fix-logon-leaves-grace-period.md).
+  Such a refusal is [a known issue of its own](fix-logon-refused-after-earlier-login.md), with the measurements.
 - **Still open:** Gateways write no position with a FIX nonce below feature level 3, because a registry of 0.4.0 would also compare it with the previous `Logon`. The expected-to-fail test for that is
   `ShortLogonTest.shouldNotEndALaterLoginIfItsRegistryEntryIsDelayedBeforeTheFinalization`. The repeated login after a loss of the log's epoch has no position either, because the registry would compare it with the session's own previous login.
 - **Test:** `ShortLogonTest.shouldNotEndALaterLoginIfItsRegistryEntryIsDelayed`.

@@ -57,6 +57,11 @@ public final class OwnerConfirmations {
         return findResponse(requestId) != null;
     }
 
+    /** Returns whether the first request is neither confirmed nor overdue. The link to the owner may still be connecting then. */
+    public boolean isFirstRequestPending() {
+        return timer != null && response == null && !overdue;
+    }
+
     /**
      * Runs task once the newest request is confirmed, or the owner is overdue or not connected. That may be during this call.
      */

@@ -44,6 +44,10 @@ final class LogonPosition {
             return false;
         }
         if (response == null && node.getCatalog().isEnabled(Feature.FIX_LOGIN_POSITIONS)) {
+            if (registry.isFirstRequestPending()) {
+                // A nearer owner can confirm the key before a new shard has its route to the registry.
+                return false;
+            }
             if (!waitStarted) {
                 waitStarted = true;
                 registry.awaitResponse(() -> waitFinished = true);

@@ -183,6 +183,75 @@ class ShortLogonTest extends VenueTest {
         assertThat(client.hasMessage("35=5")).isFalse();
     }
 
+    /** Another owner confirms the key before the new shard has a route to the registry. tickOffsetMillis varies the cursor's age. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 25, 50, 75})
+    void shouldAcceptAThreadsFirstLogonRightAfterAnotherProtocolsLogin(int tickOffsetMillis) {
+        client.disconnect();
+        restartGateways();
+        delayRegistryLink(45);
+        venue.runForMillis(500 + tickOffsetMillis);
+        CoreClient other = new CoreClient(venue, apiKey);
+
+        client = connectClient(0);
+        LateLogonTest.sendLogonWithMillis(client, apiKey);
+        client.expectMessage("35=A");
+        venue.runForMillis(1000);
+
+        assertThat(client.hasMessage("35=5")).isFalse();
+        assertThat(other.isClosed()).isTrue();
+        placeOrder(client, "next", BUY + "|44=98|38=1");
+    }
+
+    @Test
+    void shouldAnswerAThreadsFirstLogonIfTheRegistryIsUnreachable() {
+        client.disconnect();
+        restartGateways();
+        venue.world.getNetwork().cut("gateway-0", "partition-0");
+
+        client = sendLogon(0, apiKey, client.nextNumber, "");
+        venue.runForMillis(600);
+
+        assertThat(client.hasMessage("35=A")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the registry responds after 250 ms, so the position is the gateway's cursor at the SendingTime",
+            withExceptions = BrokenPromiseException.class)
+    void shouldAcceptALogonRightAfterAnotherProtocolsLoginIfTheRegistryIsDistant() {
+        client.disconnect();
+        delayRegistryLink(140);
+        venue.runForMillis(1000);
+        new CoreClient(venue, apiKey).closeSession();
+
+        client = connectClient(0);
+        LateLogonTest.sendLogonWithMillis(client, apiKey);
+        client.expectMessage("35=A");
+        venue.runForMillis(2000);
+
+        BrokenPromiseException.checkPromise(
+                !client.hasMessage("35=5"), "the logon was refused because of a login that had ended before it");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the position is the gateway's cursor, which lacks every login until the registry is reachable",
+            withExceptions = BrokenPromiseException.class)
+    void shouldAcceptALogonLongAfterAnotherProtocolsLoginIfTheGatewayStartsWithoutTheRegistry() {
+        client.disconnect();
+        new CoreClient(venue, apiKey).closeSession();
+        venue.world.getNetwork().cut("gateway-0", "partition-0");
+        restartGateways();
+
+        logOnAgain(0, "");
+        venue.world.getNetwork().healAll();
+        venue.runForMillis(3000);
+
+        BrokenPromiseException.checkPromise(
+                !client.hasMessage("35=5"), "the logon was refused because of a login that had ended before it");
+    }
+
     @Test
     void shouldEndAGracePeriodBeforeTheFinalizationIfTheRegistryIsSlow() {
         restartAtFeatureLevel2();
