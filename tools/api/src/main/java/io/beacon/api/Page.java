@@ -27,11 +27,15 @@ final class Page {
     private static final Pattern CURSOR =
             Pattern.compile("(?<position>([0-9]{1,17})-([0-9]{1,9})-([0-9]{1,18}))(?:-(?<maxRowKey>[0-9]{1,18}))?");
 
+    /** A cursor without it, such as one of release 0.4.0, continues in the order of time. */
+    private static final String ROW_KEY_ORDER_SUFFIX = "-0";
+
     private final ObjectNode response = JsonNodeFactory.instance.objectNode();
     private final ArrayNode items = response.putArray("data");
     private final Query query = new Query();
     private final int limit;
     private final boolean includesLateRows;
+    private final boolean orderedByRowKey;
     private @Nullable String lastPosition;
     private @Nullable String lastCursor;
 
@@ -48,13 +52,16 @@ final class Page {
         OffsetDateTime since = parameters.findTime("since");
         OffsetDateTime until = parameters.findTime("until");
         rows.appendIfPresent("AND time >= ?", since).appendIfPresent("AND time < ?", until);
-        boolean orderedByRowKey = hasRowKeyIndex && since == null && until == null;
+        String cursor = parameters.findText("cursor");
+        orderedByRowKey = hasRowKeyIndex
+                && since == null
+                && until == null
+                && (cursor == null || cursor.endsWith(ROW_KEY_ORDER_SUFFIX));
         includesLateRows = since != null && maxRowKey != null;
         query.append("SELECT *, (")
                 .appendQuery(includesLateRows ? Objects.requireNonNull(maxRowKey) : new Query().append("0"))
                 .append(") AS max_row_key FROM (");
         Query nextRows = new Query().appendQuery(rows);
-        String cursor = parameters.findText("cursor");
         if (cursor != null) {
             Matcher parts = CURSOR.matcher(cursor);
             if (!parts.matches()) {
@@ -115,7 +122,7 @@ final class Page {
                     + row.getInt("pair_id") + "-" + row.getLong("row_key");
         }
         lastCursor =
-                includesLateRows ? lastPosition + "-" + row.getLong(late ? "row_key" : "max_row_key") : lastPosition;
+                includesLateRows ? lastPosition + "-" + row.getLong(late ? "row_key" : "max_row_key") : lastPosition + (orderedByRowKey ? ROW_KEY_ORDER_SUFFIX : "");
     }
 
     ObjectNode getResponse() {

@@ -214,6 +214,13 @@ class ReaderFailuresIT {
         assertThat(api.readAllPages("trades?symbol=NEWEST&limit=2", null))
                 .map(trade -> trade.required("id").textValue())
                 .containsExactlyElementsOf(tradeIds);
+
+        // With until, the order and the cursor are those of release 0.4.0.
+        JsonNode firstPage = api.getJson("trades?symbol=NEWEST&limit=2&until=4102444800000", null);
+        String cursor = firstPage.required("cursor").textValue();
+        assertThat(api.getJson("trades?symbol=NEWEST&cursor=" + cursor, null).required("data"))
+                .map(trade -> trade.required("id").textValue())
+                .containsExactlyElementsOf(tradeIds.subList(0, 3));
     }
 
     @Test
