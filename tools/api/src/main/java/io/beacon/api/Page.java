@@ -121,8 +121,9 @@ final class Page {
             lastPosition = ChronoUnit.MICROS.between(Instant.EPOCH, row.getObject("time", OffsetDateTime.class)) + "-"
                     + row.getInt("pair_id") + "-" + row.getLong("row_key");
         }
-        lastCursor =
-                includesLateRows ? lastPosition + "-" + row.getLong(late ? "row_key" : "max_row_key") : lastPosition + (orderedByRowKey ? ROW_KEY_ORDER_SUFFIX : "");
+        lastCursor = includesLateRows
+                ? lastPosition + "-" + row.getLong(late ? "row_key" : "max_row_key")
+                : lastPosition + (orderedByRowKey ? ROW_KEY_ORDER_SUFFIX : "");
     }
 
     ObjectNode getResponse() {
