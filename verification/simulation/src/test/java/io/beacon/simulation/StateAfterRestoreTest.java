@@ -333,7 +333,7 @@ class StateAfterRestoreTest {
         assertThat(countOrdersInGroup1(run)).as("the seller's resting orders").isOne();
     }
 
-    private static Trader.Command createOrderInGroup1(Side side) {
+    static Trader.Command createOrderInGroup1(Side side) {
         return new Trader.Command(
                 2,
                 EntryType.NEW_ORDER,
@@ -409,7 +409,7 @@ class StateAfterRestoreTest {
         return orderIds;
     }
 
-    private static long countOrdersInGroup1(ScriptedRun run) {
+    static long countOrdersInGroup1(ScriptedRun run) {
         return countOrders(run, 2);
     }
 
@@ -417,7 +417,7 @@ class StateAfterRestoreTest {
         return run.cluster.callAdmin(AdminService::getStatus).findPair(pairId).restingOrderCount();
     }
 
-    private static List<SimulatedDisk.Image> copyDisks(ScriptedRun run) {
+    static List<SimulatedDisk.Image> copyDisks(ScriptedRun run) {
         run.world.runFor(3 * SECOND);
         return run.journals.stream()
                 .map(replica -> run.cluster.getDisk(replica).copyImage())
@@ -425,7 +425,7 @@ class StateAfterRestoreTest {
     }
 
     /** Marks the disks as `journal restore` does, and requires that the leader records it. */
-    private static void restoreBackup(ScriptedRun run, List<SimulatedDisk.Image> backup, Predicate<Member> isSpared)
+    static void restoreBackup(ScriptedRun run, List<SimulatedDisk.Image> backup, Predicate<Member> isSpared)
             throws IOException {
         replaceDisks(run, backup, isSpared);
         for (Member replica : run.journals) {
@@ -441,7 +441,7 @@ class StateAfterRestoreTest {
     }
 
     /** Restarts every member for which isSpared is false. Of those, only the journal replicas have data afterwards. */
-    private static void replaceDisks(ScriptedRun run, List<SimulatedDisk.Image> images, Predicate<Member> isSpared) {
+    static void replaceDisks(ScriptedRun run, List<SimulatedDisk.Image> images, Predicate<Member> isSpared) {
         run.simulation.workload.getLiveTraders().forEach(trader -> trader.stopProcess(false));
         run.simulation.monitor.recordEntryLoss();
         for (Member member :
@@ -457,7 +457,7 @@ class StateAfterRestoreTest {
         run.cluster.ensemble.restoreRecords(Map.of());
     }
 
-    private static <T> T completeRequest(ScriptedRun run, Function<AdminService, CompletableFuture<T>> request) {
+    static <T> T completeRequest(ScriptedRun run, Function<AdminService, CompletableFuture<T>> request) {
         CompletableFuture<T> result = run.cluster.callAdmin(request);
         run.simulation.waitUntil("the response", () -> result.isDone() ? null : "it is pending");
         return result.join();

@@ -87,9 +87,13 @@ public final class OwnerFaults {
                 && !context.clock.hasElapsed(owner.verdictNanos, 3 * context.settings.heartbeatTimeoutMillis());
     }
 
-    /** Returns false for a partition that is probably in the same cut as the owner, or has stalled. */
+    /**
+     * Returns false for a partition that is probably in the same cut as the owner, or has stalled. Also returns false until a leader
+     * has imported a partition's catalog from a discarded history, by which it would permanently revoke valid keys.
+     */
     public boolean canTakeOver(PartitionView successor, PairView pair) {
         return successor.canServePair(pair)
+                && !context.view.getCatalog().skippedVersions().containsVersion(successor.catalogVersion)
                 && 2 * Math.min(successor.heartbeats.getSilenceNanos(), successor.process.getSilenceNanos())
                         < MILLISECONDS.toNanos(context.settings.heartbeatTimeoutMillis())
                 && !isReplaceable(successor, pair);

@@ -137,7 +137,8 @@ public final class NodeConnections {
                     }
                 }
                 case UnlistedRevocationsDecoder.TEMPLATE_ID -> {
-                    if (partition != null) {
+                    // The partition repeats it. A follower's copy could outlive the history that it describes.
+                    if (partition != null && leading.getAsBoolean()) {
                         partition.unlistedRevocations.clear();
                         Messages.wrapMessage(new UnlistedRevocationsDecoder(), buffer, offset)
                                 .sessions()
