@@ -69,7 +69,8 @@ class DiscardedCatalogTakeoverTest {
     private static ClusterPlan createPlan() {
         Catalog catalog = TestPlans.createPlanWithTwoGroups().catalog();
         List<PairDefinition> pairs = catalog.pairs().stream()
-                .map(pair -> pair.pairId() == PAIR_ID ? PairDefinition.createDefault(PAIR_ID, pair.symbol(), 1, 0) : pair)
+                .map(pair ->
+                        pair.pairId() == PAIR_ID ? PairDefinition.createDefault(PAIR_ID, pair.symbol(), 1, 0) : pair)
                 .toList();
         return TestPlans.createPlan(catalog.withPairs(pairs), "coordinator: {max_standby_count_per_partition: 0}");
     }
