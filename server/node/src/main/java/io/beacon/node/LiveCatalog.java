@@ -10,6 +10,7 @@ import io.beacon.cluster.Role;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.Worker;
 import io.beacon.runtime.disk.Disk;
+import io.beacon.runtime.disk.FileDisk;
 import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -77,6 +78,15 @@ public final class LiveCatalog {
                 new MachineIdentity(file).findClusterId(),
                 LiveCatalog::readStoredCopy);
         return newest.isCommitted() ? newest.withMembersOf(file.getCatalog()) : null;
+    }
+
+    /** Stores catalog as the copy of the stopped member in directory, unless that has one. */
+    public static void storeCopyIfAbsent(Path directory, Catalog catalog) throws IOException {
+        if (!Files.exists(directory.resolve(CatalogFile.FILE_NAME))) {
+            try (FileDisk disk = FileDisk.open(directory)) {
+                CatalogFile.writeFile(disk, catalog);
+            }
+        }
     }
 
     interface CopyReader {

@@ -187,9 +187,10 @@ final class JournalArchiveCommands {
             String clusterId = RestoredIdentity.selectClusterId(
                     file, backup.verifyClusterId(ClusterIdentity.NONE), stored, copyRequested);
             Map<String, JournalBackup.Manifest> manifests = new LinkedHashMap<>();
+            Catalog restoredCatalog = file.getCatalog().withClusterId(clusterId);
             JournalRestore restore = new JournalRestore(
                     backup,
-                    file.getCatalog().withClusterId(clusterId),
+                    restoredCatalog,
                     offload == null ? null : new JournalRestore.Offload(offload.directory, offload.keptFileCount));
             List<Member> restorableMembers = new ArrayList<>();
             List<Member> emptyMembers = new ArrayList<>();
@@ -219,6 +220,7 @@ final class JournalArchiveCommands {
             }
             for (Member member : restorableMembers) {
                 manifests.put(member.getName(), restore.restoreReplica(member, file.getDataDirectory(member)));
+                RestoredCatalogCopy.storeCopy(stored, restoredCatalog, member, file.getDataDirectory(member));
             }
             DataOwner.transferFiles(file.getDataDirectory(), listOffloadDirectories(file));
             boolean catalogRestored = restorableMembers.stream()
