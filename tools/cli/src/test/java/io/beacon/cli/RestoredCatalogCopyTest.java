@@ -36,7 +36,8 @@ class RestoredCatalogCopyTest {
     void createCatalogs() throws IOException {
         file = ClusterFile.readFile(Files.writeString(
                 directory.resolve("cluster.yaml"),
-                "{journals: 6, cluster_id: '" + CLUSTER_ID + "', data_directory: '" + directory.resolve("data") + "'}"));
+                "{journals: 6, cluster_id: '" + CLUSTER_ID + "', data_directory: '" + directory.resolve("data")
+                        + "'}"));
         restored = file.getCatalog().withClusterId(CLUSTER_ID);
         stored = restored.withKeys(KEYS).withVersion(Catalog.MIN_COMMITTED_VERSION);
     }
@@ -45,7 +46,9 @@ class RestoredCatalogCopyTest {
     void shouldGiveAReplicaOfAnotherGroupTheKeysOfItsBackup() throws IOException {
         storeCopy(stored, "journal-3");
 
-        assertThat(LiveCatalog.findStoredCatalog(file)).extracting(Catalog::keys).isEqualTo(KEYS);
+        assertThat(LiveCatalog.findStoredCatalog(file))
+                .extracting(Catalog::keys)
+                .isEqualTo(KEYS);
     }
 
     @Test
@@ -53,7 +56,9 @@ class RestoredCatalogCopyTest {
         storeCopy(stored, "journal-3");
         storeCopy(stored.withKeys(KEYS.withSessionIdLimit(250)), "journal-3");
 
-        assertThat(LiveCatalog.findStoredCatalog(file)).extracting(Catalog::keys).isEqualTo(KEYS);
+        assertThat(LiveCatalog.findStoredCatalog(file))
+                .extracting(Catalog::keys)
+                .isEqualTo(KEYS);
     }
 
     @Test
