@@ -133,6 +133,7 @@ Each note has the problem, the options that were tried with their numbers, and t
 - [The liveness check without its exclusions](liveness-check.md)
 - [The history checker](history-checker.md)
 - [Independent check](independent-check.md)
+- [The checks of release 0.5.0](release-0.5.0.md)
 - [Fault injection into real processes](fault-injection.md)
 - [Causes of flaky and hanging tests](flaky-tests.md)
 - [Tests that were loosened between 0.1.0 and 0.2.0](restored-tests.md)
