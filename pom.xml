@@ -17,6 +17,7 @@
     <module>libraries/runtime</module>
     <module>libraries/snapshot</module>
     <module>libraries/websocket-protocol</module>
+    <module>server/api</module>
     <module>server/coordinator</module>
     <module>server/feed</module>
     <module>server/fix</module>
@@ -25,13 +26,12 @@
     <module>server/monitoring</module>
     <module>server/node</module>
     <module>server/partition</module>
+    <module>server/sink</module>
     <module>server/websocket</module>
     <module>tools/bench</module>
     <module>tools/cli</module>
     <module>tools/launcher</module>
     <module>tools/release</module>
-    <module>tools/sink</module>
-    <module>tools/api</module>
     <module>verification/history</module>
     <module>verification/microbenchmarks</module>
     <module>verification/reference</module>

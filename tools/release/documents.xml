@@ -31,7 +31,7 @@
         <include>server/coordinator/src/main/**/ClusterStatus.java</include>
         <include>server/coordinator/src/main/**/MigrationRecord.java</include>
         <include>server/coordinator/src/main/**/Overview.java</include>
-        <include>tools/api/src/main/resources/**/openapi.yaml</include>
+        <include>server/api/src/main/resources/**/openapi.yaml</include>
         <include>tools/network_floor.c</include>
         <include>verification/promise-check/README.md</include>
       </includes>
