@@ -7,6 +7,8 @@
 // The hosts are comma-separated. A STEP is SECONDS:COMMANDS_PER_SECOND:WRITE_INTERVAL_MICROS:THREADS_PER_GATEWAY.
 // A journal node writes network_floor.log in its working directory. A gateway prints one line per step: the STEP, the
 // count of unanswered commands, and MILLISECONDS=COUNT for each latency. The first second of a step is not measured.
+// Lines that start with # follow: "#second STEP SECOND" with the same counts for each second, and "#worst_second STEP"
+// with this gateway's worst second. deploy/benchmark/summarize_floor.py merges the output of all gateways.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -27,6 +29,7 @@
 #define SECOND_NANOS 1000000000LL
 #define DRAIN_NANOS (2 * SECOND_NANOS)
 enum { MAX_HOST_COUNT = 256, MAX_STEP_COUNT = 64, MAX_THREAD_COUNT = 4, MAX_LATENCY_MILLIS = 2000, REPLICA_COUNT = 3 };
+enum { MAX_SECOND_COUNT = 600 };
 enum { BUFFER_BYTES = 4 << 20, LOG_BYTES = 64 << 20, MAX_UNCOMMITTED_COUNT = 1 << 20 };
 
 // About the size of a compressed command or outcome.
@@ -37,7 +40,8 @@ typedef struct { const char *text; int64_t start_nanos, end_nanos, interval_nano
 static char *partition_hosts[MAX_HOST_COUNT], *journal_hosts[MAX_HOST_COUNT];
 static int node_index, gateway_count, partition_count, journal_count, step_count;
 static Step steps[MAX_STEP_COUNT];
-static atomic_long sent_counts[MAX_STEP_COUNT], latency_counts[MAX_STEP_COUNT][MAX_LATENCY_MILLIS + 1];
+// Indexed by the second of the intended send time.
+static atomic_long sent_counts[MAX_SECOND_COUNT], latency_counts[MAX_SECOND_COUNT][MAX_LATENCY_MILLIS + 1];
 
 static void require_success(int succeeded, const char *operation) {
     if (!succeeded) {
@@ -130,14 +134,11 @@ static void read_records(int epoll_fd, int64_t deadline_nanos, void (*on_record)
     }
 }
 
-static int is_measured(int64_t intended_nanos) {
-    return intended_nanos >= steps[find_step_index(intended_nanos)].start_nanos + SECOND_NANOS;
-}
+static int get_second(int64_t nanos) { return (nanos - steps[0].start_nanos) / SECOND_NANOS; }
 
 static void record_latency(Link *link, const Record *result) {
     int64_t millis = (get_nanos() - result->intended_nanos + 999999) / 1000000;
-    latency_counts[find_step_index(result->intended_nanos)][millis < MAX_LATENCY_MILLIS ? millis : MAX_LATENCY_MILLIS] +=
-        is_measured(result->intended_nanos);
+    latency_counts[get_second(result->intended_nanos)][millis < MAX_LATENCY_MILLIS ? millis : MAX_LATENCY_MILLIS]++;
 }
 
 static void *run_gateway_thread(void *argument) {
@@ -153,7 +154,7 @@ static void *run_gateway_thread(void *argument) {
             Step *step = &steps[find_step_index(arrival_nanos)];
             if (thread_index < step->thread_count) {
                 append_bytes(links[nrand48(seed) % partition_count], &(Record){arrival_nanos}, sizeof(Record));
-                sent_counts[step - steps] += is_measured(arrival_nanos);
+                sent_counts[get_second(arrival_nanos)]++;
             }
             arrival_nanos -= (int64_t)(log(1 - erand48(seed)) * 1e9 * gateway_count * step->thread_count / step->per_second);
         }
@@ -163,6 +164,39 @@ static void *run_gateway_thread(void *argument) {
     return NULL;
 }
 
+static void print_counts(int first_second, int end_second) {
+    long unanswered_count = 0, counts[MAX_LATENCY_MILLIS + 1] = {0};
+    for (int second = first_second; second < end_second; second++) {
+        unanswered_count += sent_counts[second];
+        for (int millis = 0; millis <= MAX_LATENCY_MILLIS; millis++) {
+            counts[millis] += latency_counts[second][millis];
+            unanswered_count -= latency_counts[second][millis];
+        }
+    }
+    printf(" %ld", unanswered_count);
+    for (int millis = 0; millis <= MAX_LATENCY_MILLIS; millis++) {
+        if (counts[millis]) printf(" %d=%ld", millis, counts[millis]);
+    }
+    printf("\n");
+}
+
+// An unanswered command counts as MAX_LATENCY_MILLIS.
+static int find_p99_millis(int second) {
+    int millis = 0;
+    for (long count = 0; millis < MAX_LATENCY_MILLIS && (count += latency_counts[second][millis]) < 0.99 * sent_counts[second];) millis++;
+    return millis;
+}
+
+static void print_seconds(const Step *step) {
+    int worst_second = get_second(step->start_nanos) + 1;
+    for (int second = worst_second; second < get_second(step->end_nanos); second++) {
+        printf("#second %s %d", step->text, second);
+        print_counts(second, second + 1);
+        if (find_p99_millis(second) > find_p99_millis(worst_second)) worst_second = second;
+    }
+    printf("#worst_second %s second=%d p99_ms=%d\n", step->text, worst_second, find_p99_millis(worst_second));
+}
+
 static void run_gateway(void) {
     pthread_t threads[MAX_THREAD_COUNT];
     for (intptr_t index = 0; index < MAX_THREAD_COUNT; index++) {
@@ -170,14 +204,10 @@ static void run_gateway(void) {
     }
     for (int index = 0; index < MAX_THREAD_COUNT; index++) pthread_join(threads[index], NULL);
     for (int index = 0; index < step_count; index++) {
-        long unanswered_count = sent_counts[index];
-        for (int millis = 0; millis <= MAX_LATENCY_MILLIS; millis++) unanswered_count -= latency_counts[index][millis];
-        printf("%s %ld", steps[index].text, unanswered_count);
-        for (int millis = 0; millis <= MAX_LATENCY_MILLIS; millis++) {
-            if (latency_counts[index][millis]) printf(" %d=%ld", millis, (long)latency_counts[index][millis]);
-        }
-        printf("\n");
+        printf("%s", steps[index].text);
+        print_counts(get_second(steps[index].start_nanos) + 1, get_second(steps[index].end_nanos));
     }
+    for (int index = 0; index < step_count; index++) print_seconds(&steps[index]);
 }
 
 static struct { Link *gateway; Record record; } uncommitted[MAX_UNCOMMITTED_COUNT];
@@ -286,6 +316,7 @@ int main(int argument_count, char **arguments) {
         step->start_nanos = index ? step[-1].end_nanos : atoll(arguments[6]) * SECOND_NANOS;
         step->end_nanos = step->start_nanos + seconds * SECOND_NANOS;
         step->interval_nanos = micros * 1000LL;
+        require_success(seconds >= 2 && get_second(step->end_nanos) <= MAX_SECOND_COUNT, "check SECONDS: at least 2 each and 600 in all");
     }
     if (strcmp(arguments[1], "gateway") == 0) run_gateway();
     else if (strcmp(arguments[1], "partition") == 0 && node_index < partition_count) run_partition();
