@@ -14,6 +14,7 @@
     <module>libraries/matching</module>
     <module>libraries/protocol</module>
     <module>libraries/replay</module>
+    <module>libraries/routing</module>
     <module>libraries/runtime</module>
     <module>libraries/snapshot</module>
     <module>libraries/websocket-protocol</module>
@@ -147,6 +148,11 @@
       <dependency>
         <groupId>io.beacon</groupId>
         <artifactId>beacon-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.beacon</groupId>
+        <artifactId>beacon-routing</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

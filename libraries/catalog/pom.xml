@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>beacon-cluster</artifactId>
-  <description>Cluster description, API keys and the links that several roles share.</description>
+  <description>The cluster file, the catalog and API keys.</description>
   <dependencies>
     <dependency>
       <groupId>org.bouncycastle</groupId>

@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>io.beacon</groupId>
-      <artifactId>beacon-cluster</artifactId>
+      <artifactId>beacon-routing</artifactId>
     </dependency>
     <dependency>
       <groupId>io.beacon</groupId>

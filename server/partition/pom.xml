@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>io.beacon</groupId>
+      <artifactId>beacon-routing</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
       <artifactId>beacon-snapshot</artifactId>
     </dependency>
     <dependency>

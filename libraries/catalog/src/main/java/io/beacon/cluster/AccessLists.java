@@ -90,7 +90,7 @@ public record AccessLists(
     }
 
     /** Returns the lists of an AccessUpdate frame if they are newer than these, and otherwise these. */
-    AccessLists applyUpdate(DirectBuffer buffer, int offset, int length) {
+    public AccessLists applyUpdate(DirectBuffer buffer, int offset, int length) {
         AccessUpdateDecoder update = Messages.wrapMessage(new AccessUpdateDecoder(), buffer, offset);
         if (update.catalogVersion() <= catalogVersion) {
             return this;
@@ -109,7 +109,7 @@ public record AccessLists(
     }
 
     /** Returns the revokedRanges of an AccessUpdate frame. */
-    static List<KeyState.SessionIdRange> decodeRanges(DirectBuffer buffer, int offset, int length) {
+    public static List<KeyState.SessionIdRange> decodeRanges(DirectBuffer buffer, int offset, int length) {
         AccessUpdateDecoder update = Messages.wrapMessage(new AccessUpdateDecoder(), buffer, offset);
         int firstOffset = Messages.getPayloadOffset(buffer, offset)
                 + (update.revokedCount() + update.disabledCount()) * Integer.BYTES;

@@ -13,7 +13,7 @@ public final class CatalogAnnouncements {
     private volatile int maxPairCount;
     private volatile long maxFirstVersion;
 
-    void recordAnnouncement(int partitionId, Address address, long version, int pairCount) {
+    public void recordAnnouncement(int partitionId, Address address, long version, int pairCount) {
         Announcement previous = announcementsByPartitionId.get(partitionId);
         long firstVersion = previous == null ? version : previous.firstVersion();
         announcementsByPartitionId.put(partitionId, new Announcement(address, version, firstVersion));
@@ -26,7 +26,7 @@ public final class CatalogAnnouncements {
     }
 
     /** The partition's pairs still exist, but it cannot provide its catalog now. */
-    void removePartition(int partitionId) {
+    public void removePartition(int partitionId) {
         announcementsByPartitionId.remove(partitionId);
         maxFirstVersion = announcementsByPartitionId.values().stream()
                 .mapToLong(Announcement::firstVersion)

@@ -11,7 +11,7 @@ public final class OpenedAuctions {
     private long changeCount;
 
     /** openRevision is that of the pair's status if this is OPEN, and otherwise below 1. */
-    void recordStatus(int pairId, long openRevision) {
+    public void recordStatus(int pairId, long openRevision) {
         long revision = Math.max(NO_REVISION, openRevision);
         long previous = revision == NO_REVISION
                 ? openRevisionsByPairId.remove(pairId)

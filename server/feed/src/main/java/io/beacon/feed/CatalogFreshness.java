@@ -1,9 +1,9 @@
 package io.beacon.feed;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.OwnerConfirmations;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.Records;
+import io.beacon.routing.OwnerConfirmations;
+import io.beacon.routing.PartitionLinks;
 
 /** Decides whether a feed's catalog is current: the leader or the owner of the session registry has lately confirmed it. */
 final class CatalogFreshness {

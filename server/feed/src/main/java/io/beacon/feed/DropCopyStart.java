@@ -1,10 +1,10 @@
 package io.beacon.feed;
 
-import io.beacon.cluster.OwnerConfirmations;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.routing.OwnerConfirmations;
+import io.beacon.routing.PartitionLinks;
 import io.beacon.runtime.Environment;
 
 /**

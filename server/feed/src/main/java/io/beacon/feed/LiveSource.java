@@ -1,12 +1,12 @@
 package io.beacon.feed;
 
 import io.beacon.cluster.PairDefinition;
-import io.beacon.cluster.PairSubscription;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.feed.JournalFollower.EntryCompleteness;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Records;
+import io.beacon.routing.PairSubscription;
+import io.beacon.routing.PartitionLinks;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.Objects;

@@ -1,10 +1,10 @@
 package io.beacon.feed;
 
 import io.beacon.cluster.PairDefinition;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.journal.client.JournalClient;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
+import io.beacon.routing.PartitionLinks;
 import io.beacon.runtime.Environment;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.beacon.feed;
 
-import io.beacon.cluster.FrameAge;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;
@@ -11,6 +10,7 @@ import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ReadStoredOutcomesEncoder;
 import io.beacon.protocol.codec.RelayHelloEncoder;
 import io.beacon.protocol.codec.RelayStoppedDecoder;
+import io.beacon.routing.FrameAge;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;

@@ -1,9 +1,9 @@
 package io.beacon.feed;
 
-import io.beacon.cluster.OwnerConfirmations;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.routing.OwnerConfirmations;
+import io.beacon.routing.PartitionLinks;
 
 /**
  * The outcome before a subscription's next one. After a restore or an accepted loss, a pair reuses sequence numbers, so only

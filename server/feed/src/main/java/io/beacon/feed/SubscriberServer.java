@@ -1,9 +1,9 @@
 package io.beacon.feed;
 
-import io.beacon.cluster.AccessConfirmation;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.PairListMessage;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.routing.AccessConfirmation;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import java.util.ArrayDeque;

@@ -1,8 +1,8 @@
 package io.beacon.fix;
 
 import io.beacon.cluster.Feature;
-import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.gateway.GatewayShard;
+import io.beacon.routing.OwnerConfirmations;
 import java.util.function.LongSupplier;
 
 /**

@@ -1,6 +1,6 @@
 package io.beacon.gateway;
 
-import io.beacon.cluster.OwnerConfirmations;
+import io.beacon.routing.OwnerConfirmations;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,12 +3,12 @@ package io.beacon.gateway;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.beacon.cluster.PairSubscription;
 import io.beacon.gateway.SessionPair.RecordState;
 import io.beacon.protocol.CommandType;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.protocol.codec.RefusedGrowth;
+import io.beacon.routing.PairSubscription;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;

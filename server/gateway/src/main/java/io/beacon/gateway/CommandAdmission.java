@@ -1,8 +1,8 @@
 package io.beacon.gateway;
 
-import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.protocol.CommandType;
 import io.beacon.protocol.codec.RefusalReason;
+import io.beacon.routing.OwnerConfirmations;
 
 /** Refuses a client's command, or passes it to its pair's channel. */
 final class CommandAdmission {

@@ -1,7 +1,7 @@
 package io.beacon.gateway;
 
-import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.routing.OwnerConfirmations;
 import java.util.Deque;
 import java.util.LinkedList;
 

@@ -2,7 +2,6 @@ package io.beacon.gateway;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -10,6 +9,7 @@ import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.codec.CancelReadEncoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.PingEncoder;
+import io.beacon.routing.PartitionLinks;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;

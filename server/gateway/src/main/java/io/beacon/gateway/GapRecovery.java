@@ -1,9 +1,9 @@
 package io.beacon.gateway;
 
-import io.beacon.cluster.PairSubscription;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesEncoder;
+import io.beacon.routing.PairSubscription;
 import io.beacon.runtime.network.TransportTimeouts;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;

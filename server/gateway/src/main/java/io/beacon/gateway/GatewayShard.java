@@ -1,6 +1,5 @@
 package io.beacon.gateway;
 
-import io.beacon.cluster.AccessConfirmation;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
@@ -8,10 +7,11 @@ import io.beacon.cluster.CatalogAnnouncements;
 import io.beacon.cluster.GatewayIds;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberChanges;
-import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.cluster.PairIndex;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.DisconnectReason;
+import io.beacon.routing.AccessConfirmation;
+import io.beacon.routing.OwnerConfirmations;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.metrics.Metric;

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.Role;
+import io.beacon.routing.PartitionLinks;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import org.agrona.collections.IntHashSet;

@@ -2,8 +2,8 @@ package io.beacon.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.beacon.cluster.PairSubscription;
-import io.beacon.cluster.PartitionLinks;
+import io.beacon.routing.PairSubscription;
+import io.beacon.routing.PartitionLinks;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import io.beacon.runtime.network.TransportTimeouts;

@@ -2,7 +2,6 @@ package io.beacon.gateway;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
-import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.MessageBuffer;
@@ -11,6 +10,7 @@ import io.beacon.protocol.codec.ActivePairsDecoder;
 import io.beacon.protocol.codec.ActivePairsEncoder;
 import io.beacon.protocol.codec.ListActivePairsDecoder;
 import io.beacon.protocol.codec.ListActivePairsEncoder;
+import io.beacon.routing.OwnerConfirmations;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;

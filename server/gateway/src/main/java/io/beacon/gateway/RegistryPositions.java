@@ -3,7 +3,7 @@ package io.beacon.gateway;
 import static io.beacon.gateway.SessionTransport.MAX_DELAY_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.beacon.cluster.OwnerConfirmations;
+import io.beacon.routing.OwnerConfirmations;
 import io.beacon.runtime.Environment;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;

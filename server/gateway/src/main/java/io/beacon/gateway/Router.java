@@ -2,10 +2,10 @@ package io.beacon.gateway;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
-import io.beacon.cluster.OwnerConfirmations;
 import io.beacon.cluster.PairDefinition;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.Records;
+import io.beacon.routing.OwnerConfirmations;
+import io.beacon.routing.PartitionLinks;
 import io.beacon.runtime.Connector;
 import io.beacon.runtime.RunClock;
 import io.beacon.runtime.network.TransportTimeouts;

@@ -299,7 +299,7 @@ public final class Session {
         return manager.getRouter().hasEveryPair();
     }
 
-    /** See {@link io.beacon.cluster.PartitionLinks#confirmPairs}, for the current catalog. A closed session does not call listener. */
+    /** See {@link io.beacon.routing.PartitionLinks#confirmPairs}, for the current catalog. A closed session does not call listener. */
     public void confirmPairs(Consumer<Boolean> listener) {
         manager.getRouter().confirmPairs(confirmed -> {
             if (!isClosed()) {

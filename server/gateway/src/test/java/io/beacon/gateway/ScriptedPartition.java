@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Member;
-import io.beacon.cluster.link.StreamAcceptor;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
@@ -23,6 +22,7 @@ import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.routing.link.StreamAcceptor;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;

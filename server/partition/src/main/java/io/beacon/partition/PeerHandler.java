@@ -1,7 +1,6 @@
 package io.beacon.partition;
 
 import io.beacon.cluster.GatewayIds;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.OwnedPair;
 import io.beacon.partition.lifecycle.PageAccounting;
@@ -25,6 +24,7 @@ import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.protocol.codec.UnsubscribeDecoder;
+import io.beacon.routing.PartitionLinks;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import org.agrona.DirectBuffer;

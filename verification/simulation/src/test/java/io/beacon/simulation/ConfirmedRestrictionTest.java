@@ -6,8 +6,6 @@ import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Member;
-import io.beacon.cluster.PairSubscription;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.CommandType;
@@ -20,6 +18,8 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.protocol.codec.TradingStatus;
+import io.beacon.routing.PairSubscription;
+import io.beacon.routing.PartitionLinks;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulation.TradingRestrictions.Response;

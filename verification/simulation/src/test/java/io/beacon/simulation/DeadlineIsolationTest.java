@@ -5,8 +5,6 @@ import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.cluster.PairSubscription;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
@@ -16,6 +14,8 @@ import io.beacon.protocol.codec.OrderType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.Side;
+import io.beacon.routing.PairSubscription;
+import io.beacon.routing.PartitionLinks;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;

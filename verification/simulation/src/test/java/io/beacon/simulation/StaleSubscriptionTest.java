@@ -3,13 +3,13 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.cluster.PairSubscription;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.routing.PairSubscription;
+import io.beacon.routing.PartitionLinks;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.beacon.coordinator.access;
 
-import io.beacon.cluster.AccessConfirmation;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
@@ -19,6 +18,7 @@ import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairRevision;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.protocol.Records;
+import io.beacon.routing.AccessConfirmation;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.HashSet;

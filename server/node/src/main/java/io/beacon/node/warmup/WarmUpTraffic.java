@@ -1,7 +1,5 @@
 package io.beacon.node.warmup;
 
-import io.beacon.cluster.PairSubscription;
-import io.beacon.cluster.PartitionLinks;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.BooleanType;
@@ -12,6 +10,8 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
+import io.beacon.routing.PairSubscription;
+import io.beacon.routing.PartitionLinks;
 import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
 import org.agrona.DirectBuffer;

@@ -1,7 +1,10 @@
-package io.beacon.cluster;
+package io.beacon.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.Role;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.ConfirmOwnerDecoder;

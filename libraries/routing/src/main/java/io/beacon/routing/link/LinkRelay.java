@@ -1,4 +1,4 @@
-package io.beacon.cluster.link;
+package io.beacon.routing.link;
 
 import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;

@@ -1,4 +1,4 @@
-package io.beacon.cluster;
+package io.beacon.routing;
 
 import static io.beacon.protocol.Records.NEWEST_CURSOR;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;

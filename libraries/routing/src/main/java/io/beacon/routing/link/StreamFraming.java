@@ -1,4 +1,4 @@
-package io.beacon.cluster.link;
+package io.beacon.routing.link;
 
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;

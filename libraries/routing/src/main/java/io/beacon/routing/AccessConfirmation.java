@@ -1,5 +1,7 @@
-package io.beacon.cluster;
+package io.beacon.routing;
 
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.PairDefinition;
 import io.beacon.protocol.Records;
 import io.beacon.runtime.Environment;
 import java.util.LinkedHashMap;

@@ -1,4 +1,4 @@
-package io.beacon.cluster;
+package io.beacon.routing;
 
 import io.beacon.runtime.Environment;
 

@@ -1,5 +1,6 @@
-package io.beacon.cluster;
+package io.beacon.routing;
 
+import io.beacon.cluster.OpenedAuctions;
 import io.beacon.protocol.codec.RouteDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
 import java.util.Objects;

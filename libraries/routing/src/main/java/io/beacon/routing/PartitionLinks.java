@@ -1,5 +1,12 @@
-package io.beacon.cluster;
+package io.beacon.routing;
 
+import io.beacon.cluster.AccessLists;
+import io.beacon.cluster.Catalog;
+import io.beacon.cluster.CatalogAnnouncements;
+import io.beacon.cluster.KeyState;
+import io.beacon.cluster.Member;
+import io.beacon.cluster.OpenedAuctions;
+import io.beacon.cluster.Role;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.MessageBuffer;

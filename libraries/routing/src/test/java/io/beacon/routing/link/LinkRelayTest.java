@@ -1,4 +1,4 @@
-package io.beacon.cluster.link;
+package io.beacon.routing.link;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

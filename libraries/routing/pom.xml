@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.beacon</groupId>
+    <artifactId>beacon</artifactId>
+    <version>0.5.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>beacon-routing</artifactId>
+  <description>The routes, subscriptions and links that join gateways and feeds to partitions.</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
+      <artifactId>beacon-simulated-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
