@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.beacon</groupId>
   <artifactId>beacon</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A partitioned order matching engine that moves a hot pair mid-surge.</description>
 

@@ -9,6 +9,7 @@ package io.beacon.cluster;
  * 1      0.3.0    6
  * 2      0.4.0    6
  * 3      0.5.0    7
+ * 4      0.6.0    8
  * </pre>
  */
 public enum Feature {
@@ -87,7 +88,7 @@ public enum Feature {
     public static final int OLDEST_LEVEL = 1;
 
     /** The level of a new cluster, and the highest one at which this build runs. */
-    public static final int NEWEST_LEVEL = 3;
+    public static final int NEWEST_LEVEL = 4;
 
     private final int level;
 
@@ -108,6 +109,7 @@ public enum Feature {
         return switch (featureLevel) {
             case 1, 2 -> 6;
             case 3 -> 7;
+            case 4 -> 8;
             default ->
                 throw new IllegalStateException(
                         "this release does not support the cluster's feature level: featureLevel="

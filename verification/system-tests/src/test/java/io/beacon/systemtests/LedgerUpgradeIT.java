@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the changelog's step for a ledger that is based on the example of release 0.4.0. */
@@ -18,15 +16,13 @@ class LedgerUpgradeIT {
     private static final String EXAMPLE_DIRECTORY = "examples/postgres-funds/";
 
     @Test
-    @EnabledIfEnvironmentVariable(named = "BEACON_PREVIOUS_LAUNCHER", matches = ".+")
     void shouldRefuseNaNAndCreditAResentRecallOnce(@TempDir Path directory) throws Exception {
-        Path launcher = Path.of(Objects.requireNonNull(System.getenv("BEACON_PREVIOUS_LAUNCHER")));
         String schema = Files.readString(Path.of("../..", EXAMPLE_DIRECTORY, "schema.sql"));
         try (PostgresServer server = new PostgresServer(directory);
                 var connection =
                         DriverManager.getConnection("jdbc:" + server.url.replace("beacon@", "") + "?user=beacon");
                 var statement = connection.createStatement()) {
-            statement.execute(Files.readString(launcher.resolveSibling(EXAMPLE_DIRECTORY + "schema.sql")));
+            statement.execute(Files.readString(Path.of("src/test/resources/ledger-schema-0.4.0.sql")));
             statement.execute("""
                     INSERT INTO funded_pairs VALUES ('SOL-USD', 'SOL', 'USD');
                     SELECT request_transfer('SOL-USD', false, 7, 0, 1000);

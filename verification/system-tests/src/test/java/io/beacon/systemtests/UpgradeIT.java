@@ -42,7 +42,7 @@ class UpgradeIT {
             cluster.start();
             assertThat(runCommand(cluster, "upgrade status", 0))
                     .contains("feature level 1", "beacon upgrade finalize")
-                    .containsPattern("journal-2 +" + Release.CURRENT.version() + " +1..3 +safe");
+                    .containsPattern("journal-2 +" + Release.CURRENT.version() + " +1..4 +safe");
             runCommand(cluster, "pair add NEW-USD", 0);
             runCommand(cluster, "pair set NEW-USD --price-band-basis-points 1000", 0);
             assertThat(runCommand(cluster, "pair set NEW-USD --reference-price-ticks 5", 3))
@@ -64,29 +64,21 @@ class UpgradeIT {
 
             cluster.processes.stop();
             cluster.start();
-            assertThat(runCommand(cluster, "upgrade status", 0)).contains("feature level 3", "complete");
+            assertThat(runCommand(cluster, "upgrade status", 0)).contains("feature level 4", "complete");
             runCommand(cluster, "replay NEW-USD", 0);
             runCommand(cluster, "replay " + SYMBOL, 0);
         }
     }
 
-    /** BEACON_PREVIOUS_LAUNCHER is the path of the built beacon script of release 0.4.0. */
+    /** BEACON_PREVIOUS_LAUNCHER is the path of the built beacon script of release 0.5.0. */
     @Test
     @EnabledIfEnvironmentVariable(named = "BEACON_PREVIOUS_LAUNCHER", matches = ".+")
     void shouldRunThePreviousReleaseUntilTheFinalization() throws Exception {
         checkReinstallation(
-                "0.4.0",
+                "0.5.0",
                 Objects.requireNonNull(System.getenv("BEACON_PREVIOUS_LAUNCHER")),
-                9,
-                "featureLevel=3, supportedLevels=1..2");
-    }
-
-    /** BEACON_LEVEL_1_LAUNCHER is the path of the built beacon script of release 0.3.0. */
-    @Test
-    @EnabledIfEnvironmentVariable(named = "BEACON_LEVEL_1_LAUNCHER", matches = ".+")
-    void shouldRunTheReleaseOfFeatureLevel1UntilTheFinalization() throws Exception {
-        checkReinstallation(
-                "0.3.0", Objects.requireNonNull(System.getenv("BEACON_LEVEL_1_LAUNCHER")), 8, "another format version");
+                10,
+                "featureLevel=4, supportedLevels=1..3");
     }
 
     private void checkReinstallation(String release, String launcher, int snapshotVersion, String expectedRefusal)

@@ -16,7 +16,7 @@ public final class ProtocolVersions {
      * Increment it with the first change of the messages between nodes that the previous release would misread, and send
      * those messages only at a feature level that requires the new version.
      */
-    public static final int NEWEST_VERSION = 7;
+    public static final int NEWEST_VERSION = 8;
 
     private final int maxVersion;
 
