@@ -6,7 +6,6 @@ from __future__ import annotations
 import argparse
 import json
 import os
-import re
 import socket
 import statistics
 import subprocess
@@ -14,52 +13,12 @@ import tempfile
 import time
 from collections import defaultdict
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
-from run_scenarios import ROOT_DIRECTORY, format_report, format_slow_seconds, format_value
+from run_scenarios import ROOT_DIRECTORY, format_report, format_slow_seconds
+from summarize_report import format_cpu_usage, format_value
 
 PROBE_COUNT = 2000
-TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
-MEMBER_NAME = re.compile(rb"\0(gateway|partition|journal|feed|coordinator)-\d+\0")
-
-
-class ThreadTimes(NamedTuple):
-    user_seconds: float
-    kernel_seconds: float
-    run_queue_seconds: float
-
-
-# The key is the role, the process identifier and the thread identifier.
-Sample = dict[tuple[str, str, str], ThreadTimes]
-
-
-def sample_threads(run_directory: str) -> Sample:
-    sample: Sample = {}
-    for process in Path("/proc").glob("[0-9]*"):
-        try:
-            command_line = (process / "cmdline").read_bytes()
-            name = MEMBER_NAME.search(command_line)
-            if name and run_directory.encode() in command_line:
-                for thread in (process / "task").iterdir():
-                    fields = (thread / "stat").read_text().rpartition(")")[2].split()
-                    sample[name[1].decode(), process.name, thread.name] = ThreadTimes(
-                        int(fields[11]) / TICKS_PER_SECOND, int(fields[12]) / TICKS_PER_SECOND,
-                        int((thread / "schedstat").read_text().split()[1]) / 1e9)
-        except (FileNotFoundError, ProcessLookupError):
-            continue  # The process or thread has ended.
-    return sample
-
-
-def format_threads(first: Sample, last: Sample, duration_seconds: float) -> str:
-    times_by_role = defaultdict(list)
-    for key in first.keys() & last.keys():
-        times_by_role[key[0]].append([(end - start) / duration_seconds for start, end in zip(first[key], last[key])])
-    lines = ["role: cores user/kernel/run queue; its busiest thread, in %"]
-    for role, times in sorted(times_by_role.items()):
-        busiest = max(times, key=lambda shares: shares[0] + shares[1])
-        lines.append(f"{role}: {'/'.join(f'{sum(column):.1f}' for column in zip(*times))}; "
-                     + "/".join(f"{100 * share:.0f}" for share in busiest))
-    return "\n".join(lines)
 
 
 def format_stages(report: dict[str, Any], first_second: int) -> str:
@@ -109,26 +68,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", type=Path)
     parser.add_argument("--launcher", type=Path, default=ROOT_DIRECTORY / "beacon")
-    parser.add_argument("--first-second", type=int, default=10, help="the start of the measured part of the load")
+    parser.add_argument("--first-second", type=int, default=10, help="the start of the period of the stage latencies")
     arguments = parser.parse_args()
     (ROOT_DIRECTORY / "output").mkdir(exist_ok=True)
     with tempfile.TemporaryDirectory(dir=ROOT_DIRECTORY / "output") as directory:
         limits = (f"idle p50/p99: fdatasync={format_percentiles(measure_sync_millis(directory))} "
                   f"loopback_round_trip={format_percentiles(measure_round_trip_millis())}")
-        samples = {}
-        command = [arguments.launcher.resolve(), "bench", arguments.scenario, "--output", f"{directory}/run"]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
-            while process.poll() is None:
-                samples[time.time()] = sample_threads(directory)
-                time.sleep(2)
+        subprocess.run([ROOT_DIRECTORY / "beacon", "bench", arguments.scenario, "--launcher", arguments.launcher,
+                        "--output", f"{directory}/run"], stdout=subprocess.DEVNULL, check=False)
         report = json.loads(Path(directory, "run", "report.json").read_text(encoding="utf-8"))
-    origin_seconds = report["origin_epoch_millis"] / 1000
-    times = [seconds for seconds in samples
-             if arguments.first_second <= seconds - origin_seconds <= report["duration_seconds"]]
     print(format_report(report), limits, format_stages(report, arguments.first_second), sep="\n")
     print("settled p50/p99:", *(f"{name}={format_value(figures['settled_p50_ms'])}/{format_value(figures['settled_p99_ms'])}"
                                 for name, figures in report["populations"].items()))
-    print(format_threads(samples[times[0]], samples[times[-1]], times[-1] - times[0]))
+    print(*format_cpu_usage(report), sep="\n")
     for migration in report["migrations"][:3]:
         print(f"migration at {migration['start_seconds']:.1f} s, {(migration['snapshot_bytes'] or 0) >> 20} MiB:",
               *(f"{phase}={format_value(millis)}" for phase, millis in migration["phase_start_ms"].items()))

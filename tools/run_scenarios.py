@@ -8,17 +8,23 @@ import json
 import math
 import re
 import shutil
-import statistics
 import subprocess
 import tempfile
 from pathlib import Path
 from typing import Any
 
-from summarize_report import count_reversed_migrations
+from summarize_report import (
+    LATENCY_LIMIT_MILLIS,
+    compute_node_cores,
+    count_reversed_migrations,
+    find_maximum,
+    format_figures,
+    format_targets,
+    format_value,
+)
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 NO_STANDBY_SETTINGS = "settings: {coordinator: {max_standby_count_per_partition: 0}}"
-LATENCY_LIMIT_MILLIS = 50
 SIMULTANEOUS_FAULT_SECONDS = 1
 RECOVERY_SECONDS = 2
 SLOW_STAGE_COUNT = 3
@@ -27,14 +33,6 @@ p50: settled, of the worst population. duration, pause: the highest of all migra
 takeovers of a run without a kill, pause or cut. rate: the highest offered rate that lasted 2 s with a p99 under 50 ms. recovery, max_latency: the highest of each group of
 simultaneous faults. after_fault: the highest p99 of any population in any whole second from 2 s after that group until the next
 one, which includes the nodes' return."""
-
-
-def format_value(value: float | None) -> str:
-    return "-" if value is None else f"{value:.0f}" if value >= 100 else f"{value:.3g}"
-
-
-def find_maximum(records: list[dict[str, Any]], key: str) -> float | None:
-    return max((record[key] for record in records if record.get(key) is not None), default=None)
 
 
 def find_sustained_rate(time_series: list[dict[str, Any]]) -> int:
@@ -71,7 +69,6 @@ def compute_fault_figures(report: dict[str, Any]) -> dict[str, list[Any]]:
 def format_report(report: dict[str, Any]) -> str:
     populations = list(report["populations"].values())
     migrations = report["migrations"]
-    core_counts = [sum(role["cpu_cores"] for role in sample["roles"].values()) for sample in report["resources"]]
     figures = {
         "errors": [report["violation_count"] + report["unresolved_command_count"] + report["skipped_fault_count"]],
         "worst": [population["worst_window_p99_ms"] for population in populations],
@@ -79,7 +76,7 @@ def format_report(report: dict[str, Any]) -> str:
         "refused%": [100 * (find_maximum(populations, "refused_fraction") or 0)],
         "takeovers": [len(report["takeovers"])],
         **compute_fault_figures(report),
-        "cores": [statistics.median(core_counts or [0])],
+        "cores": [compute_node_cores(report)],
         "steal%": [round(100 * (report["machine"].get("steal_fraction") or 0))],
     }
     if uncross := report.get("longest_uncross"):
@@ -98,7 +95,7 @@ def format_report(report: dict[str, Any]) -> str:
         }
     else:
         figures["rate"] = [find_sustained_rate(report["time_series"])]
-    return " ".join(f"{name}={'/'.join(map(format_value, values))}" for name, values in figures.items() if values)
+    return format_figures(figures)
 
 
 def format_slow_seconds(report: dict[str, Any], limit_millis: float) -> str:
@@ -115,10 +112,11 @@ def format_slow_seconds(report: dict[str, Any], limit_millis: float) -> str:
     return "".join(lines)
 
 
-def run_scenario(label: str, output_directory: Path, slow_second_millis: float) -> str:
+def run_scenario(label: str, launcher: Path | None, arguments: argparse.Namespace) -> str:
+    output_directory = arguments.output
     name, _, variant = label.partition(":")
     scenario_text = (ROOT_DIRECTORY / "scenarios" / f"{name}.yaml").read_text(encoding="utf-8")
-    command = [str(ROOT_DIRECTORY / "beacon"), "bench"]
+    command = [str(ROOT_DIRECTORY / "beacon"), "bench", *(["--launcher", str(launcher)] if launcher else [])]
     if variant == "no-standby":
         scenario_text = re.sub(r"(?m)^cluster: \{", rf"\g<0>{NO_STANDBY_SETTINGS}, ", scenario_text)
         scenario_text = re.sub(r"(?m)^cluster:\n", rf"\g<0>  {NO_STANDBY_SETTINGS}\n", scenario_text)
@@ -145,7 +143,12 @@ def run_scenario(label: str, output_directory: Path, slow_second_millis: float) 
             shutil.move(report_path, result_directory)
         else:
             report_path.parent.rename(result_directory)
-        return format_report(report) + format_slow_seconds(report, slow_second_millis)
+        summary = format_targets(report) if arguments.targets else format_report(report)
+        return summary + format_slow_seconds(report, arguments.slow_seconds)
+
+
+def run_floor() -> str:
+    return subprocess.check_output([ROOT_DIRECTORY / "tools" / "order_path_floor.sh"], text=True).strip()
 
 
 if __name__ == "__main__":
@@ -155,7 +158,18 @@ if __name__ == "__main__":
     parser.add_argument("--output", type=Path, default=ROOT_DIRECTORY / "output" / "runs")
     parser.add_argument("--slow-seconds", type=float, default=math.inf, metavar="MILLIS",
                         help="also print each second with a higher p99, with the generator's lag and the slowest stages")
+    parser.add_argument("--targets", action="store_true", help="print the figures of summarize_report.py --targets")
+    parser.add_argument("--launcher", type=Path, action="append", dest="launchers", metavar="FILE",
+                        help="start the nodes from this beacon script; with several, the runs alternate")
+    parser.add_argument("--floor", action="store_true", help="run the C model before each round and after the last")
     arguments = parser.parse_args()
     arguments.output.mkdir(parents=True, exist_ok=True)
-    for scenario_label in arguments.labels * arguments.runs:
-        print(scenario_label, run_scenario(scenario_label, arguments.output, arguments.slow_seconds), flush=True)
+    for _ in range(arguments.runs):
+        if arguments.floor:
+            print("floor", run_floor(), flush=True)
+        for scenario_label in arguments.labels:
+            for node_launcher in arguments.launchers or [None]:
+                print(scenario_label, *([node_launcher] if node_launcher else []),
+                      run_scenario(scenario_label, node_launcher, arguments), flush=True)
+    if arguments.floor:
+        print("floor", run_floor())

@@ -33,6 +33,7 @@ class MachineRun:
         self.host: str = arguments.host
         self.work_directory: Path = arguments.work_directory.resolve() / arguments.run
         self.data_directory: Path = arguments.data_directory.resolve() / arguments.run
+        self.bench_launcher: Path = arguments.bench_beacon or arguments.beacon
         self.cluster_file = self.work_directory / "cluster.yaml"
 
     def start_run(self) -> int:
@@ -52,13 +53,13 @@ class MachineRun:
         generator_hosts = self.inventory.list_hosts("generator")
         for index, host in enumerate(generator_hosts):
             if host == self.host:
-                self.start_process(f"generator-{index}", self.arguments.beacon, "generate", self.arguments.scenario,
+                self.start_process(f"generator-{index}", self.bench_launcher, "generate", self.arguments.scenario,
                                    "--cluster", self.cluster_file, "--barrier", barrier, "--index", str(index),
                                    "--output", self.work_directory / f"generator-{index}")
         if self.host not in self.inventory.list_hosts("bench"):
             return 0
         self.wait_until_ready()
-        return self.start_process("bench", self.arguments.beacon, "bench", self.arguments.scenario,
+        return self.start_process("bench", self.bench_launcher, "bench", self.arguments.scenario,
                                   "--attach", self.cluster_file, "--generators", str(len(generator_hosts)),
                                   "--barrier", barrier, "--scale", self.arguments.scale,
                                   "--output", self.work_directory / "bench").wait()
@@ -146,6 +147,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--data-directory", type=Path, required=True, help="its subdirectory RUN gets the members' data")
     parser.add_argument("--work-directory", type=Path, required=True, help="its subdirectory RUN gets logs and records")
     parser.add_argument("--beacon", type=Path, default=Path(__file__).resolve().parents[2] / "beacon")
+    parser.add_argument("--bench-beacon", type=Path, help="runs the load generators and the benchmark; default: --beacon")
     commands = parser.add_subparsers(required=True)
     start = commands.add_parser("start", help="start the processes; on the bench machine, also wait for the report")
     start.add_argument("scenario", type=Path)

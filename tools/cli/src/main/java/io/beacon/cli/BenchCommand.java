@@ -87,6 +87,14 @@ final class BenchCommand implements Callable<Integer> {
     @Nullable
     String operatorCommand;
 
+    @Option(
+            names = "--launcher",
+            paramLabel = "FILE",
+            description = "Start the nodes from the installation of this beacon script, to compare two versions"
+                    + " under one load generator.")
+    @Nullable
+    Path launcher;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         if ((generatorCount != 0 || barrierAddress != null)
@@ -102,7 +110,8 @@ final class BenchCommand implements Callable<Integer> {
                 attachedClusterFile,
                 keepClusterData,
                 barrierAddress == null ? null : new BenchOptions.RemoteGenerators(generatorCount, barrierAddress),
-                operatorCommand);
+                operatorCommand,
+                launcher);
         Scenario scenario = Scenario.readFile(scenarioFile);
         scenario.scaleLoad(loadScale);
         Report report = runScenario(scenario, options, spec.commandLine().getOut());

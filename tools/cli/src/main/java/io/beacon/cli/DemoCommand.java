@@ -47,8 +47,8 @@ final class DemoCommand implements Callable<Integer> {
                     DemoScenario.FULL_CORE_COUNT,
                     DemoScenario.FULL_MEMORY_GIBIBYTES);
         }
-        BenchOptions options =
-                new BenchOptions("demo", outputDirectory, BenchCommand.createSeed(), true, null, false, null, null);
+        BenchOptions options = new BenchOptions(
+                "demo", outputDirectory, BenchCommand.createSeed(), true, null, false, null, null, null);
         Report report = BenchCommand.runScenario(demo.scenario(), options, output);
         if (!report.isPassed()) {
             return ExitCode.SOFTWARE;

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the members of a cluster file as processes on this machine, with this JVM's class path. The processes that an
+ * Runs the members of a cluster file as processes on this machine, by default from this JVM's build. The processes that an
  * instance starts end with this JVM, unless it detaches them. Thread safe.
  */
 public final class LocalCluster implements AutoCloseable {
@@ -43,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Map<Member, NodeProcess> children = new LinkedHashMap<>();
 
     private boolean sessionShared;
+    private Installation installation = Installation.CURRENT;
 
     public LocalCluster(ClusterFile file) {
         this(file, MAIN_CLASS);
@@ -61,6 +62,11 @@ public final class LocalCluster implements AutoCloseable {
      */
     public synchronized void shareSession() {
         sessionShared = true;
+    }
+
+    /** Starts later nodes from another build. */
+    public synchronized void useInstallation(Installation newInstallation) {
+        installation = newInstallation;
     }
 
     public ClusterFile getFile() {
@@ -230,14 +236,14 @@ public final class LocalCluster implements AutoCloseable {
     private void startProcess(Member member, Machine machine) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(JvmOptions.createOptions(file, member, machine));
+        command.addAll(installation.createJvmOptions(file, member, machine));
         command.addAll(List.of(
                 mainClass, "node", member.getName(), "--cluster", file.getPath().toString()));
         Map<String, String> variables = Map.of(
                 LogRotation.FILE_VARIABLE,
                 getLogFile(member).toString(),
                 "CLASSPATH",
-                System.getProperty("java.class.path"),
+                installation.getClassPath(),
                 "GLIBC_TUNABLES",
                 System.getenv().getOrDefault("GLIBC_TUNABLES", JvmOptions.GLIBC_TUNABLES));
         try {

@@ -51,6 +51,7 @@ public record Report(
         Machine machine,
         VerificationResult verification,
         List<ResourceSample> resources,
+        CpuUsage cpu,
         List<StageLatency> stageLatencies,
         List<Second> timeSeries) {
 

@@ -105,6 +105,7 @@ public final class ReportBuilder {
                         run.stealFraction()),
                 verification,
                 run.resources(),
+                CpuUsage.summarizeIntervals(run.threadIntervals(), statistics.resultCountBySecond, periods),
                 run.stageLatencies(),
                 createTimeSeries());
     }

@@ -2,10 +2,13 @@ package io.beacon.bench.report;
 
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Formats a report for a terminal. */
 public final class ReportText {
+    private static final double MIN_LISTED_CORES = 0.05;
+
     private final StringBuilder text = new StringBuilder();
 
     private ReportText() {}
@@ -20,6 +23,7 @@ public final class ReportText {
                     uncross.fillCount(), uncross.pairId(), uncross.durationMs(), uncross.streamMs());
         }
         formatter.appendFaults(report);
+        formatter.appendCpuUsage(report.cpu().settled());
         formatter.appendLatencies(report);
         if (report.reduced()) {
             formatter.appendLine("REDUCED RUN: rates and preloads are %s times the scenario's%n", report.scale());
@@ -125,6 +129,29 @@ public final class ReportText {
                         event.action(), event.subject(), event.atSeconds(), event.error());
             }
         }
+    }
+
+    private void appendCpuUsage(CpuUsage.@Nullable Period settled) {
+        if (settled == null || settled.rows().isEmpty()) {
+            return;
+        }
+        appendLine(
+                "%-28s %8s %15s %10s %15s",
+                "Settled CPU time", "cores", "us per command", "run queue", "busiest thread");
+        for (CpuUsage.Row row : settled.rows()) {
+            if (row.cores() >= MIN_LISTED_CORES) {
+                appendLine(
+                        "%-28s %8.2f %15.2f %10.2f %14.0f%%",
+                        row.thread().equals(CpuUsage.ALL_THREADS)
+                                ? row.role()
+                                : "  " + row.threadCount() + " x " + row.thread(),
+                        row.cores(),
+                        Objects.requireNonNullElse(row.microsPerCommand(), Double.NaN),
+                        row.runQueueCores(),
+                        100 * row.maxUtilization());
+            }
+        }
+        appendLine("");
     }
 
     private void appendLatencies(Report report) {

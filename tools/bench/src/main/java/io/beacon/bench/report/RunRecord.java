@@ -26,6 +26,7 @@ public record RunRecord(
         int skippedFaultCount,
         List<Report.EventResult> events,
         List<Report.ResourceSample> resources,
+        List<ThreadInterval> threadIntervals,
         List<Report.StageLatency> stageLatencies,
         @Nullable Double stealFraction) {
     /** The subject of the "check" event whose error describes a drain timeout. */

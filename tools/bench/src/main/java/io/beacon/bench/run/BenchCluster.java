@@ -15,6 +15,7 @@ import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminMessages;
+import io.beacon.launcher.Installation;
 import io.beacon.launcher.LocalCluster;
 import io.beacon.runtime.network.FreePorts;
 import java.io.IOException;
@@ -23,7 +24,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -43,6 +46,7 @@ final class BenchCluster implements AutoCloseable {
     private final BenchOptions options;
     private final Consumer<String> progress;
     private final ClusterFile file;
+    private final Installation installation;
     private final LocalCluster processes;
     private final @Nullable FaultControlFile faultControl;
     private final Thread shutdownHook = new Thread(this::releaseCluster, "bench-shutdown");
@@ -75,6 +79,9 @@ final class BenchCluster implements AutoCloseable {
         }
         faultControl = hooksRequired ? FaultControlFile.createFile(file) : null;
         processes = hooksRequired ? new LocalCluster(file, FAULT_HOOK_MAIN_CLASS) : new LocalCluster(file);
+        Path launcher = options.launcher();
+        installation = launcher == null ? Installation.CURRENT : Installation.inspectLauncher(launcher);
+        processes.useInstallation(installation);
         if (attachedFile == null) {
             processes.shareSession();
         }
@@ -90,6 +97,17 @@ final class BenchCluster implements AutoCloseable {
 
     LocalCluster getProcesses() {
         return processes;
+    }
+
+    /** Returns the role of each member that runs on this machine. */
+    Map<Long, String> listRolesByProcessId() {
+        Map<Long, String> roles = new HashMap<>();
+        getCatalog()
+                .members()
+                .forEach(member ->
+                        roles.put(processes.getProcessId(member), member.role().getLabel()));
+        roles.remove(-1L);
+        return roles;
     }
 
     /** Only for a scenario with a fault that requires hooks. */
@@ -133,6 +151,7 @@ final class BenchCluster implements AutoCloseable {
             throw new UncheckedIOException(e);
         }
         LocalCluster process = new LocalCluster(ClusterFile.readFile(file.getPath()));
+        process.useInstallation(installation);
         addedSpares.add(process);
         process.restartMember(spare);
     }

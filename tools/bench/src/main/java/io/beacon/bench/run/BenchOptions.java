@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepClusterData whether the data of a cluster that the run started stays afterwards
  * @param remoteGenerators the generator processes on other machines, or null to generate the load on this one
  * @param operatorCommand a shell command that runs during the load and counts as a fault, or null
+ * @param launcher the beacon script of the installation from which nodes start, or null for this one
  */
 public record BenchOptions(
         String scenarioName,
@@ -22,7 +23,8 @@ public record BenchOptions(
         @Nullable Path attachedClusterFile,
         boolean keepClusterData,
         @Nullable RemoteGenerators remoteGenerators,
-        @Nullable String operatorCommand) {
+        @Nullable String operatorCommand,
+        @Nullable Path launcher) {
     /** processCount processes of beacon generate connect to barrierAddress. */
     public record RemoteGenerators(int processCount, Address barrierAddress) {}
 }

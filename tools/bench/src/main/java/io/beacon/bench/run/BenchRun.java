@@ -24,6 +24,7 @@ import io.beacon.runtime.network.FreePorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -122,7 +123,8 @@ public final class BenchRun {
             try (LoadGenerator generator = new LoadGenerator(
                     Placement.SINGLE_PROCESS, output.getHistoryDirectory(), output.getSampleDirectory())) {
                 generator.startClients(plan, target);
-                return new LoadDriver(plan, cluster, admin, generator, progress).driveLoad(options);
+                return new LoadDriver(plan, cluster, admin, generator, progress)
+                        .driveLoad(options, List.of(ProcessHandle.current().pid()));
             }
         }
         RunParameters parameters = new RunParameters(
@@ -147,7 +149,8 @@ public final class BenchRun {
                     GENERATOR_TIMEOUT,
                     launcher::requireAllRunning,
                     progress);
-            RunRecord run = new LoadDriver(plan, cluster, admin, barrier, progress).driveLoad(options);
+            RunRecord run = new LoadDriver(plan, cluster, admin, barrier, progress)
+                    .driveLoad(options, launcher.listProcessIds());
             if (remote != null) {
                 progress.accept("Collecting the generators' records");
                 barrier.receiveRecords(output.getHistoryDirectory(), output.getSampleDirectory());

@@ -69,6 +69,10 @@ final class GeneratorLauncher implements AutoCloseable {
         }
     }
 
+    List<Long> listProcessIds() {
+        return processes.stream().map(Process::pid).toList();
+    }
+
     void requireAllRunning() {
         for (int index = 0; index < processes.size(); index++) {
             if (!processes.get(index).isAlive()) {

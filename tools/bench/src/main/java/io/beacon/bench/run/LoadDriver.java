@@ -10,7 +10,10 @@ import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.protocol.codec.TradingStatus;
 import io.beacon.runtime.CpuTimes;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -46,7 +49,8 @@ final class LoadDriver {
         this.progress = progress;
     }
 
-    RunRecord driveLoad(BenchOptions options) throws InterruptedException {
+    /** generatorProcessIds are the generator processes on this machine. */
+    RunRecord driveLoad(BenchOptions options, List<Long> generatorProcessIds) throws InterruptedException {
         boolean migrationEnabled = options.migrationEnabled();
         OperatorCommand command = new OperatorCommand(options.operatorCommand());
         MigrationMonitor monitor = new MigrationMonitor(admin, progress);
@@ -64,6 +68,11 @@ final class LoadDriver {
         Timeline timeline = new Timeline(clock, progress);
         FaultInjector faults = new FaultInjector(plan, cluster, admin, clock, timeline, progress);
         ResourceMonitor resources = new ResourceMonitor(cluster.getProcesses());
+        ThreadMonitor threads = new ThreadMonitor(Path.of("/proc"), () -> {
+            Map<Long, String> roles = cluster.listRolesByProcessId();
+            generatorProcessIds.forEach(processId -> roles.put(processId, "generator"));
+            return roles;
+        });
         LoadCounters first;
         RunRecord.GeneratorUsage usage;
         Double stealFraction;
@@ -80,6 +89,7 @@ final class LoadDriver {
             }
             monitor.pollMigrations();
             timeline.startBackgroundTask(() -> monitorMigrations(monitor, clock));
+            timeline.startBackgroundTask(() -> threads.monitorThreads(clock, scenario.durationSeconds));
             clock.sleepUntil(0);
             first = generator.sumCounters();
             CpuTimes startTimes = CpuTimes.readTimes();
@@ -110,6 +120,7 @@ final class LoadDriver {
                 faults.countSkippedFaults() + (command.hasSucceeded() ? 0 : 1),
                 timeline.listResults(),
                 resources.listSamples(),
+                threads.listIntervals(),
                 StageLatencyReader.readLatencies(
                         cluster.getFile(), clock.getOriginEpochNanos(), scenario.durationSeconds),
                 stealFraction);

@@ -34,12 +34,37 @@ class ReportBuilderTest {
     private final List<RunRecord.ObservedMigration> migrations = new ArrayList<>();
     private final List<EpochChange> epochChanges = new ArrayList<>();
     private final List<RunRecord.InjectedFault> faults = new ArrayList<>();
+    private final List<ThreadInterval> threadIntervals = new ArrayList<>();
     private IntUnaryOperator sendLagMicrosByMillis = millis -> 0;
     private int skippedFaultCount;
     private VerificationResult verification = HistoryVerifier.verifyHistory(new MemoryHistory());
 
     @TempDir
     Path directory;
+
+    @Test
+    void shouldDivideTheCpuTimeOfLikeThreadsByTheResults() throws IOException {
+        for (int second = 0; second < 11; second++) {
+            double runSeconds = second < 7 ? 0.125 : 0.25;
+            threadIntervals.add(new ThreadInterval(
+                    second,
+                    second + 1,
+                    List.of(
+                            new ThreadInterval.ThreadTime("gateway", "shard", 1, runSeconds, 0.5, 0.125),
+                            new ThreadInterval.ThreadTime("gateway", "shard", 2, runSeconds, 0, 0),
+                            new ThreadInterval.ThreadTime("gateway", "send", 3, 0.125, 0, 0))));
+        }
+
+        CpuUsage cpu = buildReport(millis -> 100).cpu();
+
+        assertThat(cpu.seconds()).hasSize(10);
+        assertThat(cpu.seconds().get(0).rows().get(0).cores()).isEqualTo(0.375);
+        assertThat(cpu.settled().rows())
+                .containsExactly(
+                        new CpuUsage.Row("gateway", "all", 3, 0.625, 0.125, 0.5, 625.0, 0.75),
+                        new CpuUsage.Row("gateway", "shard", 2, 0.5, 0.125, 0.5, 500.0, 0.75),
+                        new CpuUsage.Row("gateway", "send", 1, 0.125, 0, 0, 125.0, 0.125));
+    }
 
     @Test
     void shouldReportEachGeneratorProcessSeparately() throws IOException {
@@ -328,6 +353,7 @@ class ReportBuilderTest {
                 skippedFaultCount,
                 List.of(),
                 List.of(),
+                threadIntervals,
                 List.of(),
                 0.125);
         ReportBuilder builder = new ReportBuilder(plan, run);
