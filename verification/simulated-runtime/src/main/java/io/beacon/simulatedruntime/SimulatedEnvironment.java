@@ -39,6 +39,8 @@ final class SimulatedEnvironment implements Environment {
     /** The CPU time of the round that is running, or 0. */
     private long computingNanos;
 
+    private int activeCoreStallCount;
+
     SimulatedEnvironment(SimulatedWorld world, SimulatedProcess process) {
         this.world = world;
         this.process = process;
@@ -157,7 +159,7 @@ final class SimulatedEnvironment implements Environment {
         if (!process.isAlive()) {
             return;
         }
-        if (process.isPaused() || computingNanos > 0 || !deferredCallbacks.isEmpty()) {
+        if (isBlocked() || !deferredCallbacks.isEmpty()) {
             deferredCallbacks.add(callback);
         } else {
             runCallback(callback);
@@ -166,11 +168,24 @@ final class SimulatedEnvironment implements Environment {
 
     void resume() {
         world.schedule(world.random.nextLong(MAX_ROUND_NANOS), () -> {
-            while (process.isAlive() && !process.isPaused() && computingNanos == 0 && !deferredCallbacks.isEmpty()) {
+            while (process.isAlive() && !isBlocked() && !deferredCallbacks.isEmpty()) {
                 requestRound();
                 runCallback(deferredCallbacks.poll());
             }
         });
+    }
+
+    /** Defers every callback for durationNanos. The thread's keepalives continue. */
+    void stallCore(long durationNanos) {
+        activeCoreStallCount++;
+        world.schedule(durationNanos, () -> {
+            activeCoreStallCount--;
+            resume();
+        });
+    }
+
+    private boolean isBlocked() {
+        return process.isPaused() || computingNanos > 0 || activeCoreStallCount > 0;
     }
 
     void setCpuCost(CpuCost cost) {

@@ -60,6 +60,16 @@ public final class SimulatedProcess {
         environments.get(0).setCpuCost(cost);
     }
 
+    /**
+     * Stops one core, as a virtual machine's host does, for less than a keepalive interval. The environment with index
+     * n runs on core n % coreCount, with its workers and stages.
+     */
+    public void stallCore(int coreIndex, int coreCount, long durationNanos) {
+        for (int index = coreIndex; index < environments.size(); index += coreCount) {
+            environments.get(index).stallCore(durationNanos);
+        }
+    }
+
     /** Sets only what the process measures. It delays nothing. */
     public void setStealFraction(double fraction) {
         stealFraction = fraction;

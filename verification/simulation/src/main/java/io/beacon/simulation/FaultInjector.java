@@ -119,6 +119,15 @@ final class FaultInjector {
         }
     }
 
+    /** Replays trace from offsetNanos. The seed chooses the recorded core of each thread. */
+    void replayStalls(Member member, StallTrace trace, long offsetNanos, long durationNanos) {
+        LOG.info(
+                "fault: stalls {} {}, durationMicros={}", trace, member.getName(), durationNanos / Choices.MICROSECOND);
+        StallReplay replay = new StallReplay(
+                cluster, member, trace, offsetNanos, world.getRandom().nextInt(trace.coreCount));
+        scheduleRepair(durationNanos, replay::stopReplay);
+    }
+
     private void cutNetwork(Member member, NodeFault fault, long durationNanos, List<Member> peers) {
         for (Member peer : peers) {
             if (!peer.equals(member) && fault != NodeFault.CUT_INCOMING) {
