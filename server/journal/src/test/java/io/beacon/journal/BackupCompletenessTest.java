@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.beacon.journal.SimulatedClient.Writer;
-import io.beacon.journal.backup.GroupBackup;
+import io.beacon.journal.backup.GroupCopy;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import io.beacon.simulatedruntime.SimulatedNetwork;
@@ -51,11 +51,8 @@ class BackupCompletenessTest {
 
         backup.verifyRestore();
         AtomicLong readCount = new AtomicLong();
-        GroupBackup.readLog(
-                backup.openFiles(),
-                backup.getLastFileId(),
-                PAIR_ID,
-                (firstSequence, entries, offset, entryCount) -> readCount.addAndGet(entryCount));
+        new GroupCopy(backup.openFiles(), backup.getLastFileId())
+                .readLog(PAIR_ID, (firstSequence, entries, offset, entryCount) -> readCount.addAndGet(entryCount));
         assertThat(readCount).hasValue(writer.committedSequence);
     }
 

@@ -21,17 +21,21 @@ import io.beacon.runtime.security.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backs up and restores two groups of replicas with real sockets and files. */
 @Timeout(120)
@@ -54,12 +58,7 @@ class JournalBackupTest {
     void startGroups() {
         file = ClusterFile.createTemporary("{pairs: 1, journals: 6}", directory);
         for (Member member : file.getCatalog().getMembers(Role.JOURNAL)) {
-            NettyEnvironment environment = NettyEnvironment.start(member.getName(), file.getDataDirectory(member));
-            environment.setSecurity(file.createNodeSecurity(member));
-            JournalNode node = new JournalNode(environment, file.getCatalog(), member, SETTINGS);
-            environment.execute(node::start);
-            environments.add(environment);
-            nodes.add(node);
+            startReplica(member, file.getDataDirectory(member));
         }
         client = NettyEnvironment.start("client");
         client.setSecurity(file.createClientSecurity());
@@ -75,13 +74,89 @@ class JournalBackupTest {
     @Test
     void shouldKeepPreviousBackupOfEveryGroupIfOneGroupFails() throws Exception {
         List<Manifest> manifests = updateBackup();
-        environments.remove(0).close();
-        nodes.remove(0);
+        stopReplica(0);
+        stopReplica(0);
 
-        assertThatThrownBy(this::updateBackup).hasMessageContaining("journal-0");
+        assertThatThrownBy(() -> backup.updateBackup(client, file.getCatalog(), catalogReader))
+                .hasMessageContaining("journal-0");
 
         assertThat(restoreReplica("journal-0", null)).isEqualTo(manifests.get(0));
         assertThat(restoreReplica("journal-4", null)).isEqualTo(manifests.get(1));
+    }
+
+    @Test
+    void shouldCopyAnotherReplicaWhileThePreviousSourceIsDown() throws Exception {
+        commitEntry();
+        updateBackup();
+        stopReplica(0);
+        commitEntry();
+
+        Manifest manifest = updateBackup().get(0);
+
+        assertThat(backup.listMemberNames()).containsExactlyInAnyOrder("journal-1", "journal-3");
+        assertThat(restoreReplica("journal-0", null)).isEqualTo(manifest);
+        assertRestoredLog("journal-0", 2);
+    }
+
+    @Test
+    void shouldCopyAnotherReplicaAfterThePreviousSourceWasReplaced() throws Exception {
+        commitEntry();
+        updateBackup();
+        updateBackup();
+        stopReplica(0);
+        startReplica(file.getMember("journal-0"), directory.resolve("replacement"));
+        commitEntry();
+
+        assertThat(updateBackup().get(0).member()).isEqualTo("journal-1");
+
+        restoreReplica("journal-0", null);
+        assertRestoredLog("journal-0", 2);
+    }
+
+    @Test
+    void shouldKeepABackupWhoseEntriesTheClusterLacks() throws Exception {
+        commitEntry();
+        List<Manifest> manifests = updateBackup();
+        replaceAllReplicas();
+        commitEntry();
+        commitEntry();
+        stopReplica(0);
+
+        assertThatThrownBy(this::updateBackup).hasMessageContaining("use a new directory");
+
+        assertThat(restoreReplica("journal-0", null)).isEqualTo(manifests.get(0));
+    }
+
+    /** The later earlierStartTime stands for a wall clock that has stepped backward between the two backups. */
+    @ParameterizedTest
+    @ValueSource(strings = {"2001-01-01T00:00:00Z", "2999-01-01T00:00:00Z"})
+    void shouldRestoreTheLaterOfTwoBackupsInAMirror(String earlierStartTime) throws Exception {
+        commitEntry();
+        String startTime = updateBackup().get(0).startTime();
+        Path earlierManifest = directory.resolve("backup/journal-0/backup.json");
+        Files.writeString(earlierManifest, Files.readString(earlierManifest).replace(startTime, earlierStartTime));
+        stopReplica(0);
+        commitEntry();
+
+        Manifest later = mirrorNewBackup().get(0);
+
+        assertThat(restoreReplica("journal-0", null)).isEqualTo(later);
+        assertRestoredLog("journal-0", 2);
+    }
+
+    @Test
+    void shouldRefuseAMirrorWhoseBackupsContradictEachOther() throws Exception {
+        commitEntry();
+        updateBackup();
+        replaceAllReplicas();
+        commitEntry();
+        commitEntry();
+        stopReplica(0);
+
+        mirrorNewBackup();
+
+        assertThatThrownBy(() -> restoreReplica("journal-0", null))
+                .hasMessageContainingAll("several backups", "journal-0", "journal-1");
     }
 
     @Test
@@ -332,6 +407,50 @@ class JournalBackupTest {
         restoreReplica("journal-1", offload);
 
         assertRestoredLog("journal-1", 1);
+    }
+
+    private void startReplica(Member member, Path dataDirectory) {
+        NettyEnvironment environment = NettyEnvironment.start(member.getName(), dataDirectory);
+        environment.setSecurity(file.createNodeSecurity(member));
+        JournalNode node = new JournalNode(environment, file.getCatalog(), member, SETTINGS);
+        environment.execute(node::start);
+        environments.add(environment);
+        nodes.add(node);
+    }
+
+    /** index counts the running replicas. */
+    private void stopReplica(int index) throws InterruptedException {
+        waitUntilRedundant();
+        environments.remove(index).close();
+        nodes.remove(index);
+    }
+
+    /** Starts new, empty groups with the same members and history generation, as a complete rollback does. */
+    private void replaceAllReplicas() {
+        client.close();
+        environments.forEach(NettyEnvironment::close);
+        environments.clear();
+        nodes.clear();
+        for (Member member : file.getCatalog().getMembers(Role.JOURNAL)) {
+            startReplica(member, directory.resolve("replacements").resolve(member.getName()));
+        }
+        client = NettyEnvironment.start("client");
+        client.setSecurity(file.createClientSecurity());
+    }
+
+    /** Backs up to a new directory, and copies that over the existing backup without deleting a file. */
+    private List<Manifest> mirrorNewBackup() throws Exception {
+        Path source = directory.resolve("new-backup");
+        waitUntilRedundant();
+        List<Manifest> manifests = new JournalBackup(source).updateBackup(client, file.getCatalog(), catalogReader);
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.filter(Files::isRegularFile).toList()) {
+                Path target = directory.resolve("backup").resolve(source.relativize(path));
+                Files.createDirectories(target.getParent());
+                Files.copy(path, target, StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+        return manifests;
     }
 
     private List<Manifest> updateBackup() throws IOException, InterruptedException {

@@ -209,20 +209,27 @@ final class JournalArchiveCommands {
                     restorableMembers.add(member);
                 }
             }
-            new MachineIdentity(file).assignTo(clusterId);
             if (file.listHosts().size() > 1 && !clusterId.equals(file.getConfiguredClusterId())) {
                 LOG.warn(
                         "a machine with an empty data directory needs this line in its cluster file: cluster_id: \"{}\"",
                         clusterId);
             }
-            for (Member member : emptyMembers) {
-                restore.restoreEmptyReplica(member, file.getDataDirectory(member));
+            List<Path> directories = new ArrayList<>(listOffloadDirectories(file));
+            selectMembers(file).forEach(member -> directories.add(file.getDataDirectory(member)));
+            try {
+                DataOwner.prepareDirectories(file.getDataDirectory(), directories);
+                new MachineIdentity(file).assignTo(clusterId);
+                for (Member member : emptyMembers) {
+                    restore.restoreEmptyReplica(member, file.getDataDirectory(member));
+                }
+                for (Member member : restorableMembers) {
+                    manifests.put(member.getName(), restore.restoreReplica(member, file.getDataDirectory(member)));
+                    RestoredCatalogCopy.storeCopy(stored, restoredCatalog, member, file.getDataDirectory(member));
+                }
+            } finally {
+                // The members' user can then repeat a command that has failed.
+                DataOwner.transferFiles(file.getDataDirectory(), listOffloadDirectories(file));
             }
-            for (Member member : restorableMembers) {
-                manifests.put(member.getName(), restore.restoreReplica(member, file.getDataDirectory(member)));
-                RestoredCatalogCopy.storeCopy(stored, restoredCatalog, member, file.getDataDirectory(member));
-            }
-            DataOwner.transferFiles(file.getDataDirectory(), listOffloadDirectories(file));
             boolean catalogRestored = restorableMembers.stream()
                     .anyMatch(member -> member.index() / Catalog.JOURNAL_GROUP_SIZE == CatalogLog.JOURNAL_GROUP);
             json.printResult(

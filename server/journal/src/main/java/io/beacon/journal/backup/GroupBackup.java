@@ -2,21 +2,13 @@ package io.beacon.journal.backup;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
-import io.beacon.journal.JournalSettings;
-import io.beacon.journal.archive.ArchiveRange;
 import io.beacon.journal.archive.ArchiveReader;
 import io.beacon.journal.backup.BackupSource.SourceException;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.JournalFiles.DamageException;
 import io.beacon.journal.storage.Marker;
-import io.beacon.journal.storage.PairLog;
-import io.beacon.journal.storage.ReplicaState;
-import io.beacon.protocol.Records;
-import io.beacon.replay.LogReader;
 import java.io.IOException;
-import java.util.List;
 import org.agrona.collections.MutableLong;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +18,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class GroupBackup {
     private static final Logger LOG = LoggerFactory.getLogger(GroupBackup.class);
-    private static final int READ_ENTRY_COUNT = 4096;
 
     /** A source of release 0.4.0 can answer before it has received entries that were in flight at the start. */
     private static final int MAX_ATTEMPT_COUNT = 3;
@@ -44,6 +35,10 @@ public final class GroupBackup {
         return requiredEnds.hasReport(replica);
     }
 
+    long getHistoryGeneration() {
+        return requiredEnds.getHistoryGeneration();
+    }
+
     /** Returns the last of the files that hold every entry committed before this instance was created. */
     public long copyFrom(Member replica, JournalFiles files) throws IOException {
         try (BackupSource source = new BackupSource(client, replica)) {
@@ -51,7 +46,7 @@ public final class GroupBackup {
             verifyEarlierFiles(source, files, lastFileId);
             for (int attemptCount = 1; ; attemptCount++) {
                 copyNewFiles(source, files, lastFileId);
-                String problem = requiredEnds.findMissingEntries(readState(files, lastFileId));
+                String problem = requiredEnds.findMissingEntries(new GroupCopy(files, lastFileId).getState());
                 if (problem == null) {
                     return lastFileId;
                 }
@@ -63,37 +58,6 @@ public final class GroupBackup {
         }
     }
 
-    /** Passes to listener every entry of a log that a restore would have, in order. Its first takeover commits the last ones. */
-    public static void readLog(JournalFiles files, long lastFileId, int logId, LogReader.Listener listener)
-            throws IOException {
-        ArchiveReader reader = new ArchiveReader(files);
-        ArchiveRange range = new ArchiveRange(lastFileId, List.of());
-        PairLog log = readState(files, lastFileId).getLog(logId);
-        UnsafeBuffer entries = new UnsafeBuffer(new byte[READ_ENTRY_COUNT * Records.ENTRY_LENGTH]);
-        for (long sequence = 1; sequence <= log.getLastSequence(); ) {
-            long limitSequence = sequence + READ_ENTRY_COUNT - 1;
-            int entryCount = sequence <= log.getArchivedSequence()
-                    ? reader.readEntries(
-                            logId, sequence, Math.min(limitSequence, log.getArchivedSequence()), range, entries)
-                    : log.getMemoryEntries()
-                                    .copyRecords(sequence, Math.min(limitSequence, log.getLastSequence()), entries)
-                            / Records.ENTRY_LENGTH;
-            listener.onEntries(sequence, entries, 0, entryCount);
-            sequence += entryCount;
-        }
-    }
-
-    /** Returns the state that a replica loads after a restore of the files up to fileId. */
-    private static ReplicaState readState(JournalFiles files, long fileId) throws DamageException {
-        ArchiveReader reader = new ArchiveReader(files);
-        if (!reader.hasState(fileId)) {
-            throw new DamageException(fileId, "it was repaired, and so has no state records; repeat the command");
-        }
-        ReplicaState state = new ReplicaState(JournalSettings.createDefault().memoryChunkShift());
-        reader.restoreState(fileId, state);
-        return state;
-    }
-
     /** Only the newest file shows that the backup and the source have the same history, so it cannot be replaced. */
     private void verifyEarlierFiles(BackupSource source, JournalFiles files, long lastFileId) throws IOException {
         long newestId = Marker.COPIED_ID.readValue(files);
@@ -103,10 +67,8 @@ public final class GroupBackup {
                 throw createMismatchException(files, newestId);
             }
         } catch (DamageException e) {
-            throw new IOException(
-                    "the backup of journal-" + files.memberIndex() + " is damaged; use a new directory: "
-                            + e.getMessage(),
-                    e);
+            throw new SourceException("the backup of journal-" + files.memberIndex()
+                    + " is damaged; use a new directory: " + e.getMessage());
         }
         repairCopiedFiles(source, files, newestId);
     }
@@ -137,7 +99,7 @@ public final class GroupBackup {
         ArchiveReader reader = new ArchiveReader(files);
         for (long fileId = newestId; fileId > 0; fileId--) {
             if (reader.hasState(fileId)) {
-                return readState(files, fileId).getDiskGenerations().getMaxGeneration();
+                return new GroupCopy(files, fileId).getHistoryGeneration();
             }
         }
         return 0;
@@ -162,30 +124,17 @@ public final class GroupBackup {
         for (long fileId = Marker.COPIED_ID.readValue(files) + 1; fileId <= lastFileId; fileId++) {
             files.writeFile(files.locateArchive(fileId), source.readFile(fileId));
             files.syncDirectory(files.locateDirectory(fileId));
-            ArchiveReader reader = new ArchiveReader(files);
-            if (fileId > 1 && !(isContinued(reader, fileId, fileId - 1) && isContinued(reader, fileId, fileId))) {
+            if (!GroupCopy.isContinuation(files, fileId)) {
                 throw createMismatchException(files, fileId - 1);
             }
-            reader.verifyFile(fileId);
+            new ArchiveReader(files).verifyFile(fileId);
             Marker.COPIED_ID.writeValue(files, fileId);
         }
         files.syncDirectory(JournalFiles.ARCHIVE_DIRECTORY);
     }
 
-    /** Returns whether the file fileId continues its predecessor in every log that the file listingId has a row for. */
-    private static boolean isContinued(ArchiveReader reader, long fileId, long listingId) throws IOException {
-        MutableLong mismatchCount = new MutableLong();
-        reader.visitRows(listingId, row -> {
-            if (reader.readRow(fileId - 1, row.pairId()).lastSequence() + 1
-                    != reader.readRow(fileId, row.pairId()).firstSequence()) {
-                mismatchCount.increment();
-            }
-        });
-        return mismatchCount.get() == 0;
-    }
-
-    private static IOException createMismatchException(JournalFiles files, long fileId) {
-        return new IOException("the backup does not match the files of journal-" + files.memberIndex()
+    private static SourceException createMismatchException(JournalFiles files, long fileId) {
+        return new SourceException("the backup does not match the files of journal-" + files.memberIndex()
                 + ", which may have been replaced or restored; use a new directory: fileId=" + fileId);
     }
 }

@@ -24,12 +24,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A backup directory: for each journal group, the archive files of one replica, in a subdirectory with that replica's name.
- * A later backup verifies those and adds the new ones, and an interrupted one leaves the previous one usable. Blocking.
+ * A later backup adds the new ones, or copies another replica if that one cannot serve. An interrupted backup leaves the previous
+ * one usable. Blocking.
  */
 public final class JournalBackup {
     /** The files up to lastFileId hold every entry that was committed before startTime. */
@@ -119,9 +121,20 @@ public final class JournalBackup {
                     groupDirectory.resolve(MANIFEST_NAME),
                     StandardCopyOption.ATOMIC_MOVE);
             FileDisk.forceDirectory(groupDirectory);
+            deleteReplacedManifests(catalog, manifest);
         }
         deleteUnusedManifests(catalog, copied, failuresByOmittedGroup.keySet());
         return manifests;
+    }
+
+    /** The files of an earlier source stay, so that a later change back to it copies only the new ones. */
+    private void deleteReplacedManifests(Catalog catalog, Manifest manifest) throws IOException {
+        for (int group = 0; group < catalog.getJournalGroupCount(); group++) {
+            List<Member> members = new ArrayList<>(catalog.getJournalGroup(group));
+            if (members.removeIf(member -> member.getName().equals(manifest.member()))) {
+                deleteManifests(members);
+            }
+        }
     }
 
     /** A removed or omitted group has no logs. A restore would otherwise require its replicas and its unverified files. */
@@ -129,6 +142,10 @@ public final class JournalBackup {
         List<Member> members = new ArrayList<>(copied.memberChanges().removed());
         members.removeIf(member -> member.index() / Catalog.JOURNAL_GROUP_SIZE < copied.getJournalGroupCount());
         omittedGroups.forEach(group -> members.addAll(catalog.getJournalGroup(group)));
+        deleteManifests(members);
+    }
+
+    private void deleteManifests(List<Member> members) throws IOException {
         for (Member member : members) {
             if (Files.deleteIfExists(directory.resolve(member.getName()).resolve(MANIFEST_NAME))) {
                 FileDisk.forceDirectory(directory.resolve(member.getName()));
@@ -139,12 +156,16 @@ public final class JournalBackup {
     /** Passes every entry of a log of group in the files of manifest to listener, in order. */
     public void readLog(List<Member> group, Manifest manifest, int logId, LogReader.Listener listener)
             throws IOException {
+        openCopy(group, manifest).readLog(logId, listener);
+    }
+
+    private GroupCopy openCopy(List<Member> group, Manifest manifest) throws IOException {
         Member origin = group.stream()
                 .filter(member -> member.getName().equals(manifest.member()))
                 .findAny()
                 .orElseThrow();
         JournalFiles files = new JournalFiles(new ReadOnlyDisk(directory.resolve(origin.getName())), origin.index());
-        GroupBackup.readLog(files, manifest.lastFileId(), logId, listener);
+        return new GroupCopy(files, manifest.lastFileId());
     }
 
     /** Applies {@link ClusterMarkers#verifyMarker} to the backups of all groups. */
@@ -160,14 +181,64 @@ public final class JournalBackup {
         return group.stream().anyMatch(member -> hasFile(member, MANIFEST_NAME));
     }
 
-    /** Throws IllegalArgumentException if the directory has no complete backup of group. */
+    /**
+     * Returns the newest backup of group. A mirror that deletes no file can have one from each replica. Their entries decide, because
+     * the wall clock can step backward.
+     *
+     * @throws IllegalArgumentException if the directory has no complete backup of group, or none that holds the entries of the others
+     */
     public Manifest readManifest(List<Member> group) throws IOException {
-        Member origin = group.stream()
-                .filter(member -> hasFile(member, MANIFEST_NAME))
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("the directory has no complete backup of the group of "
-                        + group.get(0).getName() + "; add that group's subdirectory, or use another backup: directory="
-                        + directory));
+        List<Manifest> manifests = listManifests(group);
+        if (manifests.isEmpty()) {
+            throw new IllegalArgumentException("the directory has no complete backup of the group of "
+                    + group.get(0).getName() + "; add that group's subdirectory, or use another backup: directory="
+                    + directory);
+        }
+        StringJoiner problems = new StringJoiner("; ");
+        for (Manifest manifest : manifests) {
+            String problem = findMissingEntry(group, manifest, manifests);
+            if (problem == null) {
+                return manifest;
+            }
+            problems.add(manifest.member() + " of " + manifest.startTime() + " " + problem);
+        }
+        throw new IllegalArgumentException("the directory has several backups of one group, and none includes the"
+                + " others; move the subdirectories away that must not be restored: directory=" + directory + "; "
+                + problems);
+    }
+
+    /** Returns why the files of manifest cannot replace those of the other replicas in manifests, or null. */
+    private @Nullable String findMissingEntry(List<Member> group, Manifest manifest, List<Manifest> manifests)
+            throws IOException {
+        for (Manifest other : manifests) {
+            try {
+                String problem = other.member().equals(manifest.member())
+                        ? null
+                        : openCopy(group, manifest).findMissingEntry(openCopy(group, other));
+                if (problem != null) {
+                    return "cannot replace " + other.member() + ", because " + problem;
+                }
+            } catch (JournalFiles.DamageException e) {
+                return "cannot be compared with " + other.member() + ": " + e.getMessage();
+            }
+        }
+        return null;
+    }
+
+    /** Returns the latest startTime first. */
+    private List<Manifest> listManifests(List<Member> group) throws IOException {
+        List<Manifest> manifests = new ArrayList<>();
+        for (Member member : group) {
+            if (hasFile(member, MANIFEST_NAME)) {
+                manifests.add(parseManifest(member));
+            }
+        }
+        manifests.sort(
+                Comparator.comparing(manifest -> Instant.parse(manifest.startTime()), Comparator.reverseOrder()));
+        return manifests;
+    }
+
+    private Manifest parseManifest(Member origin) throws IOException {
         Path path = directory.resolve(origin.getName()).resolve(MANIFEST_NAME);
         Manifest manifest = Json.parseJson(Files.readString(path), Manifest.class);
         if (manifest.formatVersion() != FORMAT_VERSION
@@ -192,23 +263,37 @@ public final class JournalBackup {
         return Files.readAllBytes(path);
     }
 
-    /** Copies from the replica of the previous backup, or without one from the first replica that is complete. */
+    /** Copies from the replica of the previous backup, or else from the first other replica that is complete. */
     private Manifest copyGroup(BlockingClient client, Catalog catalog, int groupIndex, String startTime)
             throws IOException {
         GroupBackup backup = new GroupBackup(client, catalog, groupIndex);
         List<Member> group = catalog.getJournalGroup(groupIndex);
-        List<Member> previousSources =
-                group.stream().filter(member -> hasFile(member, MANIFEST_NAME)).toList();
-        List<Member> sources = new ArrayList<>(previousSources.isEmpty() ? group : previousSources);
-        // An interrupted first backup continues from the same replica if it can.
+        List<Manifest> previous = listManifests(group);
+        List<Member> sources = new ArrayList<>(group);
+        // An interrupted copy continues from the same replica if it can.
         sources.sort(Comparator.comparing((Member member) -> !backup.isVoter(member))
+                .thenComparing(member -> !hasFile(member, MANIFEST_NAME))
                 .thenComparing(member -> !hasFile(member, JournalFiles.ARCHIVE_DIRECTORY)));
         StringJoiner refusals = new StringJoiner("; ");
         for (Member member : sources) {
-            try (FileDisk disk = FileDisk.open(directory.resolve(member.getName()))) {
+            if (!previous.isEmpty() && !hasFile(member, MANIFEST_NAME)) {
+                requireSameHistory(group, previous.get(0), backup.getHistoryGeneration());
+                LOG.warn(
+                        "the previous backup's source cannot continue it, so another replica is copied: previousSource={}, source={}",
+                        previous.get(0).member(),
+                        member.getName());
+            }
+            Path memberDirectory = directory.resolve(member.getName());
+            var unused = ClusterMarkers.verifyMarker(memberDirectory, catalog.clusterId());
+            try (FileDisk disk = FileDisk.open(memberDirectory)) {
                 JournalFiles files = new JournalFiles(disk, member.index());
                 Manifest manifest =
                         new Manifest(FORMAT_VERSION, member.getName(), backup.copyFrom(member, files), startTime);
+                String problem = findMissingEntry(group, manifest, previous);
+                if (problem != null) {
+                    throw new IOException("the new copy of " + member.getName() + " " + problem
+                            + "; use a new directory: directory=" + directory);
+                }
                 files.writeFile(PENDING_MANIFEST_NAME, UTF_8.encode(Json.formatJson(manifest)));
                 ClusterMarkers.writeMarker(disk, ".", catalog.clusterId());
                 return manifest;
@@ -218,8 +303,22 @@ public final class JournalBackup {
                 throw new IOException("cannot back up " + member.getName() + ": " + e.getMessage(), e);
             }
         }
-        throw new BackupSource.SourceException(
-                refusals + (previousSources.isEmpty() ? "" : "; only a new directory can use another replica"));
+        throw new BackupSource.SourceException(refusals.toString());
+    }
+
+    /** Avoids a whole copy that could not replace previous. */
+    private void requireSameHistory(List<Member> group, Manifest previous, long historyGeneration) throws IOException {
+        try {
+            long previousGeneration = openCopy(group, previous).getHistoryGeneration();
+            if (previousGeneration != historyGeneration) {
+                throw new IOException("the backup of " + previous.member()
+                        + " is from before a restore or an accepted loss; use a new directory: historyGeneration="
+                        + previousGeneration + ", expectedGeneration=" + historyGeneration);
+            }
+        } catch (JournalFiles.DamageException e) {
+            throw new IOException(
+                    "the backup of " + previous.member() + " is damaged; use a new directory: " + e.getMessage(), e);
+        }
     }
 
     private boolean hasFile(Member member, String name) {
