@@ -79,7 +79,7 @@ public record Catalog(
             disableVersions = DisabledAccount.sortVersions(disabledAccountIds, disableVersions, sortedIds);
             disabledAccountIds = sortedIds;
         }
-        featureLevel = Math.max(featureLevel, Feature.OLDEST_LEVEL);
+        featureLevel = Math.max(featureLevel, Feature.OLDEST_READABLE_LEVEL);
         zones = Objects.requireNonNullElse(zones, Zones.NONE);
     }
 
@@ -107,7 +107,7 @@ public record Catalog(
                 Map.of(),
                 Collections.nCopies(disabledAccountIds.size(), version),
                 0,
-                Feature.OLDEST_LEVEL,
+                Feature.OLDEST_READABLE_LEVEL,
                 0,
                 Zones.NONE);
     }

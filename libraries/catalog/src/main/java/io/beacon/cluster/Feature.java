@@ -85,7 +85,10 @@ public enum Feature {
     CATALOG_CHECKPOINTS(2);
 
     /** The level of a catalog that names none, and of a cluster file. */
-    public static final int OLDEST_LEVEL = 1;
+    public static final int OLDEST_READABLE_LEVEL = 1;
+
+    /** The level of the previous release. Its features need no check, and a leader commits it before it assigns an owner. */
+    public static final int OLDEST_RUNNING_LEVEL = 3;
 
     /** The level of a new cluster, and the highest one at which this build runs. */
     public static final int NEWEST_LEVEL = 4;
@@ -113,7 +116,7 @@ public enum Feature {
             default ->
                 throw new IllegalStateException(
                         "this release does not support the cluster's feature level: featureLevel="
-                                + featureLevel + ", supportedLevels=" + OLDEST_LEVEL + ".." + NEWEST_LEVEL
+                                + featureLevel + ", supportedLevels=" + OLDEST_READABLE_LEVEL + ".." + NEWEST_LEVEL
                                 + "; install the release that the other members run");
         };
     }

@@ -5,7 +5,7 @@ import java.util.Comparator;
 
 /** A build of Beacon, and the feature levels at which it runs. Every node reports its own to the coordinators. */
 public record Release(String version, int oldestFeatureLevel, int newestFeatureLevel) {
-    public static final Release CURRENT = new Release("0.6.0", Feature.OLDEST_LEVEL, Feature.NEWEST_LEVEL);
+    public static final Release CURRENT = new Release("0.6.0", Feature.OLDEST_RUNNING_LEVEL, Feature.NEWEST_LEVEL);
 
     /** Sorts the oldest release first. */
     public static final Comparator<Release> AGE_ORDER = Comparator.comparingInt(Release::newestFeatureLevel)

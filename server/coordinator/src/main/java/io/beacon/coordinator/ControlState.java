@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 public final class ControlState {
     static final String KEY = "control";
 
+    /** addedPartitionIds is always empty. A leader of release 0.5.0 cannot read a document without it. */
     private record Document(
             boolean policyEnabled, List<Integer> drainingPartitionIds, List<Integer> addedPartitionIds) {}
 
@@ -26,8 +27,6 @@ public final class ControlState {
     private final SortedSet<Integer> drainingPartitionIds = new TreeSet<>();
 
     private final Supplier<Catalog> catalogSource;
-    /** Partitions that release 0.1.0 added by command. Only a leader of release 0.4.0 needs them. */
-    private final SortedSet<Integer> addedPartitionIds = new TreeSet<>();
 
     public boolean policyEnabled = true;
 
@@ -39,7 +38,6 @@ public final class ControlState {
             policyEnabled = stored.policyEnabled();
 
             drainingPartitionIds.addAll(stored.drainingPartitionIds());
-            addedPartitionIds.addAll(stored.addedPartitionIds());
         }
         record = new StoredRecord(store, KEY, this::createDocument);
     }
@@ -76,6 +74,6 @@ public final class ControlState {
     }
 
     private Document createDocument() {
-        return new Document(policyEnabled, List.copyOf(drainingPartitionIds), List.copyOf(addedPartitionIds));
+        return new Document(policyEnabled, List.copyOf(drainingPartitionIds), List.of());
     }
 }

@@ -26,7 +26,7 @@ class CatalogRecoveryTest {
 
     @Test
     void shouldStartANewClusterAtTheNewestFeatureLevel() {
-        assertThat(cluster.fileCatalog.featureLevel()).isEqualTo(Feature.OLDEST_LEVEL);
+        assertThat(cluster.fileCatalog.featureLevel()).isEqualTo(Feature.OLDEST_READABLE_LEVEL);
         assertThat(cluster.gatewayShards.get(0).getCatalog().featureLevel()).isEqualTo(Feature.NEWEST_LEVEL);
     }
 

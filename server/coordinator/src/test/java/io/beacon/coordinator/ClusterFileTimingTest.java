@@ -6,13 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberNumbering;
-import io.beacon.cluster.PairDefinition;
-import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.Role;
-import io.beacon.cluster.TradingRules;
 import io.beacon.cluster.Zones;
 import io.beacon.coordinator.api.AdminService;
-import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.ClusterFileChanges;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A leader applies the file that its process has read, at the start of its term and at a finalization. */
+/** A leader applies the file that its process has read, at the start of its term. */
 class ClusterFileTimingTest {
     @Test
     void shouldKeepAStoppedMemberThatTheNextLeadersFileLacks() {
@@ -52,29 +48,6 @@ class ClusterFileTimingTest {
 
         assertThat(cluster.getStatus().problems()).isEmpty();
         assertThat(cluster.getStatus().zones()).hasSize(3);
-    }
-
-    @Test
-    void shouldAddAPairThatWaitedForTheFinalization() {
-        ScriptedCluster cluster = new ScriptedCluster(1);
-        // The data of an earlier release stays at the oldest level.
-        cluster.fileCatalog = cluster.fileCatalog.withVersion(Catalog.LAYOUT_VERSION);
-        ScriptedCluster.startCluster(cluster);
-        PairDefinition funded = PairSettings.createFromMap(Map.of(PairSettings.FUNDS_CHECK_KEY, 1L))
-                .applyTo(
-                        PairDefinition.createDefault(ScriptedCluster.PAIR_COUNT + 1, "FUNDED", 0, 0),
-                        TradingRules.CLUSTER_FILE_REVISION);
-        cluster.fileCatalog = CatalogAdditions.addPair(cluster.fileCatalog, funded);
-        cluster.restartMembers(Role.COORDINATOR);
-        cluster.runMillis(6_000);
-        assertThat(cluster.getStatus().problems()).singleElement().asString().contains("upgrade finalize");
-
-        cluster.completeRequest(AdminService::finalizeUpgrade);
-        cluster.runMillis(10_000);
-
-        checkPromise(
-                cluster.getStatus().problems().isEmpty(),
-                "problems=" + cluster.getStatus().problems());
     }
 
     @Test

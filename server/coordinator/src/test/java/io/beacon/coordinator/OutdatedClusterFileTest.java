@@ -4,6 +4,7 @@ import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.cluster.Zones;
@@ -113,10 +114,9 @@ class OutdatedClusterFileTest {
     }
 
     @Test
-    void shouldRecordTheLeadersFileAtTheFinalization() {
+    void shouldRecordTheLeadersFileInTheCatalogOfAnEarlierRelease() {
         startCluster(originalFile.withVersion(Catalog.LAYOUT_VERSION));
-        assertThat(getCatalog().memberChanges().fileDigests()).isEmpty();
-        cluster.completeRequest(AdminService::finalizeUpgrade);
+        assertThat(getCatalog().featureLevel()).isEqualTo(Feature.OLDEST_RUNNING_LEVEL);
         Catalog changedFile = Change.ZONES.applyTo(originalFile);
         stopCoordinator(0);
         restartCoordinator(0, changedFile);
@@ -152,9 +152,6 @@ class OutdatedClusterFileTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "release 0.4.0 cannot read a catalog with the digests of the applied files",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotApplyAnOutdatedFileBeforeTheFinalization() {
         Catalog unfinalizedFile = originalFile.withVersion(Catalog.LAYOUT_VERSION);
         startCluster(unfinalizedFile);

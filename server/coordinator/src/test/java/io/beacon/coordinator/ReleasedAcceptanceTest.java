@@ -10,16 +10,13 @@ import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.catalog.DocumentLog;
 import io.beacon.journal.client.JournalClient;
 import io.beacon.runtime.Environment;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A leader of release 0.4.0 records an accepted loss with the acceptance's generation, which restored disks then exceed. */
+/** Release 0.4.0 recorded an accepted loss with the acceptance's generation, which restored disks then exceed. */
 class ReleasedAcceptanceTest {
     private static final String HEADER = "beacon-coordinator 1\n";
 
@@ -54,26 +51,6 @@ class ReleasedAcceptanceTest {
         assertThat(cluster.getStatus().problems()).contains(ClusterStatus.SUSPENDED_LOGINS_PROBLEM);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "release 0.4.0 takes every generation above the recorded one for a further restore",
-            withExceptions = BrokenPromiseException.class)
-    void shouldNotSuspendLoginsAgainUnderAReleasedLeader() throws IOException {
-        restoreDisks();
-        cluster.confirmRestore();
-        long recordedGeneration = writeReleasedAcceptance();
-        checkLoginsAfterElection();
-
-        AtomicLong diskGeneration = new AtomicLong();
-        cluster.world.startProcess("reader", environment -> new JournalClient(environment, cluster.fileCatalog, 0)
-                .readHistoryGeneration(diskGeneration::set));
-        cluster.waitUntil("the disks' generation", () -> diskGeneration.get() > 0);
-
-        checkPromise(
-                diskGeneration.get() <= recordedGeneration,
-                "diskGeneration=" + diskGeneration + " exceeds recordedGeneration=" + recordedGeneration);
-    }
-
     private void restoreDisks() throws IOException {
         for (Member replica : cluster.fileCatalog.getMembers(Role.JOURNAL)) {
             cluster.getProcess(replica.getName()).kill();
@@ -98,8 +75,8 @@ class ReleasedAcceptanceTest {
                 "logins are suspended again for a confirmed loss");
     }
 
-    /** Writes the records that release 0.4.0 leaves after accept-loss and access confirm, and returns their generation. */
-    private long writeReleasedAcceptance() {
+    /** Writes the records that release 0.4.0 leaves after accept-loss and access confirm. */
+    private void writeReleasedAcceptance() {
         cluster.fileCatalog.getMembers(Role.COORDINATOR).forEach(member -> cluster.getProcess(member.getName())
                 .kill());
         SimulatedProcess writer = cluster.world.startProcess("writer", environment -> {});
@@ -134,6 +111,5 @@ class ReleasedAcceptanceTest {
         log.writeRecord("lost-keys", HEADER + "{\"generation\":" + generation + "}", () -> committed.set(true));
         cluster.waitUntil("the commit of the records", committed::get);
         writer.kill();
-        return generation;
     }
 }

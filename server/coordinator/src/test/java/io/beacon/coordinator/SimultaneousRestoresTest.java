@@ -8,10 +8,8 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.runtime.security.ClusterSecrets;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster and its separate copy have one secret, and their leaders record a restore in the same second. */
 class SimultaneousRestoresTest {
@@ -21,10 +19,7 @@ class SimultaneousRestoresTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "below feature level 3, a key names its restore only by the second",
-            withExceptions = BrokenPromiseException.class)
-    void shouldRefuseAKeyOfTheCopyBeforeTheFinalization() throws IOException {
+    void shouldRefuseAKeyOfTheCopyAfterARestoreOfFeatureLevel2() throws IOException {
         checkKeyOfCopy(2);
     }
 

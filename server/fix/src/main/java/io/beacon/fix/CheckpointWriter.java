@@ -16,7 +16,7 @@ final class CheckpointWriter {
     private int appendedEntryCount;
 
     /** Requires that the store has no changes. */
-    CheckpointWriter(SessionLog log, LogMessageStore store, TradingState state, boolean version5Enabled) {
+    CheckpointWriter(SessionLog log, LogMessageStore store, TradingState state) {
         this.log = log;
         startSequence = log.getTransactionSequence();
         steps.addSteps(state.orders.retiredIds.listUnstoredChunks(), chunk -> {
@@ -26,9 +26,6 @@ final class CheckpointWriter {
             chunk.setStoredRange(new LogMessageStore.EntryRange(firstSequence, log.getTransactionSequence() - 1));
         });
         state.encodeState(checkpoint.beginRecord(RecordType.TRADING_CHECKPOINT), steps);
-        if (version5Enabled && state.unstoredOrders.mayHaveOpenOrder(0)) {
-            steps.addStep(() -> state.unstoredOrders.encodeDigests(checkpoint.beginRecord(RecordType.UNSTORED_ORDERS)));
-        }
         steps.addStep(() -> store.encodeCheckpoint(checkpoint));
     }
 

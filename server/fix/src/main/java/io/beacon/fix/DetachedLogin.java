@@ -2,7 +2,6 @@ package io.beacon.fix;
 
 import static java.util.Objects.requireNonNull;
 
-import io.beacon.cluster.Feature;
 import io.beacon.gateway.GatewayShard;
 import io.beacon.gateway.LoginRequest;
 import io.beacon.gateway.PairCursor;
@@ -52,10 +51,7 @@ final class DetachedLogin implements SessionTransport {
         } else {
             // Its registry entry may have no position, so a repeat after a fault could end a later login.
             environment.schedule(MAX_DELAY_NANOS, () -> {
-                if (started.isClosed() || started.getGeneration() > 0) {
-                    return;
-                }
-                if (node.getCatalog().isEnabled(Feature.FIX_LOGIN_POSITIONS) || !started.tryDisableLoginResend()) {
+                if (!started.isClosed() && started.getGeneration() == 0) {
                     started.close();
                     startLogin();
                 }
@@ -64,10 +60,8 @@ final class DetachedLogin implements SessionTransport {
     }
 
     private void startLogin() {
-        if (node.getCatalog().isEnabled(Feature.FIX_LOGIN_POSITIONS)) {
-            core = node.openSession(this);
-            core.startLogin(new LoginRequest(apiKey, false, 0, 0, 0, List.of(), 0));
-        }
+        core = node.openSession(this);
+        core.startLogin(new LoginRequest(apiKey, false, 0, 0, 0, List.of(), 0));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.beacon.fix;
 
-import io.beacon.cluster.Feature;
 import io.beacon.fixprotocol.InboundMessage;
 import quickfix.FieldNotFound;
 import quickfix.UnsupportedMessageType;
@@ -12,10 +11,6 @@ interface FixApplication {
      * #close} does not wait for the commit of a Logout.
      */
     default boolean hasCancelOnDisconnect() {
-        return false;
-    }
-
-    default boolean isEnabled(Feature feature) {
         return false;
     }
 

@@ -2,7 +2,6 @@ package io.beacon.fix;
 
 import static io.beacon.fix.LogonAnswer.JOURNAL_TIMEOUT_MILLIS;
 
-import io.beacon.cluster.Feature;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.fixprotocol.QuickFixSessions;
 import io.beacon.journal.client.JournalClient;
@@ -117,10 +116,6 @@ final class FixSession {
 
     FixConnection getConnection() {
         return connection;
-    }
-
-    boolean isEnabled(Feature feature) {
-        return application.isEnabled(feature);
     }
 
     LogHistory getHistory() {

@@ -42,7 +42,7 @@ final class LogEntries {
         int length = Math.min(MAX_PAYLOAD_LENGTH, transaction.position - payloadStart);
         boolean last = payloadStart + length == transaction.position;
         entries.setMemory(offset, ENTRY_LENGTH, (byte) 0);
-        entries.putByte(offset, (byte) (VERSION_1_MARKER + transaction.formatVersion - 1));
+        entries.putByte(offset, (byte) (VERSION_1_MARKER + MAX_VERSION - 1));
         entries.putByte(offset + 1, (byte) (last ? length | LAST_ENTRY_FLAG : length));
         entries.putLong(offset + CHECKPOINT_OFFSET, checkpointSequence, LITTLE_ENDIAN);
         entries.putBytes(offset + PAYLOAD_OFFSET, transaction.bytes, payloadStart, length);

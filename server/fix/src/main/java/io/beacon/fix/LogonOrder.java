@@ -79,15 +79,9 @@ final class LogonOrder {
         return Epochs.createEpoch((int) Math.min(timeMillis / MILLIS_PER_TERM, MAX_TIMED_TERM), 0);
     }
 
-    /**
-     * Returns false if the current Logon must be refused, because it may have been started before the one with otherEpoch and otherWriterId.
-     *
-     * @param termsTimed whether every gateway respects {@link #getMinimumEpoch}
-     */
-    boolean canReplaceWriter(long otherEpoch, int otherWriterId, boolean termsTimed) {
-        if (termsTimed
-                && Epochs.getTerm(otherEpoch) >= MIN_TIMED_TERM
-                && otherEpoch < convertToEpoch(connectTimeMillis)) {
+    /** Returns false if the current Logon must be refused, because it may have been started before the one with otherEpoch and otherWriterId. */
+    boolean canReplaceWriter(long otherEpoch, int otherWriterId) {
+        if (Epochs.getTerm(otherEpoch) >= MIN_TIMED_TERM && otherEpoch < convertToEpoch(connectTimeMillis)) {
             return true;
         }
         int inversionMillis = Math.floorMod((long) MAX_WRITER_ID - otherWriterId - connectTimeMillis, PERIOD_MILLIS);

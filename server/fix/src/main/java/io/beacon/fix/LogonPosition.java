@@ -1,6 +1,5 @@
 package io.beacon.fix;
 
-import io.beacon.cluster.Feature;
 import io.beacon.gateway.GatewayShard;
 import io.beacon.routing.OwnerConfirmations;
 import java.util.function.LongSupplier;
@@ -43,7 +42,7 @@ final class LogonPosition {
         if (response == null && !keyConfirmed) {
             return false;
         }
-        if (response == null && node.getCatalog().isEnabled(Feature.FIX_LOGIN_POSITIONS)) {
+        if (response == null) {
             if (registry.isFirstRequestPending()) {
                 // A nearer owner can confirm the key before a new shard has its route to the registry.
                 return false;

@@ -17,9 +17,6 @@ final class RecordBuffer {
     /** The end of the record that is being read. A later release may have appended fields to it. */
     int recordEnd;
 
-    /** The highest format version of the records so far. */
-    int formatVersion = RecordType.SEQUENCE_NUMBERS.getFormatVersion();
-
     private int recordFieldsStart;
 
     RecordBuffer() {
@@ -33,7 +30,6 @@ final class RecordBuffer {
     /** Starts a record of a transaction, and finishes the previous one. */
     RecordBuffer beginRecord(RecordType type) {
         finishRecord();
-        formatVersion = Math.max(formatVersion, type.getFormatVersion());
         recordFieldsStart = writeByte(type.code).writeInt(0).position;
         return this;
     }

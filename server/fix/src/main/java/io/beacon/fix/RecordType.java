@@ -28,7 +28,7 @@ enum RecordType {
     RETIRED_ID_CHUNK(14),
     /** A request, and the closed order that it names, which a replay may not have in memory. */
     REQUEST_FOR_CLOSED_ORDER(15),
-    /** Follows TRADING_CHECKPOINT if {@link UnstoredOrders} is not empty. Release 0.4.0 reads the digests only from this record. */
+    /** Only releases 0.4.0 and 0.5.0 wrote it, after a TRADING_CHECKPOINT: the digests of {@link UnstoredOrders}. */
     UNSTORED_ORDERS(16);
 
     private static final List<RecordType> TYPES = List.of(values());
@@ -37,11 +37,6 @@ enum RecordType {
 
     RecordType(int code) {
         this.code = code;
-    }
-
-    /** Returns the format version with which this release marks a transaction that has this record. */
-    int getFormatVersion() {
-        return this == UNSTORED_ORDERS ? 5 : 4;
     }
 
     /** Returns whether this type is the first record of a checkpoint's transaction. */

@@ -1,6 +1,5 @@
 package io.beacon.fix;
 
-import io.beacon.cluster.Feature;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import java.util.function.IntToLongFunction;
@@ -32,9 +31,7 @@ final class ReportIds {
 
     /** Returns the {@link Order#historyTag} of the order that outcome accepts, and 0 for any other outcome. */
     long selectOrderTag(int pairId, OutcomeDecoder outcome) {
-        return TradingState.isPlacement(outcome) && session.isEnabled(Feature.FIX_SESSION_LOG_6)
-                ? getHistoryTag(pairId, outcome)
-                : 0;
+        return TradingState.isPlacement(outcome) ? getHistoryTag(pairId, outcome) : 0;
     }
 
     String formatOutcomeId(int pairId, OutcomeDecoder outcome) {

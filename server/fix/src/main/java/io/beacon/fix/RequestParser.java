@@ -84,7 +84,6 @@ final class RequestParser {
     private final FixSettings settings;
     private final TradingState state;
     private final IgnoredFields ignoredFields;
-    private final BooleanSupplier hasFundsFeature;
     private final BooleanSupplier hasEveryPair;
 
     RequestParser(
@@ -93,9 +92,7 @@ final class RequestParser {
             PairIndex pairs,
             FixSettings settings,
             TradingState state,
-            BooleanSupplier hasFundsFeature,
             BooleanSupplier hasEveryPair) {
-        this.hasFundsFeature = hasFundsFeature;
         this.hasEveryPair = hasEveryPair;
         this.session = session;
         this.pairs = pairs;
@@ -140,15 +137,10 @@ final class RequestParser {
                 switch (message.getType()) {
                     case "D", "F", "G", "H", "x" -> message.getType().charAt(0);
                     case MsgType.ORDER_MASS_CANCEL_REQUEST ->
-                        message.hasTag(CustomTags.CANCEL_ALL_AFTER_MILLIS) && hasFundsFeature.getAsBoolean()
+                        message.hasTag(CustomTags.CANCEL_ALL_AFTER_MILLIS)
                                 ? Request.CANCEL_ALL_AFTER
                                 : Request.MASS_CANCEL;
-                    case MsgType.COLLATERAL_INQUIRY -> {
-                        if (!hasFundsFeature.getAsBoolean()) {
-                            throw new UnsupportedMessageType();
-                        }
-                        yield Request.QUERY_FUNDS;
-                    }
+                    case MsgType.COLLATERAL_INQUIRY -> Request.QUERY_FUNDS;
                     case MsgType.ORDER_MASS_STATUS_REQUEST -> Request.MASS_STATUS;
                     default -> throw new UnsupportedMessageType();
                 });
@@ -366,7 +358,6 @@ final class RequestParser {
     }
 
     private int parseTimeoutMillis(Request request, String text) throws InvalidRequestException {
-        requireFundsFeature("CancelAllAfterMillis (9011)");
         if (!text.matches("[0-9]{1,9}")
                 || Integer.parseInt(text) > Records.MAX_CANCEL_ALL_AFTER_MILLIS
                 || request.side != Side.NONE) {
@@ -380,7 +371,6 @@ final class RequestParser {
 
     private void parseQuoteAmount(Request request, InboundMessage message, DecimalPair pair)
             throws InvalidRequestException {
-        requireFundsFeature("CashOrderQty (152)");
         if (request.orderType != OrderType.MARKET || request.side != Side.BUY || message.isSetField(Price.FIELD)) {
             throw new InvalidRequestException(
                     Failure.UNSUPPORTED_VALUE, "CashOrderQty (152) needs a market buy without Price (44)");
@@ -392,13 +382,6 @@ final class RequestParser {
                 ? parseDecimal(message, OrderQty.FIELD, pair.lot(), Failure.INVALID_QUANTITY)
                 : maxQuantity - maxQuantity % pair.definition().rules().quantityIncrement();
         request.orderType = OrderType.QUOTE_MARKET;
-    }
-
-    private void requireFundsFeature(String fieldName) throws InvalidRequestException {
-        if (!hasFundsFeature.getAsBoolean()) {
-            throw new InvalidRequestException(
-                    RefusalReason.NOT_PERMITTED.name(), fieldName + " needs a finalized upgrade");
-        }
     }
 
     private void parsePriceAndQuantity(Request request, InboundMessage message) throws InvalidRequestException {

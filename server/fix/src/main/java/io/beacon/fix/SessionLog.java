@@ -77,7 +77,6 @@ final class SessionLog implements LogWriter.Listener {
 
     private long checkpointEndSequence;
 
-    private boolean version6;
     private boolean closed = true;
 
     SessionLog(JournalClient journal, int sessionId, int minCheckpointEntryCount, Owner owner) {
@@ -114,11 +113,6 @@ final class SessionLog implements LogWriter.Listener {
     void runWhenDurable(Runnable action) {
         notifyIfEmpty();
         transactionActions.add(action);
-    }
-
-    /** Marks every later transaction with format version 6, in which an order may have a {@link Order#historyTag}. */
-    void enableVersion6() {
-        version6 = true;
     }
 
     boolean isWriterOpen() {
@@ -328,7 +322,6 @@ final class SessionLog implements LogWriter.Listener {
     /** Appends one batch of a transaction's entries, and returns the index of the next entry. */
     private int appendEntries(RecordBuffer records, int firstIndex) {
         records.finishRecord();
-        records.formatVersion = version6 ? 6 : records.formatVersion;
         int count = Math.min(APPEND_ENTRY_COUNT, LogEntries.countEntries(records.position) - firstIndex);
         UnsafeBuffer entries = new UnsafeBuffer(new byte[count * ENTRY_LENGTH]);
         for (int index = 0; index < count; index++) {

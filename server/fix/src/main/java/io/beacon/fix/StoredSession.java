@@ -1,6 +1,5 @@
 package io.beacon.fix;
 
-import io.beacon.cluster.Feature;
 import io.beacon.fixprotocol.InboundMessage;
 import io.beacon.journal.client.JournalClient;
 import org.jspecify.annotations.Nullable;
@@ -88,8 +87,7 @@ final class StoredSession implements SessionLog.Owner {
         idleMillis = 0;
         log.closeWriter();
         int writerId = logonOrder.startLogon(logon, newSession.getConnection().getAcceptDelayNanos());
-        int priority = newSession.isEnabled(Feature.FIX_TAKEOVER_PRIORITIES) ? logonOrder.getPriority() : 0;
-        log.takeOver(writerId, logonOrder.getMinimumEpoch(), priority, incarnation);
+        log.takeOver(writerId, logonOrder.getMinimumEpoch(), logonOrder.getPriority(), incarnation);
         updateCharge();
     }
 
@@ -185,17 +183,13 @@ final class StoredSession implements SessionLog.Owner {
 
     /** Commits the open transaction, which waits while a checkpoint is written, and advances a checkpoint that is due. */
     void commitChanges() {
-        if (session != null && session.isEnabled(Feature.FIX_SESSION_LOG_6)) {
-            log.enableVersion6();
-        }
         if (checkpointWriter == null) {
             store.commitChanges();
             if (phase == Phase.WRITING
                     && (checkpointRequested || log.isCheckpointDue())
                     && cache.tryStartCheckpoint()) {
                 checkpointRequested = false;
-                checkpointWriter = new CheckpointWriter(
-                        log, store, state, session != null && session.isEnabled(Feature.FIX_SESSION_LOG_5));
+                checkpointWriter = new CheckpointWriter(log, store, state);
             }
         }
         if (checkpointWriter != null && checkpointWriter.advanceCheckpoint()) {
@@ -311,9 +305,7 @@ final class StoredSession implements SessionLog.Owner {
 
     @Override
     public void onConflict(long otherEpoch, int otherWriterId) {
-        if (session != null
-                && !logonOrder.canReplaceWriter(
-                        otherEpoch, otherWriterId, session.isEnabled(Feature.FIX_TIMED_TERMS))) {
+        if (session != null && !logonOrder.canReplaceWriter(otherEpoch, otherWriterId)) {
             log.closeWriter();
             session.getConnection()
                     .abortConnection("UNAVAILABLE retryable=true: the session has a Logon with a later SendingTime");

@@ -3,7 +3,6 @@ package io.beacon.fix;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 import static java.util.Objects.requireNonNull;
 
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.PairIndex;
 import io.beacon.fixprotocol.CustomTags;
 import io.beacon.fixprotocol.InboundMessage;
@@ -132,7 +131,6 @@ final class TradingSession implements FixApplication, SessionTransport {
                 pairs,
                 settings,
                 state,
-                () -> isEnabled(Feature.FUNDS),
                 () -> core == null || (core.hasEveryPair() && !pairListCheck.isUnconfirmed()));
         detailLoader =
                 new DetailLoader(session.getLog(), state.orders.retiredIds, session.getConnection()::recordProgress);
@@ -151,18 +149,13 @@ final class TradingSession implements FixApplication, SessionTransport {
     }
 
     @Override
-    public boolean isEnabled(Feature feature) {
-        return node.getCatalog().isEnabled(feature);
-    }
-
-    @Override
     public boolean pollLoginPosition(boolean keyConfirmed) {
         return position == null || position.pollPosition(keyConfirmed);
     }
 
     @Override
     public void start() {
-        startDeferred = position != null && !position.isKnown() && isEnabled(Feature.FIX_LOGIN_POSITIONS);
+        startDeferred = position != null && !position.isKnown();
         if (startDeferred) {
             return;
         }
@@ -307,7 +300,7 @@ final class TradingSession implements FixApplication, SessionTransport {
     /** The registry compares it only with a login over another protocol. */
     @Override
     public long getLoginPosition() {
-        return loginOrdered && isEnabled(Feature.FIX_LOGIN_POSITIONS) ? positionSource.getAsLong() : Long.MAX_VALUE;
+        return loginOrdered ? positionSource.getAsLong() : Long.MAX_VALUE;
     }
 
     @Override

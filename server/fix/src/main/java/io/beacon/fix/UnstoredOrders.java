@@ -121,7 +121,7 @@ final class UnstoredOrders {
                 record.writeInt(pairId).writeLong(digest.firstOrderId()).writeLong(digest.hashSum()));
     }
 
-    /** Writes the end of a checkpoint, which releases up to 0.4.0 skip. It is therefore stored at every feature level. */
+    /** Writes the end of a checkpoint, which those of releases up to 0.4.0 lack. */
     void encodeState(RecordBuffer record) {
         encodeDigests(record);
         record.writeInt(skippedSequencesByPairId.size());

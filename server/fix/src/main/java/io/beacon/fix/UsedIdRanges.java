@@ -59,7 +59,7 @@ final class UsedIdRanges {
         return (long) RANGE_BYTES * ranges.size();
     }
 
-    /** Writes the end of a checkpoint, which releases up to 0.4.0 skip. It is therefore stored at every feature level. */
+    /** Writes the end of a checkpoint, which those of releases up to 0.4.0 lack. */
     void encodeRanges(RecordBuffer record) {
         record.writeInt(ranges.size());
         ranges.forEach(range -> record.writeString(range.prefix)

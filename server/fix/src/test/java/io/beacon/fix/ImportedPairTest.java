@@ -9,7 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** At the newest feature level, only a group that is newer than the backup returns after the session's reset. */
+/** Only a group that is newer than the backup returns after the session's reset. */
 class ImportedPairTest extends LateGroupTest {
     private static final String ID_WITH_HISTORY_PATTERN = "[0-9]+-[0-9]+-[0-9a-z]+";
 

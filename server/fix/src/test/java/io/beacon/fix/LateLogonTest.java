@@ -2,7 +2,6 @@ package io.beacon.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.cluster.Catalog;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -168,18 +167,6 @@ class LateLogonTest extends VenueTest {
     @ValueSource(ints = {60, 90, 120, 160, 200})
     void shouldKeepALogonThatFollowsTheReadOfTheDelayedOne(int intervalMillis) {
         checkOverlappingLogons(intervalMillis);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "below feature level 3, both Logons select the same epoch",
-            withExceptions = BrokenPromiseException.class)
-    void shouldKeepALogonThatFollowsTheReadOfTheDelayedOneBeforeTheFinalization() {
-        venue.close();
-        venue = SimulatedVenue.startCluster(1, SETTINGS, 1, catalog -> catalog.withVersion(Catalog.LAYOUT_VERSION)
-                .withMinFeatureLevel(2));
-
-        checkOverlappingLogons(120);
     }
 
     private void checkOverlappingLogons(int intervalMillis) {

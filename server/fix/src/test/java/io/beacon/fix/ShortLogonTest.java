@@ -3,7 +3,6 @@ package io.beacon.fix;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Role;
 import io.beacon.gateway.LoginRequest;
 import io.beacon.simulatedruntime.BrokenPromiseException;
@@ -137,16 +136,6 @@ class ShortLogonTest extends VenueTest {
         checkLaterLoginWithDelayedEntry(delayMillis);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "below feature level 3, a FIX login has no position",
-            withExceptions = BrokenPromiseException.class)
-    void shouldNotEndALaterLoginIfItsRegistryEntryIsDelayedBeforeTheFinalization() {
-        restartAtFeatureLevel2();
-
-        checkLaterLoginWithDelayedEntry(60);
-    }
-
     private void checkLaterLoginWithDelayedEntry(int delayMillis) {
         client.disconnect();
         venue.runForMillis(500);
@@ -253,8 +242,7 @@ class ShortLogonTest extends VenueTest {
     }
 
     @Test
-    void shouldEndAGracePeriodBeforeTheFinalizationIfTheRegistryIsSlow() {
-        restartAtFeatureLevel2();
+    void shouldEndAGracePeriodIfTheRegistryAndTheJournalAreSlow() {
         client.disconnect();
         startGracePeriodOverAnotherProtocol(500);
         delayRegistryLink(60);
@@ -267,10 +255,8 @@ class ShortLogonTest extends VenueTest {
         assertThat(trySellToBid()).isFalse();
     }
 
-    /** The link fails after DetachedLogin has decided to await the outcome of the lost entry. */
     @Test
-    void shouldNotResendALostRegistryEntryBeforeTheFinalization() {
-        restartAtFeatureLevel2();
+    void shouldNotEndALaterLoginWithAResentRegistryEntry() {
         client.disconnect();
         venue.runForMillis(500);
         venue.world.getNetwork().cut("gateway-0", "partition-0");
@@ -376,14 +362,6 @@ class ShortLogonTest extends VenueTest {
         sendClosedOrders(client, 0, 3000);
         client.disconnect();
         delayJournalLinks("gateway-1", 20);
-    }
-
-    private void restartAtFeatureLevel2() {
-        venue.close();
-        venue = SimulatedVenue.startCluster(
-                1, LARGE_LOG_SETTINGS, 1, catalog -> catalog.withVersion(Catalog.LAYOUT_VERSION)
-                        .withMinFeatureLevel(2));
-        placeFirstOrders();
     }
 
     private void delayRegistryLink(int delayMillis) {

@@ -44,7 +44,7 @@ class StoredSessionTest extends VenueTest {
         }
         venue.clientProcess.execute(() -> {
             long firstSequence = session.log.getTransactionSequence();
-            CheckpointWriter writer = new CheckpointWriter(session.log, session.store, session.state, true);
+            CheckpointWriter writer = new CheckpointWriter(session.log, session.store, session.state);
             int pollCount = 1;
             while (!writer.advanceCheckpoint()) {
                 pollCount++;

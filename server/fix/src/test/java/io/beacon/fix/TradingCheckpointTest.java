@@ -66,7 +66,6 @@ class TradingCheckpointTest {
         assertThat(state.getHeapBytes()).isLessThan(defaults.maxMemoryBytes() / defaults.maxConnectionCount() / 2);
     }
 
-    /** Feature level 1 does not allow the record UNSTORED_ORDERS. */
     @Test
     void shouldKeepTheDigestOfUnstoredOrdersWithoutItsOwnRecord() {
         assertThat(copyStateBeyondTheLimit(Placement.RESTING).unstoredOrders.mayHaveOpenOrder(1))

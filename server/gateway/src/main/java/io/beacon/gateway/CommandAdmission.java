@@ -21,7 +21,7 @@ final class CommandAdmission {
         boolean refusable = type.isRefusable();
         if (sessionPair == null) {
             refuseUnknownPair(session, command);
-        } else if (!fields.isPermitted(session.getAccountId(), session.hasTransferKey(), router)) {
+        } else if (!fields.isPermitted(session.getAccountId(), session.hasTransferKey())) {
             session.refuseCommand(command, RefusalReason.NOT_PERMITTED);
         } else if (session.isAccountDisabled() && !type.isPermittedWhileDisabled()) {
             refuseDisabledAccount(session, command);

@@ -1,6 +1,5 @@
 package io.beacon.gateway;
 
-import io.beacon.cluster.Feature;
 import io.beacon.protocol.CommandType;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.EntryEncoder;
@@ -51,13 +50,12 @@ public final class CommandFields {
     }
 
     /** A transfer key sends only funds commands. Of those, a trading key sends only the query of its own account. */
-    boolean isPermitted(int accountId, boolean transferKey, Router router) {
+    boolean isPermitted(int accountId, boolean transferKey) {
         if (!getCommandType().isFundsCommand()) {
-            return !transferKey
-                    && (entryType != EntryType.CANCEL_ALL_AFTER || router.isEnabled(Feature.MATCHING_RULES_4));
+            return !transferKey;
         }
         boolean ownQuery = entryType == EntryType.QUERY_FUNDS && clientOrderId == 0 && relatedId == accountId;
-        return (transferKey || ownQuery) && router.isEnabled(Feature.FUNDS);
+        return transferKey || ownQuery;
     }
 
     /** Writes every byte of an entry at offset 0. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
-import io.beacon.cluster.Feature;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.DisconnectReason;
@@ -59,7 +58,6 @@ public final class Session {
     private boolean cancelOnDisconnect;
     private int cancelGraceMillis;
 
-    private boolean loginResendDisabled;
     private boolean accountDisabled;
     private boolean transferKey;
     private long nextRequestSequence;
@@ -92,19 +90,6 @@ public final class Session {
             transport = replacement;
         }
         return replaceable;
-    }
-
-    /**
-     * Keeps a new command stream of the registry from resending this login's entry; the login then ends at its timeout. Returns false,
-     * and has no effect, unless the current stream has the entry.
-     */
-    public boolean tryDisableLoginResend() {
-        loginResendDisabled = pairs.isRegistryEntrySent();
-        return loginResendDisabled;
-    }
-
-    boolean isLoginResendDisabled() {
-        return loginResendDisabled && generation == 0;
     }
 
     /** Returns whether a pair's last answer to this open login shows the running deadline of an earlier one. */
@@ -217,10 +202,6 @@ public final class Session {
             disconnect(
                     DisconnectReason.AUTHENTICATION_FAILED,
                     identity == null ? "apiKey is not valid for this cluster" : "apiKey is read-only");
-            return;
-        }
-        if (request.cancelGraceMillis() > 0 && !manager.getRouter().isEnabled(Feature.MATCHING_RULES_4)) {
-            disconnect(DisconnectReason.UNAVAILABLE, "cancelGraceMillis needs `beacon upgrade finalize`");
             return;
         }
         if (!transport.tryAdmit(manager.getBudget().getOutputBudgetBytes())) {

@@ -2,7 +2,6 @@ package io.beacon.gateway;
 
 import static io.beacon.protocol.PairBitmaps.NO_HISTORY_ID;
 
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.RequestSequences;
@@ -45,14 +44,13 @@ final class SessionLogin {
     private final List<MissedOutcomes.Range> missedRanges = new ArrayList<>();
     private final SlotQueue deferredReports = new SlotQueue();
     private final IntHashSet pendingFencePairIds = new IntHashSet();
-    private @Nullable UsedPairs usedPairs;
 
-    /** The history in which usedPairs is complete. */
+    /** The history in which the set of used pairs is complete. */
     private long recordedHistoryId;
 
     private long missingBlockCount;
 
-    /** The history for which the pending fences make usedPairs complete, or NO_HISTORY_ID. */
+    /** The history for which the pending fences make that set complete, or NO_HISTORY_ID. */
     private int completedHistoryId = NO_HISTORY_ID;
 
     private @Nullable ResumeReplay replay;
@@ -109,11 +107,9 @@ final class SessionLogin {
             nonce = ((long) request.instanceId() << Integer.SIZE) | request.attemptNumber();
         }
         RegistryEntries.setLoginNonce(fields, session.getTransport().selectLoginNonce(nonce), request);
-        if (manager.getRouter().isEnabled(Feature.LOGIN_POSITIONS)) {
-            RegistryEntries.setConnectionPosition(fields, connectionPosition, request);
-            RegistryEntries.setHistory(fields, history, session.getSessionId());
-            usedPairs = session.getPairs().startRecordingPairs();
-        }
+        RegistryEntries.setConnectionPosition(fields, connectionPosition, request);
+        RegistryEntries.setHistory(fields, history, session.getSessionId());
+        session.getPairs().startRecordingPairs();
         session.getPairs().submitRegistryEntry(fields);
     }
 
@@ -157,10 +153,10 @@ final class SessionLogin {
      */
     void sendFences() {
         Router router = manager.getRouter();
-        // A restored registry can repeat generations: below feature level 2, or if it has skipped too few. Only a fence
-        // of every pair excludes that.
-        boolean mayRepeatGeneration = (usedPairs == null || recordedHistoryId != history.historyId())
-                && history.countRestores(session.getSessionId()) > 0;
+        // A restored registry can repeat generations if it has skipped too few. Only a fence of every pair excludes
+        // that.
+        boolean mayRepeatGeneration =
+                recordedHistoryId != history.historyId() && history.countRestores(session.getSessionId()) > 0;
         boolean continuesLastLogin =
                 !mayRepeatGeneration && request.previousGeneration() == session.getGeneration() - 1;
         boolean everyUsedPair = !continuesLastLogin || replaysUnnamedPairs();
@@ -320,10 +316,12 @@ final class SessionLogin {
     }
 
     private void startReplay() {
-        if (usedPairs != null && completedHistoryId != NO_HISTORY_ID) {
-            usedPairs.completeSet(
-                    session.getPairs().copyPairs().stream().mapToInt(pair -> pair.channel.getPairId()),
-                    completedHistoryId);
+        if (completedHistoryId != NO_HISTORY_ID) {
+            session.getPairs()
+                    .getUsedPairs()
+                    .completeSet(
+                            session.getPairs().copyPairs().stream().mapToInt(pair -> pair.channel.getPairId()),
+                            completedHistoryId);
             completedHistoryId = NO_HISTORY_ID;
         }
         session.getTransport().onPairsFenced();

@@ -1,6 +1,5 @@
 package io.beacon.gateway;
 
-import io.beacon.cluster.Feature;
 import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
@@ -20,7 +19,7 @@ final class SessionPairs {
     /** Not in pairsById, so that no command of the client can reach the registry. */
     private @Nullable SessionPair registryPair;
 
-    /** Null for a login below the feature level of {@link Feature#LOGIN_POSITIONS}. */
+    /** Null until the login has submitted its registry entry. */
     private @Nullable UsedPairs usedPairs;
 
     /** The pairs that have had this login's fence, which tells them its grace period. Null without a grace period. */
@@ -37,9 +36,8 @@ final class SessionPairs {
         resources = manager.getResources();
     }
 
-    UsedPairs startRecordingPairs() {
+    void startRecordingPairs() {
         usedPairs = new UsedPairs(manager, session);
-        return usedPairs;
     }
 
     UsedPairs getUsedPairs() {
@@ -101,10 +99,6 @@ final class SessionPairs {
             registryPair = new SessionPair(session, manager.getRouter().getRegistryChannel(), true);
         }
         registryPair.channel.submitEntry(registryPair, createSlot(registryPair, fields), false);
-    }
-
-    boolean isRegistryEntrySent() {
-        return registryPair != null && registryPair.forwarded && registryPair.channel.hasOwner();
     }
 
     /** A fence needs no record. Its SessionPair outlives it only with a chain, which every complete set of pairs includes. */

@@ -88,9 +88,9 @@ final class Slot {
      * next one, and a command could trade after cancel-on-disconnect has applied on another pair.
      */
     boolean isAbandoned() {
-        return pairId == Records.SESSION_REGISTRY_PAIR_ID
-                ? isOrphaned() || getSessionPair().session.isLoginResendDisabled()
-                : isOrphaned() && getSessionPair().session.hasCancelOnDisconnect();
+        return isOrphaned()
+                && (pairId == Records.SESSION_REGISTRY_PAIR_ID
+                        || getSessionPair().session.hasCancelOnDisconnect());
     }
 
     void storeOutcome(int outcomePairId, int outcomePartitionId, long outcomeEpoch, DirectBuffer buffer, int offset) {

@@ -4,11 +4,20 @@ import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.KeyState;
+import io.beacon.protocol.Records;
+import io.beacon.protocol.RequestSequences;
+import io.beacon.protocol.codec.EntryDecoder;
+import io.beacon.protocol.codec.EntryEncoder;
 import io.beacon.protocol.codec.EntryType;
+import io.beacon.protocol.codec.OrderType;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.Side;
 import io.beacon.simulatedruntime.BrokenPromiseException;
-import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -151,31 +160,18 @@ class UsedPairsTest {
 
     @Test
     void shouldFindThePairsOfALoginFromBeforeTheUpgrade() {
-        cluster.featureLevel = 1;
-        cluster.gatewayProcesses[0].kill();
-        cluster.startGateway(0);
-        cluster.runForMillis(100);
-        TestClient earlier = TestClient.createLoggedIn(cluster, 1, 0);
-        earlier.sendOrders(1, 1);
-        assertThat(earlier.waitForResults()).containsExactly("ACCEPTED 1");
-        assertThat(registry.countEntries(EntryType.SESSION_USE)).isZero();
+        Map<Integer, Long> earlierCursors = commitLoginOfFeatureLevel1();
 
         for (int loginIndex = 0; loginIndex < 2; loginIndex++) {
-            assertThat(TestClient.createLoggedIn(cluster, 1, 1).cursors).isEqualTo(earlier.cursors);
-            assertThat(cluster.getPair(2).countEntries(EntryType.SESSION_FENCE)).isEqualTo(2);
+            assertThat(TestClient.createLoggedIn(cluster, 1, 1).cursors).isEqualTo(earlierCursors);
+            assertThat(cluster.getPair(2).countEntries(EntryType.SESSION_FENCE)).isEqualTo(1);
         }
     }
 
     @Test
     void shouldNotCompleteASetWhosePairsWereLostWithTheirOwner() {
         recordRestore();
-        cluster.featureLevel = 1;
-        cluster.gatewayProcesses[0].kill();
-        cluster.startGateway(0);
-        cluster.runForMillis(100);
-        TestClient earlier = TestClient.createLoggedIn(cluster, 1, 0);
-        earlier.sendOrders(1, 1);
-        earlier.waitForResults();
+        Map<Integer, Long> earlierCursors = commitLoginOfFeatureLevel1();
         cluster.getPair(1).committing = false;
         TestClient interrupted = new TestClient(cluster, 1);
         interrupted.connect(1);
@@ -190,7 +186,43 @@ class UsedPairsTest {
         cluster.takeOverPair(0, ScriptedCluster.SPARE_PARTITION_ID);
         cluster.runForMillis(20);
 
-        assertThat(TestClient.createLoggedIn(cluster, 1, 1).cursors).isEqualTo(earlier.cursors);
+        assertThat(TestClient.createLoggedIn(cluster, 1, 1).cursors).isEqualTo(earlierCursors);
+    }
+
+    /** Such a login has no connection position, and records no pair. Returns the cursors after its order on pair 1. */
+    private Map<Integer, Long> commitLoginOfFeatureLevel1() {
+        client.close();
+        cluster.runForMillis(20);
+        commitEntry(registry, EntryType.SESSION_LOGIN, entry -> entry.clientOrderId(1));
+        ScriptedPair pair = cluster.getPair(1);
+        commitEntry(
+                pair, EntryType.NEW_ORDER, entry -> entry.requestSequence(RequestSequences.createRequestSequence(2, 1))
+                        .side(Side.BUY)
+                        .orderType(OrderType.GOOD_TILL_CANCELLED)
+                        .clientOrderId(1)
+                        .price(100)
+                        .quantity(1));
+        cluster.runForMillis(20);
+        assertThat(registry.countEntries(EntryType.SESSION_USE)).isZero();
+        assertThat(pair.getChain(1)).singleElement().returns(OutcomeType.ACCEPTED, OutcomeDecoder::outcomeType);
+        return Map.of(1, pair.getChain(1).get(0).sequence());
+    }
+
+    /** The entry has the gatewayId, sessionId and accountId of the first login. */
+    private void commitEntry(ScriptedPair pair, EntryType entryType, Consumer<EntryEncoder> fieldWriter) {
+        EntryDecoder login = registry.entries.stream()
+                .filter(entry -> entry.entryType() == EntryType.SESSION_LOGIN)
+                .findFirst()
+                .orElseThrow();
+        byte[] bytes = new byte[Records.ENTRY_LENGTH];
+        fieldWriter.accept(new EntryEncoder()
+                .wrap(new UnsafeBuffer(bytes), 0)
+                .entryType(entryType)
+                .gatewayId(login.gatewayId())
+                .sessionId(login.sessionId())
+                .accountId(login.accountId()));
+        pair.uncommittedEntries.add(bytes);
+        pair.commitEntries(Integer.MAX_VALUE);
     }
 
     private void recordRestore() {
@@ -217,34 +249,5 @@ class UsedPairsTest {
         assertThat(restarted.cursors).isEqualTo(client.cursors);
         restarted.sendCancel(1, 1);
         assertThat(restarted.waitForResults()).startsWith("ACCEPTED 1");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "a registry at feature level 1 cannot skip generations",
-            withExceptions = BrokenPromiseException.class)
-    void shouldAcceptTheFirstLoginAfterTheRegistryHasLostLoginsAtFeatureLevel1() {
-        cluster.featureLevel = 1;
-        cluster.gatewayProcesses[0].kill();
-        cluster.startGateway(0);
-        cluster.runForMillis(100);
-        TestClient earlier = new TestClient(cluster, 1);
-        for (int loginIndex = 0; loginIndex < 3; loginIndex++) {
-            earlier.logIn(0);
-            earlier.sendOrders(1, 1);
-            earlier.waitForResults();
-        }
-        cluster.loseRegistry();
-        recordRestore();
-        cluster.gatewayProcesses[1].kill();
-        cluster.startGateway(1);
-        cluster.runForMillis(100);
-
-        TestClient restarted = new TestClient(cluster, 1);
-        restarted.logIn(1);
-
-        List<String> events = restarted.takeEvents();
-        assertThat(events).singleElement().asString().matches("LOGIN \\d+|DISCONNECT (SUPERSEDED|LOGIN_TIMEOUT).*");
-        checkPromise(events.get(0).startsWith("LOGIN"), "events=" + events);
     }
 }

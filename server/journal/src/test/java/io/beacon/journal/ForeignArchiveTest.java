@@ -49,10 +49,10 @@ class ForeignArchiveTest {
             throws IOException {
         SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);
         ByteBuffer ownFile = openFiles(group).readWholeArchive(2);
-        restartReplica(group, OWN_ID, finalizedBefore ? Feature.NEWEST_LEVEL : Feature.OLDEST_LEVEL);
+        restartReplica(group, OWN_ID, finalizedBefore ? Feature.NEWEST_LEVEL : Feature.OLDEST_READABLE_LEVEL);
 
         openFiles(group).writeVerifiedArchive(1, readForeignFile(ClusterIdentity.NONE));
-        restartReplica(group, OWN_ID, finalizedAfter ? Feature.NEWEST_LEVEL : Feature.OLDEST_LEVEL);
+        restartReplica(group, OWN_ID, finalizedAfter ? Feature.NEWEST_LEVEL : Feature.OLDEST_READABLE_LEVEL);
 
         verifyLogOfReplica(group);
         assertThat(openFiles(group).readWholeArchive(2)).isEqualTo(ownFile);
@@ -62,14 +62,14 @@ class ForeignArchiveTest {
     @Test
     void shouldKeepTheUnnamedFilesOfADowngradeBeforeTheFinalization() throws IOException {
         SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);
-        restartReplica(group, OWN_ID, Feature.OLDEST_LEVEL);
-        restartReplica(group, ClusterIdentity.NONE, Feature.OLDEST_LEVEL);
+        restartReplica(group, OWN_ID, Feature.OLDEST_READABLE_LEVEL);
+        restartReplica(group, ClusterIdentity.NONE, Feature.OLDEST_READABLE_LEVEL);
         new SimulatedClient(group, 0).takeOver(PAIR_ID).commitEntries(5000);
         group.world.runFor(SECOND);
         long newestId = openFiles(group).findNewestArchiveId(0);
         ByteBuffer newestFile = openFiles(group).readWholeArchive(newestId);
 
-        restartReplica(group, OWN_ID, Feature.OLDEST_LEVEL);
+        restartReplica(group, OWN_ID, Feature.OLDEST_READABLE_LEVEL);
         restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
 
         verifyLogOfReplica(group);
@@ -84,7 +84,7 @@ class ForeignArchiveTest {
         ByteBuffer foreignFile = readForeignFile(ClusterIdentity.NONE);
         openFiles(group).writeVerifiedArchive(1, foreignFile.duplicate());
 
-        restartReplica(group, OWN_ID, finalized ? Feature.NEWEST_LEVEL : Feature.OLDEST_LEVEL);
+        restartReplica(group, OWN_ID, finalized ? Feature.NEWEST_LEVEL : Feature.OLDEST_READABLE_LEVEL);
 
         verifyLogOfReplica(group);
         assertThat(openFiles(group).readWholeArchive(1)).isNotEqualTo(foreignFile);
@@ -151,7 +151,7 @@ class ForeignArchiveTest {
         SimulatedGroup group = SimulatedGroup.startGroup(1);
         group.killReplica(0);
         group.getDisk(0).wipe();
-        restartReplica(group, clusterId, Feature.OLDEST_LEVEL);
+        restartReplica(group, clusterId, Feature.OLDEST_READABLE_LEVEL);
         for (int index = 0; index < skippedEntryIdCount; index++) {
             group.createEntryId();
         }

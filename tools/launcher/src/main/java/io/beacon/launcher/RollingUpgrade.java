@@ -116,7 +116,7 @@ public final class RollingUpgrade {
                 case UNAVAILABLE, TIMEOUT -> Release.CURRENT.oldestFeatureLevel();
                 case NOT_FOUND ->
                     throw new IllegalStateException(
-                            "release 0.3.0 and earlier need a full stop; see the runbook \"Upgrade from 0.3.0\"", e);
+                            "release 0.3.0 and earlier need a full stop; see docs/runbooks.md", e);
                 default -> throw e;
             };
         }
@@ -127,7 +127,10 @@ public final class RollingUpgrade {
             throw new IllegalStateException("release " + Release.CURRENT.version()
                     + " does not support the cluster's feature level: featureLevel=" + featureLevel
                     + ", supportedLevels="
-                    + Release.CURRENT.oldestFeatureLevel() + ".." + Release.CURRENT.newestFeatureLevel());
+                    + Release.CURRENT.oldestFeatureLevel() + ".." + Release.CURRENT.newestFeatureLevel()
+                    + (featureLevel < Release.CURRENT.oldestFeatureLevel()
+                            ? "; run `beacon upgrade finalize` with release 0.5.0 first, or stop every member"
+                            : ""));
         }
     }
 

@@ -42,7 +42,7 @@ class UpgradeIT {
             cluster.start();
             assertThat(runCommand(cluster, "upgrade status", 0))
                     .contains("feature level 1", "beacon upgrade finalize")
-                    .containsPattern("journal-2 +" + Release.CURRENT.version() + " +1..4 +safe");
+                    .containsPattern("journal-2 +" + Release.CURRENT.version() + " +3..4 +safe");
             runCommand(cluster, "pair add NEW-USD", 0);
             runCommand(cluster, "pair set NEW-USD --price-band-basis-points 1000", 0);
             assertThat(runCommand(cluster, "pair set NEW-USD --reference-price-ticks 5", 3))

@@ -3,7 +3,6 @@ package io.beacon.coordinator.access;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.AdminException;
@@ -58,11 +57,8 @@ public final class KeyIssuer {
         if (request.privileged() && request.readOnly()) {
             throw new AdminException(Kind.INVALID_REQUEST, "a key cannot be both privileged and read-only");
         }
-        if (request.transfer()) {
-            CatalogAdditions.requireFeature(log.getCatalog(), Feature.FUNDS, "a transfer key");
-            if (request.privileged() || request.readOnly()) {
-                throw new AdminException(Kind.INVALID_REQUEST, "a transfer key cannot be privileged or read-only");
-            }
+        if (request.transfer() && (request.privileged() || request.readOnly())) {
+            throw new AdminException(Kind.INVALID_REQUEST, "a transfer key cannot be privileged or read-only");
         }
         if (losses.hasEvidence(CatalogLog.JOURNAL_GROUP)) {
             throw new AdminException(

@@ -1,6 +1,5 @@
 package io.beacon.coordinator.admin;
 
-import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Json;
 import io.beacon.coordinator.admin.AdminException.Kind;
 import io.beacon.coordinator.admin.AdminMessages.ErrorResponse;
@@ -149,7 +148,7 @@ final class AdminTransport {
             }
             try {
                 boolean leader = parseResponse(response, Leadership.class).leader();
-                requireOwnCluster(probe.address(), response, leader);
+                requireOwnCluster(probe.address(), response);
                 if (leader
                         || (acceptFollower && System.nanoTime() - startNanos > LEADER_PREFERENCE_TIMEOUT.toNanos())) {
                     return probe.address();
@@ -173,19 +172,15 @@ final class AdminTransport {
     }
 
     /** A restored copy has the original's secret, and may have its addresses. */
-    private void requireOwnCluster(Address address, HttpResponse<String> probeResponse, boolean leader) {
+    private void requireOwnCluster(Address address, HttpResponse<String> probeResponse) {
         String expectedId = clusterIdSource.get();
         if (expectedId.equals(ClusterIdentity.NONE)) {
             return;
         }
-        // Release 0.4.0 names its cluster only in the catalog, which a follower may lack. A follower changes nothing.
         String clusterId = probeResponse
                 .headers()
                 .firstValue(AdminClient.CLUSTER_ID_HEADER)
-                .orElseGet(() -> leader
-                        ? sendRequest(address, "GET", "/v1/catalog/copy", null, Catalog.class)
-                                .clusterId()
-                        : expectedId);
+                .orElse(ClusterIdentity.NONE);
         if (!clusterId.equals(expectedId)) {
             throw new AdminException(
                     Kind.UNAUTHORIZED,

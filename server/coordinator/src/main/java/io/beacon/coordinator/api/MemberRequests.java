@@ -4,7 +4,6 @@ import static io.beacon.coordinator.api.RequestChecks.createConflict;
 import static io.beacon.coordinator.api.RequestChecks.requirePartition;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberChanges;
 import io.beacon.cluster.Role;
@@ -143,10 +142,10 @@ final class MemberRequests {
         CompletableFuture<ZoneStatus> result = leader.requests.addRequest(AdminService.STORE);
         LOG.info("changing a zone: zone={}, draining={}", zone, draining);
         leader.catalogs.storeCatalog(catalog.withZones(catalog.zones().withDraining(zone, draining)), () -> {});
-        if (!draining || !catalog.isEnabled(Feature.CATALOG_ZONE_DRAINS)) {
+        if (!draining) {
             catalog.getMembers(Role.PARTITION).stream()
                     .filter(partition -> catalog.zones().getZone(partition).equals(zone))
-                    .forEach(partition -> leader.control.setDraining(partition.index(), draining));
+                    .forEach(partition -> leader.control.setDraining(partition.index(), false));
         }
         // The record follows the catalog in the same log, so both have committed.
         leader.control.record.writeDocument(() -> result.complete(assessZone(zone)));

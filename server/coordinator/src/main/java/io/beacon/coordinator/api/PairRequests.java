@@ -5,7 +5,6 @@ import static io.beacon.coordinator.api.RequestChecks.requirePair;
 import static io.beacon.coordinator.api.RequestChecks.requirePartition;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.coordinator.CoordinatorContext;
@@ -106,9 +105,6 @@ final class PairRequests {
         }
         if (status != TradingStatus.DELISTED) {
             requireListed(pair);
-        }
-        if (status == TradingStatus.AUCTION) {
-            CatalogAdditions.requireFeature(leader.catalogs.getLatest(), Feature.MATCHING_RULES_4, "an auction");
         }
         if (auctionEndNanos != null
                 && (status != TradingStatus.AUCTION || auctionEndNanos <= context.clock.getEpochNanos())) {

@@ -1,7 +1,6 @@
 package io.beacon.coordinator.catalog;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberChanges;
@@ -42,15 +41,11 @@ public final class AppliedFiles {
                 && !listUnconfirmedCoordinators().isEmpty();
     }
 
-    /** Returns whether {@link #recordFile} would change stored. */
-    boolean isRecordDue(Catalog stored) {
-        return stored.isEnabled(Feature.APPLIED_FILES)
-                && stored.memberChanges().fileDigests().indexOf(context.fileDigest) != 0;
-    }
-
     /** Returns applied with this coordinator's file as the newest one. */
     Catalog recordFile(Catalog applied) {
-        return isRecordDue(applied) ? MemberChanges.recordFileDigest(applied, context.fileDigest) : applied;
+        return applied.memberChanges().fileDigests().indexOf(context.fileDigest) == 0
+                ? applied
+                : MemberChanges.recordFileDigest(applied, context.fileDigest);
     }
 
     String describeOutdatedFile() {

@@ -126,9 +126,9 @@ public final class CatalogAdditions {
                 chooseValue("journalGroup", request.journalGroup(), groups, catalog, PairDefinition::journalGroup),
                 chooseValue(
                         "homePartitionId", request.homePartitionId(), homes, catalog, PairDefinition::homePartitionId));
-        if (request.tradingStatus() == TradingStatus.AUCTION) {
-            requireFeature(catalog, Feature.MATCHING_RULES_4, "an auction");
-        } else if (request.tradingStatus() != null && request.tradingStatus().value() > TradingStatus.HALTED.value()) {
+        if (request.tradingStatus() != null
+                && request.tradingStatus() != TradingStatus.AUCTION
+                && request.tradingStatus().value() > TradingStatus.HALTED.value()) {
             throw createInvalidRequest("a new pair must be open, in auction, cancel-only or halted: tradingStatus="
                     + request.tradingStatus());
         }
@@ -147,7 +147,7 @@ public final class CatalogAdditions {
         PairSettings settings = request.settings();
         if (settings != null) {
             pair = settings.applyTo(pair, TradingRules.CLUSTER_FILE_REVISION + 1);
-            PairSettingsChanges.requireValidSettings(settings, pair, catalog);
+            PairSettingsChanges.requireValidSettings(settings, pair);
         }
         return pair;
     }

@@ -2,6 +2,7 @@ package io.beacon.coordinator.catalog;
 
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The leader's changes to the catalog. Each version is committed in the journal before it is distributed. Each term starts
- * by importing the nodes' copies that have changes from lost entries, and by applying the cluster file.
+ * by importing the nodes' copies that have changes from lost entries, by raising a feature level that is below
+ * {@link Feature#OLDEST_RUNNING_LEVEL}, and by applying the cluster file.
  */
 public final class CatalogKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogKeeper.class);
@@ -170,6 +172,7 @@ public final class CatalogKeeper {
         Catalog stored = firstCatalog == null ? importCopies(copies, runStart) : firstCatalog.pollCatalog();
         if (stored != null) {
             firstCatalog = null;
+            stored = stored.withMinFeatureLevel(Feature.OLDEST_RUNNING_LEVEL);
             Catalog next = applyClusterFile(restored && stored.isCommitted() ? restores.applyRestore(stored) : stored);
             storeSynchronized(restores.markUnreportedGroups(next, restored), restored);
         } else if (firstCatalog != null) {
@@ -184,7 +187,7 @@ public final class CatalogKeeper {
 
     /** Applies the cluster file's changes that have waited for a higher feature level or for a change of members. */
     public void retryConflicts() {
-        if (fileApplied && (!problems.isEmpty() || appliedFiles.isRecordDue(getLatest()))) {
+        if (fileApplied && !problems.isEmpty()) {
             Catalog next = applyClusterFile(getLatest());
             if (!next.equals(getLatest())) {
                 storeCatalog(next, () -> {});

@@ -3,7 +3,6 @@ package io.beacon.coordinator.catalog;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogChange;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Json;
 import io.beacon.coordinator.catalog.CommandHistory.Command;
 import io.beacon.coordinator.catalog.KeyRegistry.IssuedKey;
@@ -130,10 +129,6 @@ public final class CatalogLog implements RecordStore {
     }
 
     private void appendText(String text, Runnable onCommitted) {
-        boolean hasCheckpoints = getCatalog().isEnabled(Feature.CATALOG_CHECKPOINTS);
-        log.appendDocument(
-                hasCheckpoints ? DocumentLog.NEWEST_VERSION : DocumentLog.VERSION_WITHOUT_CHECKPOINTS,
-                text,
-                onCommitted);
+        log.appendDocument(DocumentLog.NEWEST_VERSION, text, onCommitted);
     }
 }

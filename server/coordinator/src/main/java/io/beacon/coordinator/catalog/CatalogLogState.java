@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Json;
 import io.beacon.coordinator.catalog.CatalogLog.Document;
 import java.util.Base64;
@@ -95,8 +94,7 @@ final class CatalogLogState implements DocumentLog.StateMachine {
     /** A checkpoint is due once the documents since the last one exceed its size, so checkpoints about double the log at most. */
     boolean isCheckpointDue() {
         long keyBytes = (long) keys.getKeyCount() * KeyRegistry.ENCODED_KEY_LENGTH * 4 / 3;
-        return catalog.isEnabled(Feature.CATALOG_CHECKPOINTS)
-                && bytesSinceCheckpoint > Math.max(MIN_CHECKPOINT_INTERVAL_BYTES, summaryBytes + keyBytes);
+        return bytesSinceCheckpoint > Math.max(MIN_CHECKPOINT_INTERVAL_BYTES, summaryBytes + keyBytes);
     }
 
     String formatKeyPage(int firstIndex) {

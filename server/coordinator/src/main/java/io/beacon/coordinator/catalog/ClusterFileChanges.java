@@ -1,7 +1,6 @@
 package io.beacon.coordinator.catalog;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.MemberNumbering;
 import io.beacon.cluster.PairDefinition;
@@ -103,14 +102,6 @@ public record ClusterFileChanges(Catalog catalog, List<String> conflicts) {
             if (storedPair == null && filePair.journalGroup() >= Math.max(1, file.getJournalGroupCount())) {
                 conflicts.add(CONFLICT_PREFIX + "symbol=" + filePair.symbol() + " has journal_group="
                         + filePair.journalGroup() + ", which was removed");
-                continue;
-            }
-            if (storedPair == null
-                    && filePair.rules().funds() != null
-                    && stored.isCommitted()
-                    && !stored.isEnabled(Feature.FUNDS)) {
-                conflicts.add(CONFLICT_PREFIX + "symbol=" + filePair.symbol()
-                        + " has funds settings, which need `beacon upgrade finalize`");
                 continue;
             }
             if (storedPair == null) {

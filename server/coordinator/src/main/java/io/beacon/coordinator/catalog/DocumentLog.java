@@ -46,7 +46,6 @@ public final class DocumentLog implements LogWriter.Listener {
 
     private record PendingAppend(long lastSequence, Runnable onCommitted) {}
 
-    static final int VERSION_WITHOUT_CHECKPOINTS = 2;
     static final int NEWEST_VERSION = 3;
 
     /** An entry starts with this value plus the format version, which is no EntryType. */

@@ -1,7 +1,5 @@
 package io.beacon.coordinator.catalog;
 
-import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.PairSettings;
 import io.beacon.cluster.TradingRules;
@@ -121,7 +119,7 @@ public final class PairSettingsChanges {
                 Math.max(TradingRules.CLUSTER_FILE_REVISION, current.rules().revision()),
                 PairRevision.SETTINGS.getHighestReported(pair));
         PairDefinition changed = settings.applyTo(current, Math.toIntExact(usedRevision + 1));
-        requireValidSettings(settings, changed, catalogs.getLatest());
+        requireValidSettings(settings, changed);
         return changed;
     }
 
@@ -130,13 +128,10 @@ public final class PairSettingsChanges {
     }
 
     /** changed is the result of settings. Throws AdminException. */
-    static void requireValidSettings(PairSettings settings, PairDefinition changed, Catalog catalog) {
+    static void requireValidSettings(PairSettings settings, PairDefinition changed) {
         PairSettings.visitSettings(changed, PairSettingsChanges::requireRange);
         if (settings.referencePriceTicks() != null) {
-            requireValidReference(changed, catalog);
-        }
-        if (changed.rules().funds() != null) {
-            CatalogAdditions.requireFeature(catalog, Feature.FUNDS, "a funds setting");
+            requireValidReference(changed);
         }
         if (Boolean.FALSE.equals(settings.fundsCheck())
                 && changed.rules().getFundsOrNone().fundsCheck()) {
@@ -144,9 +139,8 @@ public final class PairSettingsChanges {
         }
     }
 
-    private static void requireValidReference(PairDefinition changed, Catalog catalog) {
+    private static void requireValidReference(PairDefinition changed) {
         requireRange("reference_price_ticks", changed.rules().referencePrice(), 1, changed.maxPrice());
-        CatalogAdditions.requireFeature(catalog, Feature.MATCHING_RULES_4, "reference_price_ticks");
         if (changed.rules().priceBandBasisPoints() == 0) {
             throw new AdminException(
                     Kind.CONFLICT,

@@ -2,7 +2,6 @@ package io.beacon.coordinator.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.cluster.KeyState.LostRange;
 import io.beacon.cluster.KeyState.SessionIdRange;
@@ -51,7 +50,7 @@ final class RestoreDetector {
         return Math.max(log.getDiskGeneration(), getAcceptanceGeneration()) > getRecordedGeneration();
     }
 
-    /** A leader of release 0.4.0 records an accepted loss with the acceptance's generation, which covers the one that the disks derive. */
+    /** Release 0.4.0 recorded an accepted loss with the acceptance's generation, which covers the one that the disks derive. */
     long getRecordedGeneration() {
         boolean derived = document.generation() == getAcceptanceGeneration()
                 && HistoryGenerations.isDerivedGeneration(log.getDiskGeneration(), document.generation());
@@ -91,9 +90,7 @@ final class RestoreDetector {
         int base = Math.max(first, KeyRegistry.computeClockSessionId(epochNanos));
         int limit = Math.min(base + KeyRegistry.MAX_KEY_COUNT, KeyRegistry.MAX_ID + 1);
         long keyGeneration = Math.max(keys.getKeyGeneration(first) + 1, TimeUnit.NANOSECONDS.toSeconds(epochNanos));
-        long restoreId = catalog.isEnabled(Feature.RESTORE_IDS)
-                ? context.keyNonceSource.nextLong(1, Long.MAX_VALUE)
-                : LostRange.NO_RESTORE_ID;
+        long restoreId = context.keyNonceSource.nextLong(1, Long.MAX_VALUE);
         LostRange range = new LostRange(new SessionIdRange(first, limit), keyGeneration, restoreId);
         return catalog.withKeys(keys.withLostRange(range).withLoginsSuspended(true))
                 .skipLostPairIds();
@@ -119,8 +116,7 @@ final class RestoreDetector {
         boolean unreported = restored
                 ? catalog.getJournalGroupCount() > 1
                 : !getUnreportedGroups().isEmpty();
-        return catalog.withKeys(
-                catalog.keys().withGroupsUnreported(unreported && catalog.isEnabled(Feature.UNREPORTED_GROUPS)));
+        return catalog.withKeys(catalog.keys().withGroupsUnreported(unreported));
     }
 
     /** Call it in each round. Returns true once, when the last group has reported. */

@@ -36,7 +36,7 @@ public final class LeaderIsolation {
     private record HeardCounts(int gatewayCount, int partitionCount) {
         private static final Pattern STATUS = Pattern.compile("gateways=(\\d{1,9}) partitions=(\\d{1,9})");
 
-        /** A candidate without a status, such as one of release 0.4.0, may hear every node. */
+        /** A candidate that has not published a status yet may hear every node. */
         static HeardCounts parseStatus(String status) {
             Matcher matcher = STATUS.matcher(status);
             return matcher.lookingAt()

@@ -1,7 +1,6 @@
 package io.beacon.coordinator.loss;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.beacon.cluster.Feature;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.catalog.CatalogLog;
 import io.beacon.coordinator.loss.JournalLosses.Acceptance;
@@ -97,10 +96,7 @@ public final class LossAcceptances {
      */
     public boolean requireNewHistory(int group) {
         if (!acceptancesByGroup.containsKey(group) && !context.losses.hasAcceptance(group)) {
-            long lastTimestampNanos = context.view.getCatalog().isEnabled(Feature.HISTORIES_WITHOUT_LOSS)
-                    ? Acceptance.RESTORE_TIMESTAMP_NANOS
-                    : Long.MIN_VALUE;
-            storeAcceptances(Map.of(group, createAcceptance(group, 0, lastTimestampNanos)), () -> {});
+            storeAcceptances(Map.of(group, createAcceptance(group, 0, Acceptance.RESTORE_TIMESTAMP_NANOS)), () -> {});
         }
         return context.losses.hasAcceptance(group);
     }

@@ -116,9 +116,8 @@ public final class StatusBuilder {
             warnings.addAll(leader.catalogs.listWarnings());
         }
         if (catalog.isCommitted() && catalog.featureLevel() < Feature.NEWEST_LEVEL) {
-            warnings.add(
-                    "the cluster is at feature level " + catalog.featureLevel()
-                            + ", so this release's fixes of the matching rules and of logins are off until `beacon upgrade finalize`");
+            warnings.add("the cluster is at feature level " + catalog.featureLevel()
+                    + ", so this release's new rules, messages and formats are off until `beacon upgrade finalize`");
         }
         return warnings;
     }

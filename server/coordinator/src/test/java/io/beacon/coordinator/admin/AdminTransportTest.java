@@ -57,7 +57,6 @@ class AdminTransportTest {
         }
     }
 
-    /** Without the header, the coordinator runs release 0.4.0. */
     @ParameterizedTest
     @CsvSource({"true, " + OWN_ID, "false, " + OWN_ID, "true, " + OTHER_ID, "false, " + OTHER_ID})
     void shouldSendACommandOnlyToItsOwnCluster(boolean hasHeader, String clusterId, @TempDir Path directory)
@@ -66,13 +65,7 @@ class AdminTransportTest {
         Address address = file.getMember("coordinator-0").getHttpAddress();
         HttpServer server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), 0);
         List<String> requestedPaths = new CopyOnWriteArrayList<>();
-        Map.of(
-                        "/v1/leader",
-                        new Leadership("coordinator-0", true),
-                        "/v1/catalog/copy",
-                        file.getCatalog().withClusterId(clusterId),
-                        "/v1/policy",
-                        Map.of())
+        Map.of("/v1/leader", new Leadership("coordinator-0", true), "/v1/policy", Map.of())
                 .forEach((path, response) -> server.createContext(path, exchange -> {
                     try (exchange) {
                         requestedPaths.add(path);
@@ -88,8 +81,8 @@ class AdminTransportTest {
         try {
             Throwable failure = catchThrowable(() -> new AdminClient(file).setPolicyEnabled(false));
 
-            assertThat(requestedPaths.contains("/v1/policy")).isEqualTo(clusterId.equals(OWN_ID));
-            if (clusterId.equals(OTHER_ID)) {
+            assertThat(requestedPaths.contains("/v1/policy")).isEqualTo(hasHeader && clusterId.equals(OWN_ID));
+            if (hasHeader && clusterId.equals(OTHER_ID)) {
                 assertThat(failure).hasMessageContaining("clusterId=" + OTHER_ID + ", expectedClusterId=" + OWN_ID);
             }
         } finally {

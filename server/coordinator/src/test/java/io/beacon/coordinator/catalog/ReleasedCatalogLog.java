@@ -8,6 +8,8 @@ import io.beacon.runtime.Environment;
 
 /** Appends the first catalog without a clusterId, as release 0.2.0 did. */
 public final class ReleasedCatalogLog implements DocumentLog.Listener {
+    private static final int RELEASED_FORMAT_VERSION = 2;
+
     private final Catalog catalog;
     private final CatalogLogState state = new CatalogLogState();
     private final DocumentLog log;
@@ -31,7 +33,7 @@ public final class ReleasedCatalogLog implements DocumentLog.Listener {
         }
         CatalogChange change = CatalogChange.computeChange(Catalog.EMPTY, catalog);
         log.appendDocument(
-                DocumentLog.VERSION_WITHOUT_CHECKPOINTS,
+                RELEASED_FORMAT_VERSION,
                 Json.formatJson(new CatalogLog.Document(change, null, null, null)),
                 () -> committed = true);
     }
