@@ -98,6 +98,23 @@ class InlineWorkerTest {
     }
 
     @Test
+    void shouldRunATaskOfACompletionBeforeItReadsInput() {
+        List<String> events = new ArrayList<>();
+        Worker.Completion submitSecondTask = failure -> {
+            environment.execute(() -> {
+                events.add("input");
+                environment.close();
+            });
+            worker.submit(() -> events.add("task"), secondFailure -> {});
+        };
+
+        environment.execute(() -> worker.submit(() -> {}, submitSecondTask));
+        environment.getTermination().join();
+
+        assertThat(events).containsExactly("task", "input");
+    }
+
+    @Test
     void shouldStopWithoutCompletionAfterCallbackFailsDuringStall() {
         CompletableFuture<Boolean> completed = startStalledTask();
 
