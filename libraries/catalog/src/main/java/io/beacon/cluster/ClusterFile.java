@@ -96,6 +96,12 @@ public final class ClusterFile {
      * names no certificate, one is created.
      */
     public static ClusterFile createTemporary(JsonNode content, String sourceName, Path directory) {
+        return createTemporary(content, sourceName, directory, false);
+    }
+
+    /** With distinctHosts, each such member that carries orders gets its own address in 127.0.0.0/8. */
+    public static ClusterFile createTemporary(
+            JsonNode content, String sourceName, Path directory, boolean distinctHosts) {
         ClusterDocument document = YamlFiles.convertNode(content, ClusterDocument.class, sourceName);
         CatalogParser parser = new CatalogParser(document, sourceName);
         ObjectNode resolved = content.deepCopy();
@@ -103,7 +109,10 @@ public final class ClusterFile {
             if (!group.getValue(document).isArray()) {
                 ArrayNode addresses = resolved.putArray(group.getKey());
                 for (int index = 0; index < parser.countMembers(group); index++) {
-                    addresses.add(FreePorts.LOOPBACK_HOST + ":" + FreePorts.findRange(Member.PORT_COUNT));
+                    String host = distinctHosts && group.role.carriesOrders()
+                            ? "127." + (1 + group.portOffset / 100) + "." + index / 250 + "." + (1 + index % 250)
+                            : FreePorts.LOOPBACK_HOST;
+                    addresses.add(host + ":" + FreePorts.findRange(Member.PORT_COUNT));
                 }
             }
         }

@@ -263,7 +263,8 @@ public final class NodeContext {
     }
 
     private NettyEnvironment launchEnvironment(String threadName, Consumer<NettyEnvironment> main) {
-        NettyEnvironment environment = NettyEnvironment.start(threadName, disk);
+        NettyEnvironment environment =
+                NettyEnvironment.start(threadName, hooks.diskWrapper().apply(disk));
         environment.setSecurity(security);
         ProcessSettings settings =
                 file.getProcessSettings(member, Runtime.getRuntime().availableProcessors());

@@ -32,6 +32,7 @@ class FeedRoleTest {
                         environment -> environmentsByThreadName
                                 .get(Thread.currentThread().getName())
                                 .add(environment),
+                        disk -> disk,
                         NodeHooks.NONE.migrationObserver()));
         CompletableFuture<IllegalStateException> nodeFailure = CompletableFuture.supplyAsync(context::awaitFailure);
         context.getLiveCatalog()

@@ -1,7 +1,7 @@
 package io.beacon.cli;
 
 import io.beacon.bench.fault.FaultControlFile;
-import io.beacon.bench.fault.NetworkCutHandler;
+import io.beacon.bench.fault.NodeFaultHooks;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.node.NodeHooks;
@@ -29,9 +29,9 @@ public final class FaultHookMain {
         ClusterFile file = cluster.readFile();
         Member member = file.getMember(memberName);
         FaultControlFile control = FaultControlFile.openFile(file);
-        NodeHooks hooks = new NodeHooks(
-                environment -> NetworkCutHandler.installHandlers(environment, control, member),
-                new BreakpointObserver(control));
+        NodeFaultHooks faults = new NodeFaultHooks(control, member);
+        NodeHooks hooks =
+                new NodeHooks(faults::initializeEnvironment, faults::wrapDisk, new BreakpointObserver(control));
         throw NodeCommand.runNode(file, member, hooks);
     }
 

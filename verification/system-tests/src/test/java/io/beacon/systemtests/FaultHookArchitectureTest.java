@@ -7,7 +7,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.beacon.bench.fault.FaultControlFile;
-import io.beacon.bench.fault.NetworkCutHandler;
+import io.beacon.bench.fault.NodeFaultHooks;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -22,12 +22,12 @@ class FaultHookArchitectureTest {
 
     @Test
     void shouldReachTheHooksOnlyFromTheHarnessEntryPoint() {
-        List<String> hookClasses = List.of(FaultControlFile.class.getName(), NetworkCutHandler.class.getName());
+        List<String> hookClasses = List.of(FaultControlFile.class.getName(), NodeFaultHooks.class.getName());
 
         assertThat(findReachableClasses("io.beacon.cli.FaultHookMain")).containsAll(hookClasses);
         assertThat(findReachableClasses("io.beacon.cli.NodeCommand")).doesNotContainAnyElementsOf(hookClasses);
         assertThat(findReachableClasses("io.beacon.cli.Main"))
-                .doesNotContain("io.beacon.cli.FaultHookMain", NetworkCutHandler.class.getName());
+                .doesNotContain("io.beacon.cli.FaultHookMain", NodeFaultHooks.class.getName());
     }
 
     private static Set<String> findReachableClasses(String rootClassName) {

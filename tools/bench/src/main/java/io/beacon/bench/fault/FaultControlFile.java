@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Memory that the harness shares with the nodes of its temporary cluster: a breakpoint record for each pair, followed
  * by a count of active network cuts for each ordered pair of members. A cut therefore takes effect in all processes at
- * one instant, and survives a node's restart. Thread safe.
+ * one instant, and survives a node's restart. The delays follow, in microseconds. The nodes may be of the previous
+ * release, so a new field goes at the end. Thread safe.
  *
  * <p>A <em>point</em> is the value of the {@link MigrationPhase} that a source enters, or {@link #AFTER_SEAL_POINT}.
  */
@@ -42,8 +43,14 @@ public final class FaultControlFile {
     private static final int TARGET_OFFSET = 16;
     private static final int PAIR_RECORD_LENGTH = 20;
 
+    // From delayOffset. A sync delay for each member follows, and then a link delay for each ordered pair of members.
+    private static final int DELAY_SUPPORT_OFFSET = 0;
+    private static final int BASE_ROUND_TRIP_OFFSET = 4;
+    private static final int SYNC_DELAYS_OFFSET = 8;
+
     private final List<Member> members;
     private final int maxPairId;
+    private final int delayOffset;
     private final UnsafeBuffer memory;
 
     private FaultControlFile(Path path, Catalog catalog) throws IOException {
@@ -52,8 +59,10 @@ public final class FaultControlFile {
                 .mapToInt(PairDefinition::pairId)
                 .max()
                 .orElse(0);
+        delayOffset = getCutOffset(members.size(), 0);
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-            memory = new UnsafeBuffer(channel.map(FileChannel.MapMode.READ_WRITE, 0, getCutOffset(members.size(), 0)));
+            memory = new UnsafeBuffer(
+                    channel.map(FileChannel.MapMode.READ_WRITE, 0, getLinkDelayOffset(members.size(), 0)));
         }
     }
 
@@ -78,6 +87,27 @@ public final class FaultControlFile {
     /** Adds delta to the number of cuts that stall data from sender to receiver. */
     public void changeCutCount(Member sender, Member receiver, int delta) {
         memory.getAndAddInt(getCutOffset(members.indexOf(sender), members.indexOf(receiver)), delta);
+    }
+
+    /** Makes every link between two members act as one between machines. Call it before the nodes start. */
+    public void setBaseRoundTripMicros(int micros) {
+        memory.putIntVolatile(delayOffset + BASE_ROUND_TRIP_OFFSET, micros);
+    }
+
+    /** Adds deltaMicros to the round trip between two members. */
+    public void changeLinkDelay(Member first, Member second, int deltaMicros) {
+        memory.getAndAddInt(getLinkDelayOffset(members.indexOf(first), members.indexOf(second)), deltaMicros);
+        memory.getAndAddInt(getLinkDelayOffset(members.indexOf(second), members.indexOf(first)), deltaMicros);
+    }
+
+    /** Adds deltaMicros to the duration of each of the member's syncs. */
+    public void changeSyncDelay(Member member, int deltaMicros) {
+        memory.getAndAddInt(getSyncDelayOffset(members.indexOf(member)), deltaMicros);
+    }
+
+    /** Returns whether a node has started that applies delays. Those of release 0.5.0 ignore them. */
+    public boolean areDelaysSupported() {
+        return memory.getIntVolatile(delayOffset + DELAY_SUPPORT_OFFSET) != 0;
     }
 
     /** Bit n of mask suspends the pair's source at point n. */
@@ -122,6 +152,22 @@ public final class FaultControlFile {
         }
     }
 
+    void confirmDelaySupport() {
+        memory.putIntVolatile(delayOffset + DELAY_SUPPORT_OFFSET, 1);
+    }
+
+    long getBaseRoundTripNanos() {
+        return 1000L * memory.getIntVolatile(delayOffset + BASE_ROUND_TRIP_OFFSET);
+    }
+
+    long getLinkDelayNanos(int connectorIndex, int acceptorIndex) {
+        return 1000L * memory.getIntVolatile(getLinkDelayOffset(connectorIndex, acceptorIndex));
+    }
+
+    long getSyncDelayNanos(int memberIndex) {
+        return 1000L * memory.getIntVolatile(getSyncDelayOffset(memberIndex));
+    }
+
     boolean isCut(int senderIndex, int receiverIndex) {
         return memory.getIntVolatile(getCutOffset(senderIndex, receiverIndex)) > 0;
     }
@@ -135,6 +181,14 @@ public final class FaultControlFile {
             }
         }
         return -1;
+    }
+
+    private int getSyncDelayOffset(int memberIndex) {
+        return delayOffset + SYNC_DELAYS_OFFSET + memberIndex * Integer.BYTES;
+    }
+
+    private int getLinkDelayOffset(int connectorIndex, int acceptorIndex) {
+        return getSyncDelayOffset(members.size()) + (connectorIndex * members.size() + acceptorIndex) * Integer.BYTES;
     }
 
     private int getCutOffset(int senderIndex, int receiverIndex) {

@@ -1,9 +1,7 @@
 package io.beacon.bench.fault;
 
-import io.beacon.cluster.Member;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
-import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.network.TransportTimeouts;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * delayed, and nothing is reset: each side learns of the cut only from its own timeouts.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each operation reports to the promise of its caller.
-public final class NetworkCutHandler extends ChannelDuplexHandler {
+final class NetworkCutHandler extends ChannelDuplexHandler {
     private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
     private final Environment environment;
@@ -43,28 +41,11 @@ public final class NetworkCutHandler extends ChannelDuplexHandler {
     private boolean closeReported;
     private boolean pollScheduled;
 
-    private NetworkCutHandler(
-            Environment environment, Channel channel, BooleanSupplier outputCut, BooleanSupplier inputCut) {
+    NetworkCutHandler(Environment environment, Channel channel, BooleanSupplier outputCut, BooleanSupplier inputCut) {
         this.environment = environment;
         this.outputCut = outputCut;
         this.inputCut = inputCut;
         connection = (ChannelInboundHandler) channel.pipeline().last();
-    }
-
-    /** Subjects the connections that environment opens from now on to the cuts of control. */
-    public static void installHandlers(NettyEnvironment environment, FaultControlFile control, Member self) {
-        int selfIndex = control.findMemberIndex(self.getInternalAddress());
-        environment.setOutgoingChannelInitializer((address, channel) -> {
-            int peerIndex = control.findMemberIndex(address);
-            if (peerIndex >= 0) {
-                channel.pipeline()
-                        .addFirst(new NetworkCutHandler(
-                                environment,
-                                channel,
-                                () -> control.isCut(selfIndex, peerIndex),
-                                () -> control.isCut(peerIndex, selfIndex)));
-            }
-        });
     }
 
     @Override

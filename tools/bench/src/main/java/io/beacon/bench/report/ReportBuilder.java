@@ -63,8 +63,8 @@ public final class ReportBuilder {
                 .toList();
         List<Report.Takeover> takeoverResults =
                 takeovers.stream().map(TakeoverMeasurement::createResult).toList();
-        boolean outagePossible =
-                attached || run.faults().stream().anyMatch(fault -> fault.fault().action != Fault.Action.RESTRICT_CPU);
+        boolean outagePossible = attached
+                || run.faults().stream().anyMatch(fault -> !fault.fault().action.isSlowdown());
         return new Report(
                 scenarioName,
                 plan.getSeed(),

@@ -1,5 +1,6 @@
 package io.beacon.bench.run;
 
+import io.beacon.bench.fault.FaultControlFile;
 import io.beacon.bench.scenario.Fault;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
@@ -40,7 +41,7 @@ final class ActiveFault {
         switch (action) {
             case KILL, RESTART -> process.destroyForcibly();
             case PAUSE, POWER_LOSS, RESTRICT_CPU -> signals.stopProcess(process);
-            case PARTITION, PARTITION_INBOUND, PARTITION_OUTBOUND -> changeCutCounts(1);
+            case PARTITION, PARTITION_INBOUND, PARTITION_OUTBOUND, SLOW_DISK, SLOW_LINK -> changeControlFile(1);
         }
     }
 
@@ -58,9 +59,9 @@ final class ActiveFault {
                 waitUntil(isEnding, 10 * POLL_INTERVAL_NANOS);
                 signals.continueProcess(process);
             }
-            case PARTITION, PARTITION_INBOUND, PARTITION_OUTBOUND -> {
+            case PARTITION, PARTITION_INBOUND, PARTITION_OUTBOUND, SLOW_DISK, SLOW_LINK -> {
                 waitUntil(isEnding, 10 * POLL_INTERVAL_NANOS);
-                changeCutCounts(-1);
+                changeControlFile(-1);
             }
             case RESTRICT_CPU -> restrictCpu(isEnding);
         }
@@ -107,9 +108,16 @@ final class ActiveFault {
         }
     }
 
-    private void changeCutCounts(int delta) {
-        NetworkCut.createCut(fault, victim, cluster.getFile().getCatalog())
-                .changeCutCounts(cluster.getFaultControl(), delta);
+    /** Starts the fault with a sign of 1, and ends it with -1. */
+    private void changeControlFile(int sign) {
+        FaultControlFile control = cluster.getFaultControl();
+        NetworkCut links = NetworkCut.createCut(fault, victim, cluster.getCatalog());
+        int deltaMicros = sign * (int) Math.round(1000 * fault.addedMillis);
+        switch (action) {
+            case SLOW_DISK -> control.changeSyncDelay(victim, deltaMicros);
+            case SLOW_LINK -> links.changeDelays(control, deltaMicros);
+            default -> links.changeCutCounts(control, sign);
+        }
     }
 
     private static void waitUntil(BooleanSupplier condition, long intervalNanos) {

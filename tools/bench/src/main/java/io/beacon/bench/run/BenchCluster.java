@@ -46,6 +46,7 @@ final class BenchCluster implements AutoCloseable {
     private final BenchOptions options;
     private final Consumer<String> progress;
     private final ClusterFile file;
+    private final boolean delaysUsed;
     private final Installation installation;
     private final LocalCluster processes;
     private final @Nullable FaultControlFile faultControl;
@@ -63,21 +64,30 @@ final class BenchCluster implements AutoCloseable {
         file = attachedFile != null
                 ? ClusterFile.readFile(attachedFile)
                 : ClusterFile.createTemporary(
-                        scenario.cluster, options.scenarioName() + ": cluster", output.getClusterDirectory());
+                        scenario.cluster,
+                        options.scenarioName() + ": cluster",
+                        output.getClusterDirectory(),
+                        scenario.linkRoundTripMillis > 0);
         if (attachedFile == null && Files.exists(file.getDataDirectory())) {
             throw new ConfigurationException(
                     options.scenarioName(),
                     "cluster.data_directory",
                     file.getDataDirectory() + " must not exist before a run");
         }
-        boolean hooksRequired = scenario.faults.stream().anyMatch(Fault::requiresHooks);
+        boolean hooksRequired = scenario.requiresHooks();
+        delaysUsed = scenario.usesDelays();
         if (attachedFile != null
                 && (hooksRequired
                         || scenario.faults.stream().anyMatch(fault -> fault.disk != Fault.DiskState.INTACT))) {
             throw new ConfigurationException(
-                    options.scenarioName(), "faults", "a phase, a network cut or a disk is not possible with --attach");
+                    options.scenarioName(),
+                    "faults",
+                    "a phase, a network cut, a delay or a disk is not possible with --attach");
         }
         faultControl = hooksRequired ? FaultControlFile.createFile(file) : null;
+        if (faultControl != null) {
+            faultControl.setBaseRoundTripMicros((int) Math.ceil(1000 * scenario.linkRoundTripMillis));
+        }
         processes = hooksRequired ? new LocalCluster(file, FAULT_HOOK_MAIN_CLASS) : new LocalCluster(file);
         Path launcher = options.launcher();
         installation = launcher == null ? Installation.CURRENT : Installation.inspectLauncher(launcher);
@@ -127,6 +137,10 @@ final class BenchCluster implements AutoCloseable {
         }
         AdminClient client = new AdminClient(file);
         processes.awaitReady(client::getNotReadyReason, isAttached() ? ATTACH_TIMEOUT : READY_TIMEOUT);
+        if (delaysUsed && !getFaultControl().areDelaysSupported()) {
+            throw new IllegalStateException("the nodes do not support link_round_trip_millis, slow_link and slow_disk:"
+                    + " launcher=" + options.launcher());
+        }
         requireSamePairIds(client.getCatalog());
         synchronized (this) {
             policyEnabledBefore = client.getStatus().policyEnabled();

@@ -8,7 +8,7 @@ import io.beacon.cluster.Role;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The nodes between which a fault cuts the links. A node on neither side reaches both. */
+/** The nodes between which a fault cuts or slows the links. A node on neither side reaches both. */
 record NetworkCut(Fault.Action action, List<Member> victimSide, List<Member> peerSide) {
     static NetworkCut createCut(Fault fault, Member victim, Catalog catalog) {
         List<Member> victimSide = Stream.concat(
@@ -51,6 +51,10 @@ record NetworkCut(Fault.Action action, List<Member> victimSide, List<Member> pee
                 }
             }
         }
+    }
+
+    void changeDelays(FaultControlFile control, int deltaMicros) {
+        victimSide.forEach(victim -> peerSide.forEach(peer -> control.changeLinkDelay(victim, peer, deltaMicros)));
     }
 
     private static List<Member> findMembers(String key, List<String> names, Catalog catalog) {

@@ -25,7 +25,24 @@ public final class Fault {
         /** Like PARTITION, but the node still receives. */
         PARTITION_OUTBOUND,
         /** The node runs only for cpuFraction of the time, until durationSeconds or the end of the phase. */
-        RESTRICT_CPU;
+        RESTRICT_CPU,
+        /** Each of the node's syncs takes addedMillis longer, until durationSeconds or the end of the load. */
+        SLOW_DISK,
+        /** The round trip between the node and its peers is addedMillis longer, for the same time. */
+        SLOW_LINK;
+
+        public boolean addsDelay() {
+            return this == SLOW_DISK || this == SLOW_LINK;
+        }
+
+        /** Returns whether the node keeps running and stays connected. */
+        public boolean isSlowdown() {
+            return this == RESTRICT_CPU || addsDelay();
+        }
+
+        public boolean affectsLinks() {
+            return this == SLOW_LINK || isNetworkCut();
+        }
 
         public boolean isNetworkCut() {
             return this == PARTITION || this == PARTITION_INBOUND || this == PARTITION_OUTBOUND;
@@ -96,6 +113,7 @@ public final class Fault {
     public @Nullable Double durationSeconds;
     public DiskState disk = DiskState.INTACT;
     public double cpuFraction = 0.1;
+    public double addedMillis = 20;
 
     /** If set, cpuFraction is only the initial value, and is adjusted until a target replays at this rate. */
     public @Nullable Double replayPerSecond;
@@ -110,7 +128,7 @@ public final class Fault {
 
     /** Returns whether the nodes must run with fault hooks. */
     public boolean requiresHooks() {
-        return phase != Phase.NONE || action.isNetworkCut();
+        return phase != Phase.NONE || action.isNetworkCut() || action.addsDelay();
     }
 
     /** Returns the role to which index refers. */
@@ -129,6 +147,10 @@ public final class Fault {
                 phase != Phase.NONE || (!migrate && delayMillis == 0),
                 key + "migrate and delay_millis require a phase");
         requireRange(key + "delay_millis", delayMillis, 0, 60_000);
+        requireRange(key + "added_millis", addedMillis, 0.001, 60_000);
+        requireCondition(
+                role != Victim.ZOOKEEPER || !action.addsDelay(),
+                key + "action cannot be " + action.getLabel() + " for the role zookeeper");
         requireRange(key + "cpu_fraction", cpuFraction, 0.001, 1);
         requireCondition(
                 !drain || (role == Victim.PARTITION && action == Action.RESTART && phase == Phase.NONE),

@@ -26,6 +26,9 @@ public final class Scenario {
     /** The content of a cluster file. */
     public JsonNode cluster = JsonNodeFactory.instance.objectNode();
 
+    /** If positive, the nodes act as if each had its own machine, with this round trip between any two. */
+    public double linkRoundTripMillis;
+
     public double durationSeconds = 30;
 
     /** How long the load may continue after durationSeconds, until all faults have ended and the cluster is ready. */
@@ -82,12 +85,22 @@ public final class Scenario {
         }
     }
 
+    /** Returns whether the nodes must run with fault hooks. */
+    public boolean requiresHooks() {
+        return usesDelays() || faults.stream().anyMatch(Fault::requiresHooks);
+    }
+
+    public boolean usesDelays() {
+        return linkRoundTripMillis > 0 || faults.stream().anyMatch(fault -> fault.action.addsDelay());
+    }
+
     public double getLoadScale() {
         return loadScale;
     }
 
     private void validateValues() {
         requireCondition(cluster.isObject(), "cluster must be a mapping");
+        requireRange("link_round_trip_millis", linkRoundTripMillis, 0, 1000);
         requireRange("duration_seconds", durationSeconds, 1, MAX_SECONDS);
         requireRange("max_extension_seconds", maxExtensionSeconds, 0, MAX_SECONDS - durationSeconds);
         requireRange("warmup_seconds", warmupSeconds, 0, MAX_SECONDS);

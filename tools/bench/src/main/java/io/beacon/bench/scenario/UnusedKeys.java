@@ -57,11 +57,12 @@ final class UnusedKeys {
     private void checkFault(Fault fault) {
         Fault.Action action = fault.action;
         String cause = "the action " + action.getLabel();
-        checkKey("peers", action.isNetworkCut(), cause);
+        checkKey("peers", action.affectsLinks(), cause);
         checkKey("peers", fault.peerNodes.isEmpty(), "peer_nodes");
-        checkKey("peer_nodes", action.isNetworkCut(), cause);
-        checkKey("same_side_nodes", action.isNetworkCut(), cause);
+        checkKey("peer_nodes", action.affectsLinks(), cause);
+        checkKey("same_side_nodes", action.affectsLinks(), cause);
         checkKey("same_side_nodes", fault.role != Fault.Victim.ZONE, "the role zone");
+        checkKey("added_millis", action.addsDelay(), cause);
         checkKey("cpu_fraction", action == Fault.Action.RESTRICT_CPU, cause);
     }
 

@@ -10,6 +10,8 @@ import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.NettyEnvironment;
+import io.beacon.runtime.disk.FileDisk;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 @SuppressWarnings("NullAway") // A connection is used only after its onOpen.
-class NetworkCutHandlerTest {
+class NodeFaultHooksTest {
     private static final class Endpoint implements ConnectionHandler {
         final NettyEnvironment environment = NettyEnvironment.start("endpoint");
         final BlockingQueue<String> events = new LinkedBlockingQueue<>();
@@ -71,15 +73,15 @@ class NetworkCutHandlerTest {
     private final Member connectorMember;
     private final Member acceptorMember;
     private final FaultControlFile control;
+    private final NodeFaultHooks hooks;
 
-    NetworkCutHandlerTest(@TempDir Path directory) throws Exception {
+    NodeFaultHooksTest(@TempDir Path directory) throws Exception {
         ClusterFile file = ClusterFile.createTemporary("pairs: 1", directory);
         connectorMember = file.getMember("partition-0");
         acceptorMember = file.getMember("journal-0");
         control = FaultControlFile.createFile(file);
-        FaultControlFile nodeView = FaultControlFile.openFile(file);
-        connector.environment.execute(
-                () -> NetworkCutHandler.installHandlers(connector.environment, nodeView, connectorMember));
+        hooks = new NodeFaultHooks(FaultControlFile.openFile(file), connectorMember);
+        connector.environment.execute(() -> hooks.initializeEnvironment(connector.environment));
         acceptor.environment
                 .call(() -> {
                     acceptor.environment.listen(
@@ -118,6 +120,44 @@ class NetworkCutHandlerTest {
         startConnection();
         connector.expectEvent("connect failed");
         acceptor.expectNoEvent();
+    }
+
+    @Test
+    void shouldDelayFramesAndTheCloseInOrderAlsoAfterTheDelayHasEnded() throws InterruptedException {
+        openConnection();
+        control.changeLinkDelay(acceptorMember, connectorMember, 200_000);
+        long startNanos = System.nanoTime();
+        connector.sendFrame(0);
+        acceptor.sendFrame(-1);
+        connector.expectEvent("frame -1");
+        connector
+                .environment
+                .call(() -> {
+                    connector.connection.flush();
+                    return true;
+                })
+                .join();
+        control.changeLinkDelay(acceptorMember, connectorMember, -200_000);
+        connector.sendFrame(1);
+        connector.closeConnection();
+
+        acceptor.expectEvent("frame 0");
+        assertThat(System.nanoTime() - startNanos).isGreaterThan(MILLISECONDS.toNanos(200));
+        acceptor.expectEvent("frame 1");
+        acceptor.expectEvent("close");
+        connector.expectEvent("close");
+    }
+
+    @Test
+    void shouldDelayTheSyncsOfTheSlowMember(@TempDir Path directory) throws IOException {
+        control.changeSyncDelay(connectorMember, 100_000);
+        try (FileDisk disk = FileDisk.open(directory)) {
+            long startNanos = System.nanoTime();
+            hooks.wrapDisk(disk).replaceFile("file", "content");
+
+            assertThat(System.nanoTime() - startNanos).isGreaterThan(MILLISECONDS.toNanos(200));
+            assertThat(directory.resolve("file")).hasContent("content");
+        }
     }
 
     private void verifyOneWayCut(Endpoint sender, Member senderMember, Endpoint receiver, Member receiverMember)
