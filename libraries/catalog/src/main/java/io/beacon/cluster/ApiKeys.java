@@ -96,10 +96,7 @@ public final class ApiKeys {
 
     /** Returns an instance for a command that works on the cluster of catalog, and not on a copy with the same secret. */
     public static ApiKeys createForTool(byte[] clusterSecret, Catalog catalog) {
-        return new ApiKeys(
-                new ClusterSecrets(clusterSecret),
-                () -> KeyState.EMPTY,
-                catalog.isEnabled(Feature.NAMED_TOOL_KEYS) ? catalog.clusterId() : ClusterIdentity.NONE);
+        return new ApiKeys(new ClusterSecrets(clusterSecret), () -> KeyState.EMPTY, catalog.clusterId());
     }
 
     /** Returns whether key claims to be read-only. It does not check the signature. */

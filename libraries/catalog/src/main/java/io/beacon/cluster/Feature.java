@@ -13,76 +13,7 @@ package io.beacon.cluster;
  * </pre>
  */
 public enum Feature {
-    /** Matching rules version 4, and with them snapshot version 9. */
-    MATCHING_RULES_4(2),
-
-    /** Matching rules version 5, and with them snapshot version 10. */
-    MATCHING_RULES_5(3),
-
-    /** The settings, keys and entries of docs/funds.md. */
-    FUNDS(2),
-
-    /** The connection position in SESSION_LOGIN, which release 0.3.0 would ignore in a replay, and with it SESSION_USE. */
-    LOGIN_POSITIONS(2),
-    /** The refusal of a journal segment that does not name its cluster, as release 0.3.0 writes them. */
-    NAMED_SEGMENTS(2),
-
-    /** The record of a FIX checkpoint for the orders that the session does not store. */
-    FIX_SESSION_LOG_5(2),
-
-    /** The part of a FIX OrderID that names its history, which release 0.4.0 would neither report nor accept. */
-    FIX_SESSION_LOG_6(3),
-
-    /** The reliance on the time in the terms of a FIX session's log, which a gateway of release 0.4.0 does not advance. */
-    FIX_TIMED_TERMS(3),
-
-    /** The priority in the epoch of a FIX session's writer, which would fence a later Logon on a gateway of release 0.4.0. */
-    FIX_TAKEOVER_PRIORITIES(3),
-
-    /** The position of a FIX Logon in SESSION_LOGIN, which release 0.4.0 would also compare with the previous Logon. */
-    FIX_LOGIN_POSITIONS(3),
-
-    /** {@link KeyState#groupsUnreported}, which a leader of release 0.4.0 would never clear. */
-    UNREPORTED_GROUPS(3),
-
-    /** The keys of commands that name their cluster, which a gateway or feed of release 0.4.0 would refuse. */
-    NAMED_TOOL_KEYS(3),
-
-    /** {@link KeyState.LostRange#restoreId}, whose keys a node of release 0.4.0 would refuse. */
-    RESTORE_IDS(3),
-
-    /** Version 2 of a journal replica's witness, which names its disk generation. */
-    WITNESS_2(3),
-
-    /** A zone's drain that only the catalog records. A leader of release 0.4.0 needs a drain of each partition too. */
-    CATALOG_ZONE_DRAINS(3),
-
-    /**
-     * A partition's report that a journal group without a durable quorum is unreachable. The leader compares the partitions'
-     * reports, and one of release 0.4.0 reports every group that answers reads as reachable.
-     */
-    DURABLE_QUORUM_REPORTS(3),
-
-    /** {@link MemberChanges#fileDigests}, which a leader of release 0.4.0 would not update when it applies its file. */
-    APPLIED_FILES(3),
-
-    /**
-     * A takeover order that names a new history, but no accepted loss. A partition of release 0.4.0 would not wait for that
-     * history, and its EPOCH_START would record no break.
-     */
-    HISTORIES_WITHOUT_LOSS(3),
-
-    /** A partition's message UnlistedRevocations. */
-    UNLISTED_REVOCATIONS(3),
-
-    /** Version 2 of a feed's blocks. */
-    FEED_BLOCK_2(2),
-
-    /** Version 4 of the file .catalog, on which release 0.3.0 does not start. */
-    STORED_CATALOG_4(2),
-
-    /** The checkpoint documents of the catalog's log. */
-    CATALOG_CHECKPOINTS(2);
+    ;
 
     /** The level of a catalog that names none, and of a cluster file. */
     public static final int OLDEST_READABLE_LEVEL = 1;
@@ -104,14 +35,13 @@ public enum Feature {
     }
 
     /**
-     * Returns the link protocol version that has every message of featureLevel.
+     * Returns the oldest link protocol version that this build accepts at featureLevel.
      *
      * @throws IllegalStateException if this build does not support featureLevel
      */
     public static int getProtocolVersion(int featureLevel) {
         return switch (featureLevel) {
-            case 1, 2 -> 6;
-            case 3 -> 7;
+            case 1, 2, 3 -> 7;
             case 4 -> 8;
             default ->
                 throw new IllegalStateException(

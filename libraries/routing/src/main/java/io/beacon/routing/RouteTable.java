@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest route of each pair that the partitions have sent, and the auction status that came with it. Used on one thread. */
 final class RouteTable {
-    /** The owner of a pair in the newest epoch that any partition has named. Release 0.4.0 names no historyGeneration. */
+    /** The owner of a pair in the newest epoch that any partition has named. */
     record Route(int partitionId, long epoch, long historyGeneration) {
         /** A new history reuses the epochs of lost entries, so epochs decide only within one history. */
         boolean isNewerThan(Route other) {
@@ -17,9 +17,7 @@ final class RouteTable {
         }
 
         boolean isOfOtherHistory(Route other) {
-            return historyGeneration != other.historyGeneration
-                    && historyGeneration != RouteDecoder.historyGenerationNullValue()
-                    && other.historyGeneration != RouteDecoder.historyGenerationNullValue();
+            return historyGeneration != other.historyGeneration;
         }
     }
 

@@ -9,7 +9,6 @@ import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.ConfirmOwnerDecoder;
 import io.beacon.protocol.codec.OwnerConfirmedEncoder;
-import io.beacon.protocol.codec.RouteDecoder;
 import io.beacon.protocol.codec.RouteEncoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
@@ -17,7 +16,6 @@ import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.List;
@@ -25,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A consumer follows an owner in epoch 2 of a new history. The other partition has a route of an earlier one. */
 class RouteHistoryTest implements PairSubscription.Listener {
@@ -145,28 +142,6 @@ class RouteHistoryTest implements PairSubscription.Listener {
         owner.sendConfirmation();
 
         assertRoute(owner, 2);
-    }
-
-    @Test
-    void shouldCompareOnlyTheEpochsWithARouteOfRelease040() {
-        formerOwner.sendRoute(3, RouteDecoder.historyGenerationNullValue());
-        assertRoute(formerOwner, 3);
-
-        owner.sendRoute(4, NEW_GENERATION);
-
-        assertRoute(owner, 4);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "the route names no history, so it equals that of a successor on release 0.4.0",
-            withExceptions = BrokenPromiseException.class)
-    void shouldIgnoreALostEpochOfRelease040() {
-        formerOwner.sendRoute(5, RouteDecoder.historyGenerationNullValue());
-
-        BrokenPromiseException.checkPromise(
-                subscription.getOwnerPartitionId() == owner.member.index(),
-                "the lost epoch has the route: partitionId=" + subscription.getOwnerPartitionId());
     }
 
     private void assertRoute(ScriptedPartition expectedOwner, long expectedEpoch) {

@@ -8,7 +8,6 @@ import io.beacon.runtime.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
-import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.agrona.ExpandableArrayBuffer;
@@ -50,37 +49,14 @@ final class BlockCodec {
         recordEncoder.reset();
         recordEncoder.appendOutcomes(block.outcomes, 0, block.outcomeCount);
         destination.putBytes(offset + HEADER_LENGTH, recordEncoder.getBuffer(), 0, recordEncoder.getLength());
-        return writeHeader(block, RECORDS, recordEncoder.getLength(), destination, offset);
+        return writeHeader(block, recordEncoder.getLength(), destination, offset);
     }
 
-    /** Like {@link #encodeBlock}, in the slower version 1, which release 0.3.0 reads. */
-    int encodeColumnBlock(Block block, ExpandableArrayBuffer destination, int offset) {
-        columns.checkLimit(ColumnCodec.getMaxEncodedLength(block.outcomeCount));
-        int columnsLength = columnCodec.encodeColumns(block.outcomes, block.outcomeCount, columns);
-        LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
-        int payloadOffset = offset + HEADER_LENGTH;
-        int maxLength = compressor.maxCompressedLength(columnsLength);
-        destination.checkLimit(payloadOffset + maxLength);
-        int compressedLength = compressor.compress(
-                columns.byteArray(), 0, columnsLength, destination.byteArray(), payloadOffset, maxLength);
-        boolean compressed = compressedLength < columnsLength;
-        if (!compressed) {
-            destination.putBytes(payloadOffset, columns, 0, columnsLength);
-        }
-        return writeHeader(
-                block,
-                compressed ? COLUMNS_LZ4 : COLUMNS,
-                Math.min(compressedLength, columnsLength),
-                destination,
-                offset);
-    }
-
-    private int writeHeader(
-            Block block, short encoding, int payloadLength, ExpandableArrayBuffer destination, int offset) {
+    private int writeHeader(Block block, int payloadLength, ExpandableArrayBuffer destination, int offset) {
         int length = HEADER_LENGTH + payloadLength;
         destination.putInt(offset, MAGIC, LITTLE_ENDIAN);
-        destination.putShort(offset + VERSION_OFFSET, encoding == RECORDS ? VERSION : COLUMNS_VERSION, LITTLE_ENDIAN);
-        destination.putShort(offset + ENCODING_OFFSET, encoding, LITTLE_ENDIAN);
+        destination.putShort(offset + VERSION_OFFSET, VERSION, LITTLE_ENDIAN);
+        destination.putShort(offset + ENCODING_OFFSET, RECORDS, LITTLE_ENDIAN);
         destination.putInt(offset + LENGTH_OFFSET, length, LITTLE_ENDIAN);
         destination.putInt(offset + PAIR_ID_OFFSET, block.pairId, LITTLE_ENDIAN);
         destination.putInt(offset + PARTITION_ID_OFFSET, block.partitionId, LITTLE_ENDIAN);

@@ -10,9 +10,9 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * Rearranges outcomes by field, which shrinks them and helps LZ4 (journal/feed-storage.md). A column is a width byte,
+ * Decodes a block of version 1, which has its outcomes arranged by field (journal/feed-storage.md). A column is a width byte,
  * the first value, and then, for each of the width low bytes, that byte of every later value's zigzag-encoded difference
- * from its predecessor. It is lossless for any bytes. Not thread safe.
+ * from its predecessor. Not thread safe.
  */
 final class ColumnCodec {
     /** The lengths of the columns of an outcome: its eight 1-byte fields together, three ints and twelve longs. */
@@ -25,24 +25,6 @@ final class ColumnCodec {
 
     static int getMaxEncodedLength(int outcomeCount) {
         return COLUMN_LENGTHS.length * (1 + Long.BYTES) + (outcomeCount - 1) * OUTCOME_LENGTH;
-    }
-
-    /** Returns the number of bytes written to destination. */
-    int encodeColumns(DirectBuffer outcomes, int outcomeCount, MutableDirectBuffer destination) {
-        int count = prepareDifferences(outcomeCount);
-        int position = 0;
-        int fieldOffset = 0;
-        for (int columnLength : COLUMN_LENGTHS) {
-            int width = computeDifferences(outcomes, fieldOffset, columnLength, count);
-            destination.putByte(position, (byte) width);
-            destination.putLong(position + 1, readField(outcomes, fieldOffset, columnLength), LITTLE_ENDIAN);
-            position += 1 + Long.BYTES;
-            for (int plane = 0; plane < width; plane++, position += count) {
-                writePlane(destination.byteArray(), position, plane * Byte.SIZE, count);
-            }
-            fieldOffset += columnLength;
-        }
-        return position;
     }
 
     /** Returns whether the first length bytes of source are exactly the columns of outcomeCount outcomes. */
@@ -80,26 +62,6 @@ final class ColumnCodec {
         return outcomeCount - 1;
     }
 
-    /** Returns the number of bytes that the largest difference needs. */
-    private int computeDifferences(DirectBuffer outcomes, int fieldOffset, int columnLength, int count) {
-        long previous = readField(outcomes, fieldOffset, columnLength);
-        long usedBits = 0;
-        for (int i = 0; i < count; i++) {
-            long value = readField(outcomes, fieldOffset + (i + 1) * OUTCOME_LENGTH, columnLength);
-            long difference = columnLength == Integer.BYTES ? (int) (value - previous) : value - previous;
-            differences[i] = (difference << 1) ^ (difference >> 63);
-            usedBits |= differences[i];
-            previous = value;
-        }
-        return (Long.SIZE - Long.numberOfLeadingZeros(usedBits) + Byte.SIZE - 1) / Byte.SIZE;
-    }
-
-    private void writePlane(byte[] destination, int position, int shift, int count) {
-        for (int i = 0; i < count; i++) {
-            destination[position + i] = (byte) (differences[i] >>> shift);
-        }
-    }
-
     /** Fills differences, with two planes per pass. */
     private void readPlanes(byte[] source, int position, int width, int count) {
         long[] values = differences;
@@ -135,11 +97,5 @@ final class ColumnCodec {
             }
             value += (values[i] >>> 1) ^ -(values[i] & 1);
         }
-    }
-
-    private static long readField(DirectBuffer outcomes, int offset, int length) {
-        return length == Integer.BYTES
-                ? outcomes.getInt(offset, LITTLE_ENDIAN)
-                : outcomes.getLong(offset, LITTLE_ENDIAN);
     }
 }

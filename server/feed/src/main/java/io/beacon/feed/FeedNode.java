@@ -3,7 +3,6 @@ package io.beacon.feed;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.feed.statistics.SharedStatistics;
 import io.beacon.runtime.Address;
@@ -62,7 +61,6 @@ public final class FeedNode {
                 new CoordinatorClient(environment, initialCatalog, member, incarnation, events);
         events.coordinators = coordinators;
         OutcomeStore store = new OutcomeStore(environment, settings);
-        store.getLog().setVersionCheck(() -> coordinators.getCatalog().isEnabled(Feature.FEED_BLOCK_2));
         store.getLog().openSegments(initialCatalog.clusterId(), () -> {
             services = new Services(store, coordinators::getCatalog);
             coordinators.sendHeartbeat();

@@ -10,7 +10,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,7 +55,6 @@ final class SegmentLog {
     private long queuedBytes;
     private long indexBytes;
     private @Nullable SegmentWriter writer;
-    private BooleanSupplier newestVersionEnabled = () -> false;
     private boolean suspended;
     private boolean overflowed;
     private boolean submissionScheduled;
@@ -73,10 +71,6 @@ final class SegmentLog {
         for (int i = 0; i < BATCH_COUNT; i++) {
             freeBatches.add(new WriteBatch());
         }
-    }
-
-    void setVersionCheck(BooleanSupplier isNewestVersionEnabled) {
-        newestVersionEnabled = isNewestVersionEnabled;
     }
 
     /** Reports the blocks of earlier processes to the listener, then runs onOpened. */
@@ -134,9 +128,8 @@ final class SegmentLog {
                 queuedBytes -= queuedBlocks.getFirst().getSizeBytes();
                 batch.blocks.add(queuedBlocks.removeFirst());
             }
-            boolean newestVersion = newestVersionEnabled.getAsBoolean();
             encodeWorker.submit(
-                    () -> batch.encodeBlocks(encoder, newestVersion),
+                    () -> batch.encodeBlocks(encoder),
                     unused -> writeWorker.submit(
                             () -> segmentWriter.writeBatch(batch), failure -> onBatchWritten(batch, failure)));
         }

@@ -15,13 +15,11 @@ final class WriteBatch {
     /** The segment file that the writer used, even if the write failed, or -1. */
     long segmentNumber;
 
-    void encodeBlocks(BlockCodec codec, boolean newestVersion) {
+    void encodeBlocks(BlockCodec codec) {
         lengths.clear();
         encodedLength = 0;
         for (Block block : blocks) {
-            int length = newestVersion
-                    ? codec.encodeBlock(block, encoded, encodedLength)
-                    : codec.encodeColumnBlock(block, encoded, encodedLength);
+            int length = codec.encodeBlock(block, encoded, encodedLength);
             lengths.addInt(length);
             encodedLength += length;
         }

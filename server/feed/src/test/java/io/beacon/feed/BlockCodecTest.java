@@ -10,6 +10,8 @@ import io.beacon.simulatedruntime.SimulatedWorld;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 import org.agrona.ExpandableArrayBuffer;
@@ -30,13 +32,6 @@ class BlockCodecTest {
         Block restored = new Block(1);
 
         try (DiskFile file = disk.openDisk().openFile(PATH)) {
-            ExpandableArrayBuffer encoded = new ExpandableArrayBuffer();
-            int length = codec.encodeColumnBlock(block, encoded, 0);
-            file.write(ByteBuffer.wrap(encoded.byteArray(), 0, length), 0);
-            Block fromColumns = new Block(1);
-            codec.readBlock(file, codec.readLocation(file, 1, 0), fromColumns);
-            assertThat(fromColumns.outcomes).isEqualTo(block.outcomes);
-
             codec.readBlock(file, writeBlock(file, block), restored);
         }
 
@@ -45,6 +40,19 @@ class BlockCodecTest {
                 .usingRecursiveComparison()
                 .ignoringFields("outcomes")
                 .isEqualTo(block);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "60, 1", "60, 40"})
+    void shouldReadVersion1(int outcomeCount, int nonZeroByteInterval) throws IOException {
+        Block restored = new Block(1);
+
+        try (DiskFile file = disk.openDisk().openFile(PATH)) {
+            file.write(ByteBuffer.wrap(readVersion1Block(outcomeCount, nonZeroByteInterval)), 0);
+            codec.readBlock(file, codec.readLocation(file, 1, 0), restored);
+        }
+
+        assertThat(restored.outcomes).isEqualTo(createBlock(outcomeCount, nonZeroByteInterval).outcomes);
     }
 
     @Test
@@ -66,13 +74,18 @@ class BlockCodecTest {
     void shouldRejectAPayloadThatIsShorterThanItsHeaderClaims(int nonZeroByteInterval, boolean columns)
             throws IOException {
         ExpandableArrayBuffer encoded = new ExpandableArrayBuffer();
-        Block block = createBlock(300, nonZeroByteInterval);
-        int length = columns ? codec.encodeColumnBlock(block, encoded, 0) : codec.encodeBlock(block, encoded, 0);
-        encoded.putInt(40, 301, ByteOrder.LITTLE_ENDIAN);
+        Block block = createBlock(60, nonZeroByteInterval);
+        int length = codec.encodeBlock(block, encoded, 0);
+        if (columns) {
+            byte[] stored = readVersion1Block(60, nonZeroByteInterval);
+            encoded.putBytes(0, stored);
+            length = stored.length;
+        }
+        encoded.putInt(40, 61, ByteOrder.LITTLE_ENDIAN);
         CRC32C checksum = new CRC32C();
         checksum.update(encoded.byteArray(), 8, length - 8);
         encoded.putInt(4, (int) checksum.getValue(), ByteOrder.LITTLE_ENDIAN);
-        BlockLocation location = new BlockLocation(block.pairId, block.firstSequence, 301, 1, 0, length);
+        BlockLocation location = new BlockLocation(block.pairId, block.firstSequence, 61, 1, 0, length);
 
         try (DiskFile file = disk.openDisk().openFile(PATH)) {
             file.write(ByteBuffer.wrap(encoded.byteArray(), 0, length), 0);
@@ -91,6 +104,12 @@ class BlockCodecTest {
         codec.encodeBlock(createBlock(300, 3), encoded, 0);
 
         assertThat(encoded.getInt(4, ByteOrder.LITTLE_ENDIAN)).as("checksum").isEqualTo(-188940253);
+    }
+
+    /** Returns the result of {@link #createBlock} as release 0.5.0 stored it at feature level 1. */
+    private static byte[] readVersion1Block(int outcomeCount, int nonZeroByteInterval) throws IOException {
+        return Files.readAllBytes(
+                Path.of("src/test/resources/version-1-blocks", outcomeCount + "-" + nonZeroByteInterval + ".block"));
     }
 
     private static Block createBlock(int outcomeCount, int nonZeroByteInterval) {

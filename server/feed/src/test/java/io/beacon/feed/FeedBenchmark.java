@@ -71,7 +71,6 @@ public final class FeedBenchmark {
         block.outcomeCount = FeedSettings.createDefault().blockOutcomeCount();
         ExpandableArrayBuffer encoded = new ExpandableArrayBuffer(1 << 20);
         LZ4Compressor lz4 = LZ4Factory.fastestInstance().fastCompressor();
-        ColumnCodec columns = new ColumnCodec();
         BlockCodec blocks = new BlockCodec();
         OutcomeCodec.Decoder decoder = new OutcomeCodec.Decoder();
         IntSupplier encodePayload = () -> {
@@ -86,8 +85,6 @@ public final class FeedBenchmark {
         });
         measureEncoding("copy", block, block.outcomes::capacity);
         measureEncoding("lz4", block, () -> lz4.compress(block.outcomes.byteArray(), encoded.byteArray()));
-        measureEncoding("columns", block, () -> columns.encodeColumns(block.outcomes, block.outcomeCount, encoded));
-        measureEncoding("columns+lz4", block, () -> blocks.encodeColumnBlock(block, encoded, 0));
         measureEncoding("records", block, () -> blocks.encodeBlock(block, encoded, 0));
     }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.journal.archive.ArchiveIndex;
 import io.beacon.journal.storage.JournalFiles;
 import io.beacon.journal.storage.Marker;
@@ -18,9 +17,6 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replaces one archive file by that of another cluster, whose logs have the same lengths. */
@@ -37,54 +33,33 @@ class ForeignArchiveTest {
 
         assertThat(group.checkFiles(0).problems()).singleElement().asString().contains(FOREIGN_ID);
         assertThatThrownBy(() -> {
-                    restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
+                    restartReplica(group, OWN_ID);
                     verifyLogOfReplica(group);
                 })
                 .hasStackTraceContaining("clusterId=" + FOREIGN_ID + ", expectedClusterId=" + OWN_ID);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, true"})
-    void shouldKeepItsOwnUnnamedFilesAndRewriteAnotherUnnamedFile(boolean finalizedBefore, boolean finalizedAfter)
-            throws IOException {
+    @Test
+    void shouldKeepItsOwnUnnamedFilesAndRewriteAnotherUnnamedFile() throws IOException {
         SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);
         ByteBuffer ownFile = openFiles(group).readWholeArchive(2);
-        restartReplica(group, OWN_ID, finalizedBefore ? Feature.NEWEST_LEVEL : Feature.OLDEST_READABLE_LEVEL);
+        restartReplica(group, OWN_ID);
 
         openFiles(group).writeVerifiedArchive(1, readForeignFile(ClusterIdentity.NONE));
-        restartReplica(group, OWN_ID, finalizedAfter ? Feature.NEWEST_LEVEL : Feature.OLDEST_READABLE_LEVEL);
+        restartReplica(group, OWN_ID);
 
         verifyLogOfReplica(group);
         assertThat(openFiles(group).readWholeArchive(2)).isEqualTo(ownFile);
     }
 
-    /** A replica without a clusterId writes unnamed files, as release 0.3.0 does. */
     @Test
-    void shouldKeepTheUnnamedFilesOfADowngradeBeforeTheFinalization() throws IOException {
-        SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);
-        restartReplica(group, OWN_ID, Feature.OLDEST_READABLE_LEVEL);
-        restartReplica(group, ClusterIdentity.NONE, Feature.OLDEST_READABLE_LEVEL);
-        new SimulatedClient(group, 0).takeOver(PAIR_ID).commitEntries(5000);
-        group.world.runFor(SECOND);
-        long newestId = openFiles(group).findNewestArchiveId(0);
-        ByteBuffer newestFile = openFiles(group).readWholeArchive(newestId);
-
-        restartReplica(group, OWN_ID, Feature.OLDEST_READABLE_LEVEL);
-        restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
-
-        verifyLogOfReplica(group);
-        assertThat(openFiles(group).readWholeArchive(newestId)).isEqualTo(newestFile);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldRewriteAnUnnamedFileThatWasCopiedBeforeTheUpgrade(boolean finalized) throws IOException {
+    void shouldRewriteAnUnnamedFileThatWasCopiedBeforeTheUpgrade() throws IOException {
         SimulatedGroup group = createGroupWithArchives(ClusterIdentity.NONE, 0);
         ByteBuffer ownFile = openFiles(group).readWholeArchive(2);
         ByteBuffer foreignFile = readForeignFile(ClusterIdentity.NONE);
         openFiles(group).writeVerifiedArchive(1, foreignFile.duplicate());
 
-        restartReplica(group, OWN_ID, finalized ? Feature.NEWEST_LEVEL : Feature.OLDEST_READABLE_LEVEL);
+        restartReplica(group, OWN_ID);
 
         verifyLogOfReplica(group);
         assertThat(openFiles(group).readWholeArchive(1)).isNotEqualTo(foreignFile);
@@ -107,7 +82,7 @@ class ForeignArchiveTest {
         }
         group.startReplica(1);
 
-        restartReplica(group, OWN_ID, Feature.NEWEST_LEVEL);
+        restartReplica(group, OWN_ID);
 
         assertThat(openFiles(group).readWholeArchive(1)).isEqualTo(ownFile);
         assertThat(Marker.COMPARED_ID.readValue(openFiles(group))).isGreaterThan(3);
@@ -151,7 +126,7 @@ class ForeignArchiveTest {
         SimulatedGroup group = SimulatedGroup.startGroup(1);
         group.killReplica(0);
         group.getDisk(0).wipe();
-        restartReplica(group, clusterId, Feature.OLDEST_READABLE_LEVEL);
+        restartReplica(group, clusterId);
         for (int index = 0; index < skippedEntryIdCount; index++) {
             group.createEntryId();
         }
@@ -162,8 +137,8 @@ class ForeignArchiveTest {
         return group;
     }
 
-    private static void restartReplica(SimulatedGroup group, String clusterId, int featureLevel) {
-        Catalog catalog = group.catalog.withClusterId(clusterId).withMinFeatureLevel(featureLevel);
+    private static void restartReplica(SimulatedGroup group, String clusterId) {
+        Catalog catalog = group.catalog.withClusterId(clusterId);
         group.killReplica(0);
         group.startReplica(catalog.members().get(0), catalog);
         group.waitUntilReady();

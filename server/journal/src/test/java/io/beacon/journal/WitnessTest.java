@@ -4,16 +4,19 @@ import static io.beacon.journal.SimulatedGroup.SECOND;
 import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.journal.SimulatedClient.Reader;
 import io.beacon.journal.SimulatedClient.Writer;
 import io.beacon.journal.client.JournalClient;
 import io.beacon.journal.storage.JournalFiles;
+import io.beacon.runtime.disk.Disk;
+import io.beacon.runtime.disk.DiskFile;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -110,12 +113,22 @@ class WitnessTest {
     }
 
     @Test
+    void shouldUseAVersion1WitnessWithItsGenerationFile() throws IOException {
+        List<SimulatedDisk.Image> images = prepareLossInARestoredGroup(true);
+        convertWitnessToVersion1(1, true);
+
+        restartOnImages(images);
+
+        assertAllStopped();
+    }
+
+    @Test
     @ExpectedToFail(
             value = "the file of release 0.4.0 does not say whether its entry precedes the restore",
             withExceptions = BrokenPromiseException.class)
     void shouldUseAnEarlierReleasesWitnessOfAnEmptyDiskInARestoredGroup() throws IOException {
         List<SimulatedDisk.Image> images = prepareLossInARestoredGroup(true);
-        group.getWitnessDisk(1).openDisk().deleteFile("generation");
+        convertWitnessToVersion1(1, false);
 
         restartOnImages(images);
 
@@ -161,7 +174,7 @@ class WitnessTest {
         assertFirstWitnessIsUpdated();
     }
 
-    /** After a reboot, only the file remains, which has no generation before the finalization. */
+    /** After a reboot, only the file remains. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void shouldIgnoreTheWitnessOfAnEmptyDiskFromBeforeARestore(boolean rebooted) throws IOException {
@@ -256,10 +269,9 @@ class WitnessTest {
     /** Release 0.3.0 restores a backup without clearing the witnesses. */
     @Test
     void shouldIgnoreAWitnessFromBeforeARestore() throws IOException {
-        Catalog finalized = group.catalog.withMinFeatureLevel(Feature.NEWEST_LEVEL);
         List<SimulatedDisk.Image> images = copyImages();
         IntStream.range(0, 3).forEach(group::killReplica);
-        finalized.members().forEach(member -> group.startReplica(member, finalized));
+        group.startStoppedReplicas();
         commitEntries(PAIR_ID, 5);
         SimulatedDisk.Image witness = group.getWitnessDisk(0).copyImage();
         for (int index = 0; index < 3; index++) {
@@ -328,6 +340,21 @@ class WitnessTest {
         }
         images.set(1, createEmptyImage());
         return images;
+    }
+
+    /** Release 0.5.0 wrote the file "generation" below feature level 3, and release 0.4.0 never. */
+    private void convertWitnessToVersion1(int replicaIndex, boolean hasGenerationFile) throws IOException {
+        group.killReplica(replicaIndex);
+        Disk disk = group.getWitnessDisk(replicaIndex).openDisk();
+        ByteBuffer content = ByteBuffer.allocate(44).order(ByteOrder.LITTLE_ENDIAN);
+        try (DiskFile file = disk.openFile("last-commit")) {
+            file.read(content, 0);
+        }
+        if (hasGenerationFile) {
+            disk.replaceFile("generation", content.array());
+        }
+        content.putInt(0, 1).putInt(32, JournalFiles.computeChecksum(content, 0, 32));
+        disk.replaceFile("last-commit", Arrays.copyOf(content.array(), 36));
     }
 
     /** Starts a new epoch first. */

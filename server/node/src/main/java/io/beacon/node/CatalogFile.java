@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Json;
 import io.beacon.cluster.LegacyCatalog;
 import io.beacon.runtime.disk.Disk;
@@ -35,7 +34,7 @@ final class CatalogFile {
 
     static void writeFile(Disk disk, Catalog catalog) throws IOException {
         byte[] json = Json.encodeJson(catalog);
-        String header = formatHeader(catalog.isEnabled(Feature.STORED_CATALOG_4) ? 4 : 3, json, 0);
+        String header = formatHeader(4, json, 0);
         disk.replaceFile(FILE_NAME, header.getBytes(UTF_8), json);
     }
 

@@ -27,8 +27,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LiveCatalogTest {
@@ -107,16 +105,18 @@ class LiveCatalogTest {
         assertThat(simulatedDisk.listPaths()).contains(CatalogFile.FILE_NAME);
     }
 
-    @ParameterizedTest
-    @CsvSource({"1, 3", "2, 4"})
-    void shouldWriteTheFormatVersionOfTheFeatureLevel(int featureLevel, int formatVersion) throws IOException {
-        Catalog catalog = CATALOG.withMinFeatureLevel(featureLevel);
+    @Test
+    void shouldWriteFormatVersion4AndAlsoReadVersion3() throws IOException {
         try (FileDisk disk = FileDisk.open(directory)) {
-            CatalogFile.writeFile(disk, catalog);
+            CatalogFile.writeFile(disk, CATALOG);
         }
+        Path file = directory.resolve(CatalogFile.FILE_NAME);
+        assertThat(file).content().startsWith("beacon-catalog 4");
+        assertThat(LiveCatalog.readStoredCopy(directory)).isEqualTo(CATALOG);
 
-        assertThat(directory.resolve(CatalogFile.FILE_NAME)).content().startsWith("beacon-catalog " + formatVersion);
-        assertThat(LiveCatalog.readStoredCopy(directory)).isEqualTo(catalog);
+        Files.writeString(file, Files.readString(file).replaceFirst("beacon-catalog 4", "beacon-catalog 3"));
+
+        assertThat(LiveCatalog.readStoredCopy(directory)).isEqualTo(CATALOG);
     }
 
     @Test

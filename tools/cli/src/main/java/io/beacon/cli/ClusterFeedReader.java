@@ -4,15 +4,12 @@ import io.beacon.client.FeedClient;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
-import io.beacon.cluster.Feature;
-import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminClient;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.ClientTls;
-import io.beacon.runtime.security.ClusterSecrets;
 import io.beacon.runtime.security.ListenerOwners;
 import io.beacon.sink.FeedAccess;
 import io.beacon.sink.FeedAccessMonitor;
@@ -41,12 +38,6 @@ final class ClusterFeedReader implements FeedAccessMonitor.Reader {
     private final BiFunction<Address, FeedAccess, ProbeResult> feedProbe;
     private Catalog catalog;
 
-    /**
-     * Whether the key names the cluster although {@link Feature#NAMED_TOOL_KEYS} is not enabled. A restored copy refuses that key, but so
-     * does a feed of release 0.4.0.
-     */
-    private boolean namesCluster;
-
     ClusterFeedReader(ClusterFile file) throws IOException {
         this(
                 file,
@@ -73,39 +64,24 @@ final class ClusterFeedReader implements FeedAccessMonitor.Reader {
             catalog = catalogSource.get().withMembersOf(file.getCatalog());
         } catch (AdminException e) {
             LOG.warn("cannot read the cluster's feeds, keeping the last list: {}", e.getMessage());
-            // The feeds may be those of a copy, so their answers must not select a key that a copy accepts.
-            namesCluster |= e.getKind() == AdminException.Kind.UNAUTHORIZED;
-            return selectSecret(namesCluster);
         }
         return createAccess();
     }
 
-    /** Call it only after the cluster itself has supplied the catalog. A feed that refuses the named key is then of release 0.4.0. */
-    FeedAccess createAccess() throws IOException {
-        if (!catalog.isEnabled(Feature.NAMED_TOOL_KEYS)) {
-            List<ProbeResult> results = probeFeeds(selectSecret(true)).toList();
-            namesCluster = !results.contains(ProbeResult.REFUSED)
-                    && (namesCluster || !results.contains(ProbeResult.UNANSWERED));
-        }
-        return selectSecret(namesCluster);
-    }
-
     /** A staged secret is used once a feed refuses the old one. Its machine has then committed, so every feed has the new one. */
-    private FeedAccess selectSecret(boolean named) throws IOException {
+    FeedAccess createAccess() throws IOException {
         List<byte[]> secrets = file.readSecrets().listAccepted();
-        FeedAccess access = createAccess(secrets.get(secrets.size() - 1), named);
+        FeedAccess access = createAccess(secrets.get(secrets.size() - 1));
         return secrets.size() > 1 && probeFeeds(access).anyMatch(ProbeResult.REFUSED::equals)
-                ? createAccess(secrets.get(0), named)
+                ? createAccess(secrets.get(0))
                 : access;
     }
 
-    private FeedAccess createAccess(byte[] secret, boolean named) throws IOException {
+    private FeedAccess createAccess(byte[] secret) throws IOException {
         List<Address> feeds = catalog.getMembers(Role.FEED).stream()
                 .map(Member::getClientAddress)
                 .toList();
-        ApiKeys keys = named
-                ? new ApiKeys(new ClusterSecrets(secret), () -> KeyState.EMPTY, catalog.clusterId())
-                : ApiKeys.createForTool(secret, catalog);
+        ApiKeys keys = ApiKeys.createForTool(secret, catalog);
         ListenerOwners owners = file.getPlaintextOwners();
         ClientTls tls =
                 owners == null ? file.createClientSecurity(catalog).clientTls() : ClientTls.createDefault(owners);

@@ -15,13 +15,11 @@ import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.DecimalPair;
 import io.beacon.cluster.DecimalUnit;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.coordinator.admin.AdminException.Kind;
-import io.beacon.coordinator.catalog.CatalogAdditions;
 import io.beacon.coordinator.catalog.KeyRegistry;
 import io.beacon.matching.FundsReader;
 import io.beacon.matching.PairState;
@@ -58,7 +56,6 @@ final class FundsOperator implements AutoCloseable {
         if (!definition.isTradingPair()) {
             throw new AdminException(Kind.NOT_FOUND, "not a trading pair: " + definition.symbol());
         }
-        CatalogAdditions.requireFeature(catalog, Feature.FUNDS, "a funds command");
         this.file = file;
         this.catalog = catalog;
         this.definition = definition;

@@ -6,11 +6,9 @@ import io.beacon.cli.ClusterFeedReader.ProbeResult;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.ClusterFile;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState;
 import io.beacon.coordinator.admin.AdminException;
 import io.beacon.runtime.Address;
-import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.sink.FeedAccess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,18 +16,14 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The key of the sink and the REST API before the finalization, when a feed may run either release. */
+/** The key of the sink and the REST API. */
 class ClusterFeedReaderTest {
     private static final String ORIGINAL_ID = "0123456789abcdef";
     private static final String COPY_ID = "c0c0c0c0c0c0c0c0";
-
-    /** A feed of release 0.4.0 accepts only the key that names no cluster. */
-    private static final String PREVIOUS_RELEASE_ID = ClusterIdentity.NONE;
 
     /** The cluster whose named key each feed accepts, or null for a stopped feed. */
     private final @Nullable String[] clusterIdsByFeedIndex = {ORIGINAL_ID, ORIGINAL_ID};
@@ -44,7 +38,6 @@ class ClusterFeedReaderTest {
         file = ClusterFile.readFile(
                 Files.writeString(directory.resolve("cluster.yaml"), "pairs: 1\nfeeds: 2\nsecret_file: secret\n"));
         Catalog catalog = file.getCatalog().withClusterId(ORIGINAL_ID);
-        assertThat(catalog.isEnabled(Feature.NAMED_TOOL_KEYS)).isFalse();
         reader = new ClusterFeedReader(
                 file,
                 catalog,
@@ -70,33 +63,6 @@ class ClusterFeedReaderTest {
         Arrays.fill(clusterIdsByFeedIndex, COPY_ID);
         coordinatorFailure = failure;
         assertThat(reader.readAccess().apiKey()).isEqualTo(firstAccess.apiKey());
-    }
-
-    @Test
-    void shouldFollowAnUpgradeOfTheFeedsAndItsReversal() throws IOException {
-        clusterIdsByFeedIndex[1] = PREVIOUS_RELEASE_ID;
-        assertThat(isAccepted(reader.createAccess(), PREVIOUS_RELEASE_ID)).isTrue();
-
-        clusterIdsByFeedIndex[1] = null;
-        assertThat(isAccepted(reader.readAccess(), PREVIOUS_RELEASE_ID)).isTrue();
-
-        clusterIdsByFeedIndex[1] = ORIGINAL_ID;
-        assertThat(isAccepted(reader.readAccess(), COPY_ID)).isFalse();
-
-        clusterIdsByFeedIndex[0] = PREVIOUS_RELEASE_ID;
-        assertThat(isAccepted(reader.readAccess(), PREVIOUS_RELEASE_ID)).isTrue();
-    }
-
-    @Test
-    void shouldLeaveACopyOfThePreviousReleaseOnceItsCoordinatorHasAnswered() throws IOException {
-        Arrays.fill(clusterIdsByFeedIndex, PREVIOUS_RELEASE_ID);
-        var unused = reader.createAccess();
-
-        coordinatorFailure = AdminException.Kind.UNAVAILABLE;
-        assertThat(isAccepted(reader.readAccess(), PREVIOUS_RELEASE_ID)).isTrue();
-
-        coordinatorFailure = AdminException.Kind.UNAUTHORIZED;
-        assertThat(isAccepted(reader.readAccess(), PREVIOUS_RELEASE_ID)).isFalse();
     }
 
     private ProbeResult probeFeed(Address feed, FeedAccess access) {

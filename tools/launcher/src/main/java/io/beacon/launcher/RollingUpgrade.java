@@ -116,7 +116,8 @@ public final class RollingUpgrade {
                 case UNAVAILABLE, TIMEOUT -> Release.CURRENT.oldestFeatureLevel();
                 case NOT_FOUND ->
                     throw new IllegalStateException(
-                            "release 0.3.0 and earlier need a full stop; see docs/runbooks.md", e);
+                            "release 0.3.0 and earlier need a full stop; see the runbook \"Upgrade with a full stop\"",
+                            e);
                 default -> throw e;
             };
         }

@@ -43,19 +43,12 @@ final class DiskOutageCheck {
         }
 
         Member restarted = choices.pickElement(replicas);
-        // Release 0.4.0 keeps no restart mark during a peer's disk outage, and does not notice its own while it is
-        // idle.
-        // The sponsor may run either release.
-        boolean hadPreviousRelease = cluster.runsPreviousRelease(restarted) || cluster.runsPreviousRelease(broken);
         cluster.getProcess(restarted).kill();
         cluster.world.runFor(choices.drawPercent(50) ? 0 : SECOND);
         cluster.startMember(restarted);
-        boolean requiresVote = !hadPreviousRelease && !cluster.runsPreviousRelease(restarted);
         simulation.waitUntil(
                 "the vote of " + restarted.getName(),
-                () -> !requiresVote
-                                || cluster.isJournalReady(restarted)
-                                || (stillWrites && !cluster.isJournalReady(broken))
+                () -> cluster.isJournalReady(restarted) || (stillWrites && !cluster.isJournalReady(broken))
                         ? null
                         : "it is not ready");
 

@@ -32,7 +32,7 @@ public final class PreviousRelease {
                     .getInt(null);
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException(
-                    "expected the jars of release 0.4.0 or later: directory=" + libraryDirectory, e);
+                    "expected the jars of the previous release: directory=" + libraryDirectory, e);
         }
     }
 

@@ -107,10 +107,6 @@ final class SimulatedCluster {
         }
     }
 
-    boolean runsPreviousRelease(Member member) {
-        return releases != null && releases.runsPrevious(member);
-    }
-
     /** Starts member with this release. */
     SimulatedProcess startProcess(Member member) {
         SimulatedProcess process = world.startProcess(member.host(), environment -> startNode(environment, member));

@@ -131,10 +131,7 @@ public final class Simulation {
                 releases.completeUpgrade();
             }
             VerificationResult.Counts counts = verifyRecovery().counts();
-            // The matching rules of release 0.4.0 promise less.
-            if (releases == null) {
-                verifyDeadlines(requests);
-            }
+            verifyDeadlines(requests);
             coverage.countEvents("total commands", counts.sentCommandCount());
             coverage.countEvents("total trades", counts.tradeCount());
             coverage.countEvents("total logins", counts.loginCount());

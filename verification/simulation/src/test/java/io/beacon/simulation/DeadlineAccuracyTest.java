@@ -53,7 +53,6 @@ class DeadlineAccuracyTest {
     private long lastClientOrderId;
     private int cancellationCount;
 
-    /** Level 2 has matching rules 4, as before the finalization of an upgrade from release 0.4.0. */
     private void startMakers(int featureLevel) {
         startMakers(MixedReleases.startAtLevel(ClusterPlan.createFixed(), featureLevel));
     }
@@ -75,7 +74,7 @@ class DeadlineAccuracyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, Feature.NEWEST_LEVEL})
+    @ValueSource(ints = {Feature.OLDEST_RUNNING_LEVEL, Feature.NEWEST_LEVEL})
     void shouldFillNoExpiredOrderAfterTwoDeadlinesInAJournalStall(int featureLevel) {
         startMakers(featureLevel);
         checkPromise(!fillsLateInJournalStall(true), "an order was filled over 25 ms after its deadline");
@@ -88,7 +87,7 @@ class DeadlineAccuracyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, Feature.NEWEST_LEVEL})
+    @ValueSource(ints = {Feature.OLDEST_RUNNING_LEVEL, Feature.NEWEST_LEVEL})
     void shouldFillNoExpiredOrderAfterAPauseOfTheOwner(int featureLevel) {
         startMakers(featureLevel);
         checkPromise(
@@ -157,7 +156,7 @@ class DeadlineAccuracyTest {
         "MIGRATION, 3, 60000",
         "MIGRATION, 3, 500",
         "MIGRATION, 3, -500",
-        "MIGRATION, 2, -60000",
+        "MIGRATION, 3, -60000",
         "MIGRATION_WITH_PAUSE, 3, 0",
         "TAKEOVER, 3, 0",
         "TAKEOVER, 3, 60000",
@@ -171,8 +170,7 @@ class DeadlineAccuracyTest {
         "CLUSTER_RESTART, 3, 0",
         "STEP, 3, 60000",
         "STEP, 3, -60000",
-        "STEP, 2, -60000",
-        "FINALIZATION, 2, 0"
+        "FINALIZATION, 3, 0"
     })
     void shouldExpireAfterTheElapsedTime(Event event, int featureLevel, int skewMillis) {
         startMakers(featureLevel);

@@ -1,7 +1,6 @@
 package io.beacon.simulation;
 
 import static io.beacon.simulation.Choices.MILLISECOND;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,8 +13,6 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,22 +89,6 @@ class DeadlineCheckTest implements DeadlineCheck.Requests {
         maxErrorNanos = 5000 * MILLISECOND;
         setTimeout(0);
         assertDeadline(1000, OutcomeReason.CANCEL_ALL_AFTER, "cancel_all_after");
-    }
-
-    /** Feature level 2 has matching rules 4, in which a clock step or an abandoned login moves a deadline. */
-    @Test
-    void shouldFindAViolationInTheRandomSeedsOfFeatureLevel2() {
-        assertThat(LongStream.iterate(1, seed -> seed + 4)
-                        .limit(100)
-                        .mapToObj(seed -> new Simulation(
-                                        seed,
-                                        choices -> MixedReleases.startAtLevel(ClusterPlan.createRandom(choices), 2))
-                                .runSeed()
-                                .violation())
-                        .map(String::valueOf)
-                        .anyMatch(Pattern.compile("an order (traded after|was cancelled before the end of) its")
-                                .asPredicate()))
-                .isTrue();
     }
 
     @Override

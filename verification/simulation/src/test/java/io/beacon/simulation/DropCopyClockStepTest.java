@@ -1,6 +1,5 @@
 package io.beacon.simulation;
 
-import static io.beacon.simulatedruntime.BrokenPromiseException.checkPromise;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static io.beacon.simulation.ScriptedRun.PAIR_ID;
@@ -13,12 +12,9 @@ import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A drop copy from the present waits for its feed while the owner's clock steps. Times are simulated. */
 class DropCopyClockStepTest implements OutcomeSubscriber.Listener {
@@ -27,37 +23,14 @@ class DropCopyClockStepTest implements OutcomeSubscriber.Listener {
     @ParameterizedTest
     @CsvSource({"0,3", "20,0", "20,3", "-20,0", "-20,3"})
     void shouldStartWithTheFirstOrderAfterTheSubscription(int stepSeconds, int laterOrderCount) {
-        subscribeDuringAClockStep(ClusterPlan.createFixed(), stepSeconds, laterOrderCount);
+        subscribeDuringAClockStep(stepSeconds, laterOrderCount);
 
         assertThat(ackCount).isEqualTo(2 + laterOrderCount);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0,3", "20,0", "-20,0", "-20,3"})
-    void shouldStartWithThatOrderBeforeTheFinalization(int stepSeconds, int laterOrderCount) {
-        subscribeDuringAClockStep(createUnfinalizedPlan(), stepSeconds, laterOrderCount);
-
-        assertThat(ackCount).isEqualTo(2 + laterOrderCount);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "before matching rules 5, timestamps follow a step of the owner's clock",
-            withExceptions = BrokenPromiseException.class)
-    void shouldNotSkipOutcomesIfTheOwnersClockStepsForwardBeforeTheFinalization() {
-        subscribeDuringAClockStep(createUnfinalizedPlan(), 20, 3);
-
-        assertThat(ackCount).isBetween(3, 5);
-        checkPromise(ackCount == 5, "ackCount=" + ackCount);
-    }
-
-    private static ClusterPlan createUnfinalizedPlan() {
-        return MixedReleases.startAtLevel(ClusterPlan.createFixed(), 2);
     }
 
     /** Two orders follow the subscription and precede the step, and laterOrderCount follow the step. */
-    private void subscribeDuringAClockStep(ClusterPlan plan, int stepSeconds, int laterOrderCount) {
-        ScriptedRun run = new ScriptedRun(1, plan);
+    private void subscribeDuringAClockStep(int stepSeconds, int laterOrderCount) {
+        ScriptedRun run = new ScriptedRun(1, ClusterPlan.createFixed());
         Member feed = run.cluster.catalog.getFeeds(PAIR_ID).get(0);
         run.sendOrders(5);
         run.world.runFor(3 * SECOND);

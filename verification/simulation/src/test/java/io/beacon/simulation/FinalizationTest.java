@@ -38,12 +38,12 @@ class FinalizationTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void shouldSwitchTheRulesOnceDespiteAFault(long seed) {
-        // The data of an earlier release stays at the oldest level.
+        // The data of an earlier release runs at the level of the previous one.
         Catalog catalog = ClusterPlan.createFixed().catalog().withVersion(Catalog.LAYOUT_VERSION);
         ScriptedRun run = new ScriptedRun(seed, TestPlans.createPlan(catalog, "{}"));
         observeAppends(run);
         changeBand(run, 200);
-        assertThat(rulesVersions.values()).containsOnly(3);
+        assertThat(rulesVersions.values()).containsOnly(5);
 
         if (seed % 2 == 0) {
             run.startMigration();

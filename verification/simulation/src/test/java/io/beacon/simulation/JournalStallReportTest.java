@@ -11,21 +11,13 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.MessageHeaderDecoder;
 import io.beacon.protocol.codec.PeerReportDecoder;
 import io.beacon.protocol.codec.PeerStatus;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * The leader replaces an owner that reports its journal group as UNREACHABLE while another partition does not. A partition of release
- * 0.4.0 reports RESPONSIVE during a stall of the disks, so every partition must do so below feature level 3.
- */
+/** The leader replaces an owner that reports its journal group as UNREACHABLE while another partition does not. */
 class JournalStallReportTest {
-    @ParameterizedTest
-    @CsvSource({"2, RESPONSIVE", "3, UNREACHABLE"})
-    void shouldReportAStallOfTwoDisksByFeatureLevel(int featureLevel, PeerStatus expectedStatus) {
-        ScriptedRun run = new ScriptedRun(1, MixedReleases.startAtLevel(ClusterPlan.createFixed(), featureLevel));
+    @Test
+    void shouldReportAStallOfTwoDisks() {
+        ScriptedRun run = new ScriptedRun(1, ClusterPlan.createFixed());
         PeerStatuses statuses = new PeerStatuses();
         statuses.setStatus(Role.JOURNAL, 0, PeerStatus.UNRESPONSIVE); // Each report replaces it.
         run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
@@ -42,15 +34,12 @@ class JournalStallReportTest {
         run.sendOrders(1);
         run.world.runFor(3 * SECOND);
 
-        assertThat(statuses.getStatus(Role.JOURNAL, 0)).isEqualTo(expectedStatus);
+        assertThat(statuses.getStatus(Role.JOURNAL, 0)).isEqualTo(PeerStatus.UNREACHABLE);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "below feature level 3, a partition counts a replica that answers reads",
-            withExceptions = BrokenPromiseException.class)
-    void shouldReplaceAnIdleOwnerWithoutADurableQuorumBeforeTheFinalization() {
-        ScriptedRun run = new ScriptedRun(1, MixedReleases.startAtLevel(ClusterPlan.createFixed(), 2));
+    void shouldReplaceAnIdleOwnerWithoutADurableQuorum() {
+        ScriptedRun run = new ScriptedRun(1, ClusterPlan.createFixed());
         run.cluster.getDisk(run.journals.get(2)).setSyncLatencyNanos(1_000 * SECOND, 1_001 * SECOND);
         run.world.runFor(5 * SECOND);
         assertThat(run.cluster.findOwner(ScriptedRun.PAIR_ID)).isEqualTo(run.source);

@@ -165,22 +165,6 @@ class StateAfterRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "release 0.4.0 cannot read the report of a pair's revocations",
-            withExceptions = BrokenPromiseException.class)
-    void shouldListAKeyAsRevokedIfNewerDisksReturnBeforeTheFinalization() throws IOException {
-        ScriptedRun run = new ScriptedRun(1, MixedReleases.startAtLevel(TestPlans.createPlanWithTwoGroups(), 2));
-        LostKey key = loseKeyWithAnOrderInGroup1(run);
-        run.confirmRestore();
-        run.world.runFor(3 * SECOND);
-
-        putNewerDisksBack(run, key);
-
-        assertThat(countOrdersInGroup1(run)).isZero();
-        checkPromise(isRevoked(run, key), "the key is listed as valid: sessionId=" + key.sessionId());
-    }
-
-    @Test
     void shouldListOnlyTheKeyThatAPairHasRevokedIfNewerDisksReturnAfterAResume() throws IOException {
         ScriptedRun run = new ScriptedRun(1, TestPlans.createPlanWithTwoGroups());
         completeRequest(run, admin -> admin.setTradingStatus(2, TradingStatus.AUCTION, null));

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Journal group 1 loses entries. No login is suspended, so its pair serves directly after the acceptance. */
 class TradesAfterAcceptedLossTest {
@@ -140,16 +139,6 @@ class TradesAfterAcceptedLossTest {
 
     @Test
     void shouldNotRestartAGracePeriodWhoseExpiryIsLost() {
-        checkLostGracePeriodExpiry();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "matching rules 4 start a whole grace period at each GATEWAY_LOST",
-            withExceptions = BrokenPromiseException.class)
-    void shouldNotRestartAGracePeriodWhoseExpiryIsLostBeforeTheFinalization() {
-        run = new ScriptedRun(1, MixedReleases.startAtLevel(TestPlans.createPlanWithTwoGroups(), 2));
-
         checkLostGracePeriodExpiry();
     }
 

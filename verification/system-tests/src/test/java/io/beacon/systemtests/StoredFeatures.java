@@ -10,6 +10,7 @@ import io.beacon.client.Pair;
 import io.beacon.client.Transfer;
 import io.beacon.client.TransferResult;
 import io.beacon.cluster.Catalog;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.AdminMessages.CreateKeyRequest;
 import io.beacon.protocol.codec.Side;
@@ -149,7 +150,7 @@ final class StoredFeatures {
     /** Ends the auction, so call it after comparing the books. restored is whether the journal comes from the backup. */
     void verifyState(Expected expected, boolean restored) throws Exception {
         Catalog catalog = cluster.admin.getCatalog();
-        assertThat(catalog.featureLevel()).isEqualTo(expected.featureLevel());
+        assertThat(catalog.featureLevel()).isEqualTo(Math.max(expected.featureLevel(), Feature.OLDEST_RUNNING_LEVEL));
         assertThat(catalog.zones().listConfiguredNames()).isNotEmpty().isEqualTo(expected.zoneNames());
         assertThat(cluster.admin.getAccessSummary().validKeyCount()).isEqualTo(expected.keyCount());
 

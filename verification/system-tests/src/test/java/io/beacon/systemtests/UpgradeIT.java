@@ -37,28 +37,24 @@ class UpgradeIT {
     private long lastClientOrderId = 1_000_000;
 
     @Test
-    void shouldEnableTheNewRulesOnlyAtTheFinalization() throws Exception {
+    void shouldRunTheDataOfFeatureLevel1AtLevel3UntilTheFinalization() throws Exception {
         try (TestCluster cluster = extractCluster("0.3.0")) {
             cluster.start();
             assertThat(runCommand(cluster, "upgrade status", 0))
-                    .contains("feature level 1", "beacon upgrade finalize")
+                    .contains("feature level 3", "beacon upgrade finalize")
                     .containsPattern("journal-2 +" + Release.CURRENT.version() + " +3..4 +safe");
             runCommand(cluster, "pair add NEW-USD", 0);
             runCommand(cluster, "pair set NEW-USD --price-band-basis-points 1000", 0);
-            assertThat(runCommand(cluster, "pair set NEW-USD --reference-price-ticks 5", 3))
-                    .contains("upgrade finalize");
 
             runCommand(cluster, "cluster stop journal-2", 0);
             assertThat(runCommand(cluster, "upgrade finalize", 3)).contains("journal-2 is not running");
-            assertThat(cluster.admin.getUpgradeStatus().featureLevel()).isEqualTo(1);
+            assertThat(cluster.admin.getUpgradeStatus().featureLevel()).isEqualTo(3);
             cluster.start();
 
             try (BeaconClient maker = connectClient(cluster, 101);
                     BeaconClient taker = connectClient(cluster, 102)) {
                 assertThat(buyAboveDustBid(maker, taker, 100)).isEqualTo(OutcomeReason.NONE);
-                assertThat(buyAboveDustBid(maker, taker, 1_000)).isEqualTo(OutcomeReason.NONE);
-                runCommand(cluster, "upgrade finalize", 0);
-                assertThat(buyAboveDustBid(maker, taker, 10_000)).isEqualTo(OutcomeReason.PRICE_BAND);
+                assertThat(buyAboveDustBid(maker, taker, 1_000)).isEqualTo(OutcomeReason.PRICE_BAND);
             }
             runCommand(cluster, "upgrade finalize", 0);
 

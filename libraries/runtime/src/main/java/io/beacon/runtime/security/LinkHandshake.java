@@ -10,7 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One end of the mutual authentication of an internal connection. Each end sends MAGIC, its highest and lowest protocol
@@ -76,12 +75,10 @@ public final class LinkHandshake {
         return complete;
     }
 
-    /** Requires a complete handshake. Returns null for a peer that cannot repeat its proof. */
-    public @Nullable LinkProofs createProofs() {
-        return readPeerMaxVersion() < LinkProofs.MIN_PROTOCOL_VERSION
-                ? null
-                : new LinkProofs(
-                        key, firstSecrets, createTranscript(connector), createTranscript(!connector), readPeerProof());
+    /** Requires a complete handshake. */
+    public LinkProofs createProofs() {
+        return new LinkProofs(
+                key, firstSecrets, createTranscript(connector), createTranscript(!connector), readPeerProof());
     }
 
     /** Returns how many of the first length bytes of input belong to the handshake. */
@@ -113,9 +110,9 @@ public final class LinkHandshake {
         return Byte.toUnsignedInt(received[MAX_VERSION_OFFSET]) - '0';
     }
 
-    /** A release before the oldest version sends one version, and then its nonce. */
+    /** Release 0.2.0 and earlier send one version, and then its nonce. */
     private int readPeerMinVersion() {
-        return readPeerMaxVersion() < ProtocolVersions.OLDEST_VERSION
+        return readPeerMaxVersion() < ProtocolVersions.FIRST_VERSION_WITH_RANGE
                 ? readPeerMaxVersion()
                 : Byte.toUnsignedInt(received[MIN_VERSION_OFFSET]) - '0';
     }

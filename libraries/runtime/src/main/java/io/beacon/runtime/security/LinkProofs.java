@@ -10,9 +10,6 @@ import org.agrona.DirectBuffer;
  * the link once the peer's last proof has been invalid for some seconds. Used on the link's thread.
  */
 public final class LinkProofs {
-    /** The first protocol version whose ends repeat their proofs. The finalization closes the links of earlier ones. */
-    static final int MIN_PROTOCOL_VERSION = 7;
-
     /** No message has this header. */
     private static final long FRAME_MARKER = -1;
 

@@ -9,8 +9,11 @@ import java.util.Map;
  * minimum follows the committed feature level, so a build that cannot read that level's messages has no link. Thread safe.
  */
 public final class ProtocolVersions {
-    /** Version 5 and earlier have no range in their handshake. */
-    public static final int OLDEST_VERSION = 6;
+    /** An earlier version has no range in its handshake. */
+    static final int FIRST_VERSION_WITH_RANGE = 6;
+
+    /** That of the previous release, the only one that may run beside this one. */
+    private static final int OLDEST_VERSION = 7;
 
     /**
      * Increment it with the first change of the messages between nodes that the previous release would misread, and send

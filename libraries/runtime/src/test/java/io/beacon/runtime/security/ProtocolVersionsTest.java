@@ -18,9 +18,10 @@ class ProtocolVersionsTest {
         versions.verifyOverlap(8, 9);
 
         assertThatThrownBy(() -> versions.verifyOverlap(6, 6))
-                .hasMessageContaining("protocolVersion=7..8, peerProtocolVersion=6; install the newer release");
-        assertThatThrownBy(() -> versions.verifyOverlap(9, 10)).hasMessageContaining("peerProtocolVersion=9..10");
-        assertThatThrownBy(() -> versions.verifyOverlap(5, 5)).hasMessageContaining("stop all nodes");
+                .hasMessageContaining("protocolVersion=7..8, peerProtocolVersion=6; stop all nodes");
+        assertThatThrownBy(() -> versions.verifyOverlap(9, 10))
+                .hasMessageContaining("peerProtocolVersion=9..10; install the newer release");
+        assertThatThrownBy(() -> new ProtocolVersions().verifyOverlap(6, 6)).hasMessageContaining("stop all nodes");
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.beacon.coordinator.catalog;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.DisabledAccount;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.KeyState.SessionIdRange;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
@@ -67,15 +66,6 @@ public final class CatalogAdditions {
         }
         requireCapacity("disabled accounts", others.size(), MAX_DISABLED_ACCOUNT_COUNT);
         return catalog.withAccountDisables(appendElement(others, new DisabledAccount(accountId, catalog.version())));
-    }
-
-    public static void requireFeature(Catalog catalog, Feature feature, String description) {
-        if (!catalog.isEnabled(feature)) {
-            throw new AdminException(
-                    Kind.CONFLICT,
-                    description + " needs feature level " + feature.getLevel() + ": featureLevel="
-                            + catalog.featureLevel() + "; run: beacon upgrade finalize");
-        }
     }
 
     /** A pair's first owner journals the catalog's status before it admits a command. */

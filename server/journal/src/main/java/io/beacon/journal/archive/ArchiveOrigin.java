@@ -15,10 +15,10 @@ import java.nio.ByteBuffer;
  * label, so the replica lists their footers' checksums, and accepts no other unnamed file in their place.
  */
 public final class ArchiveOrigin {
-    /** Has the int32 checksum of file segmentId at offset 4 * segmentId. It is empty while release 0.3.0 may still write files. */
+    /** Has the int32 checksum of file segmentId at offset 4 * segmentId. It is empty until the files are listed. */
     private static final String FINAL_LIST_PATH = JournalFiles.WAL_DIRECTORY + "/.unnamed-archives";
 
-    /** Has the same layout until then. It grows with the archive, and permits any later file, which release 0.3.0 may have written. */
+    /** Release 0.5.0 wrote it at feature level 1, in the same layout. It permits any later file, which release 0.3.0 may have written. */
     private static final String OPEN_LIST_PATH = JournalFiles.WAL_DIRECTORY + "/.known-archives";
 
     /** The file was missing or unreadable when the list was written, for example on a volume that was not mounted. */
@@ -72,7 +72,7 @@ public final class ArchiveOrigin {
     }
 
     /** Returns a job that adds the files up to newestId to the list, one directory per step, unless the final list exists. */
-    public static BackgroundJobs.Job createListingJob(JournalFiles files, long newestId, boolean isFinal) {
+    public static BackgroundJobs.Job createListingJob(JournalFiles files, long newestId) {
         ByteBuffer checksums = JournalFiles.allocateBuffer(Math.toIntExact((newestId + 1) * Integer.BYTES));
         long[] nextId = {-1};
         return stepBytes -> {
@@ -86,7 +86,7 @@ public final class ArchiveOrigin {
                 }
             }
             if (nextId[0] > newestId) {
-                files.writeFile(isFinal ? FINAL_LIST_PATH : OPEN_LIST_PATH, checksums.clear());
+                files.writeFile(FINAL_LIST_PATH, checksums.clear());
                 files.syncDirectory(JournalFiles.WAL_DIRECTORY);
                 return true;
             }

@@ -77,8 +77,6 @@ public final class ArchiveRepair {
     /** Stays set once the final list is started. */
     private boolean listing;
 
-    private long listedId;
-
     /** onReplaced receives the segmentId of each rewritten file. */
     public ArchiveRepair(
             Environment environment,
@@ -138,17 +136,16 @@ public final class ArchiveRepair {
         return offloader.getFailureMessage();
     }
 
-    /**
-     * Makes later reads refuse a file that names no cluster in place of one that the replica has now. With isFinal, they also refuse
-     * such a file with a higher identifier.
-     */
-    public void listOwnFiles(boolean isFinal) {
-        long newestId = storage.getArchiveRange().newestId();
-        if (!listing && (isFinal || (newestId > listedId && !files.clusterId().equals(ClusterIdentity.NONE)))) {
+    /** Lists the archive files that name no cluster, once. From then on the replica accepts no other such file or segment. */
+    public void requireNamedFiles() {
+        if (!listing && !files.clusterId().equals(ClusterIdentity.NONE)) {
             listing = true;
-            listedId = newestId;
+            storage.requireNamedSegments();
             jobs.startJob(
-                    ArchiveOrigin.createListingJob(files, newestId, isFinal), () -> false, () -> listing = isFinal);
+                    ArchiveOrigin.createListingJob(
+                            files, storage.getArchiveRange().newestId()),
+                    () -> false,
+                    () -> {});
         }
     }
 

@@ -29,7 +29,7 @@ public final class CommitWitness {
     private static final Logger LOG = LoggerFactory.getLogger(CommitWitness.class);
     private static final String FILE_NAME = "last-commit";
 
-    /** Accompanies a file in version 1. It has an entry of the lowest generation to which that file's entry can belong. */
+    /** Release 0.5.0 wrote it beside a file in version 1. It has an entry of the lowest generation to which that file's entry can belong. */
     private static final String GENERATION_FILE_NAME = "generation";
 
     private static final int VERSION_WITHOUT_GENERATION = 1;
@@ -45,9 +45,6 @@ public final class CommitWitness {
 
     /** The entry of an earlier process, until the group has shown it or its loss is accepted. The file stays unchanged meanwhile. */
     private volatile @Nullable WitnessedEntry unverifiedEntry;
-
-    /** The generation that this process has stored in GENERATION_FILE_NAME. Only the worker uses it. */
-    private long storedGeneration;
 
     private boolean writing;
     private boolean failureLogged;
@@ -70,7 +67,7 @@ public final class CommitWitness {
                 clearRecords();
             } else {
                 unverifiedEntry = decodeEntry(bootRecord.readContent());
-                // Release 0.4.0 writes only the file. Either entry is committed, so a wrong clock only weakens the
+                // Release 0.4.0 wrote only the file. Either entry is committed, so a wrong clock only weakens the
                 // evidence.
                 WitnessedEntry stored = decodeEntry(readFile(FILE_NAME));
                 if (stored != null && loaded.incomplete()) {
@@ -109,7 +106,7 @@ public final class CommitWitness {
      * Does not sync: a record that a power loss discards only weakens the evidence. It skips an entry that the disk had at
      * startup, which can be older than the recorded one.
      */
-    void recordNewestCommit(ReplicaState state, boolean withGeneration) {
+    void recordNewestCommit(ReplicaState state) {
         PairLog log = writing || unverifiedEntry != null ? null : state.pollLastCommittedPair();
         if (log == null
                 || log.getCommittedSequence() <= log.getArchivedSequence()
@@ -125,7 +122,7 @@ public final class CommitWitness {
                 EntryMark.readTimestampNanos(entries.getBuffer(sequence), entries.getOffset(sequence)),
                 state.getDiskGenerations().getMaxGeneration());
         writing = true;
-        worker.submit(() -> writeRecords(entry, withGeneration), failure -> {
+        worker.submit(() -> writeRecords(entry), failure -> {
             writing = false;
             logFailure(failure);
         });
@@ -154,23 +151,11 @@ public final class CommitWitness {
         }
     }
 
-    private void writeRecords(WitnessedEntry entry, boolean fileHasGeneration) throws IOException {
-        bootRecord.writeContent(encodeEntry(entry, NEWEST_VERSION).array());
+    private void writeRecords(WitnessedEntry entry) throws IOException {
+        bootRecord.writeContent(encodeEntry(entry).array());
         try (DiskFile file = disk.openFile(FILE_NAME)) {
-            file.write(encodeEntry(entry, fileHasGeneration ? NEWEST_VERSION : VERSION_WITHOUT_GENERATION), 0);
-            if (!fileHasGeneration && entry.diskGeneration() != storedGeneration) {
-                // A power loss must not leave an entry of an earlier generation beside the new bound.
-                file.sync();
-                writeGeneration(entry);
-            }
+            file.write(encodeEntry(entry), 0);
         }
-    }
-
-    private void writeGeneration(WitnessedEntry entry) throws IOException {
-        try (DiskFile file = disk.openFile(GENERATION_FILE_NAME)) {
-            file.write(encodeEntry(entry, NEWEST_VERSION), 0);
-        }
-        storedGeneration = entry.diskGeneration();
     }
 
     private void clearRecords() throws IOException {
@@ -181,17 +166,15 @@ public final class CommitWitness {
         }
     }
 
-    private static ByteBuffer encodeEntry(WitnessedEntry entry, int version) {
+    private static ByteBuffer encodeEntry(WitnessedEntry entry) {
         ByteBuffer content = ByteBuffer.allocate(MAX_LENGTH)
                 .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(version)
+                .putInt(NEWEST_VERSION)
                 .putInt(entry.pairId())
                 .putLong(entry.sequence())
                 .putLong(entry.epoch())
-                .putLong(entry.timestampNanos());
-        if (version == NEWEST_VERSION) {
-            content.putLong(entry.diskGeneration());
-        }
+                .putLong(entry.timestampNanos())
+                .putLong(entry.diskGeneration());
         return content.putInt(JournalFiles.computeChecksum(content, 0, content.position()))
                 .flip();
     }

@@ -108,9 +108,9 @@ public final class KnownCommits {
         }
     }
 
-    void recordNewestCommit(ReplicaState state, boolean withGeneration) {
+    void recordNewestCommit(ReplicaState state) {
         if (witness != null) {
-            witness.recordNewestCommit(state, withGeneration);
+            witness.recordNewestCommit(state);
         }
     }
 

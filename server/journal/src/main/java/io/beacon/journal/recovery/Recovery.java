@@ -1,7 +1,6 @@
 package io.beacon.journal.recovery;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.journal.ReplicaLinks;
 import io.beacon.journal.client.JournalClient;
@@ -246,8 +245,7 @@ public final class Recovery {
         tickCount++;
         declarationCheck.onTimer();
         if (isRecovered()) {
-            commits.recordNewestCommit(
-                    storage.getState(), group.catalogSource().get().isEnabled(Feature.WITNESS_2));
+            commits.recordNewestCommit(storage.getState());
         }
         compareCopiedLog();
         if (phase == Phase.AWAITING_STORAGE) {

@@ -1,7 +1,6 @@
 package io.beacon.journal.replica;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.LossReporter;
 import io.beacon.cluster.Member;
 import io.beacon.journal.JournalSettings;
@@ -241,11 +240,7 @@ public final class Replica {
         }
         comparison.onTimer();
         backups.onTimer();
-        boolean namesRequired = group.catalogSource().get().isEnabled(Feature.NAMED_SEGMENTS);
-        if (namesRequired) {
-            storage.requireNamedSegments();
-        }
-        repair.listOwnFiles(namesRequired);
+        repair.requireNamedFiles();
     }
 
     private void onDamagedArchive(long segmentId) {

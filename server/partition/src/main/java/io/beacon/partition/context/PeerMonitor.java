@@ -1,7 +1,6 @@
 package io.beacon.partition.context;
 
 import io.beacon.cluster.CoordinatorClient;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
@@ -45,9 +44,8 @@ final class PeerMonitor {
         void updateProbe(boolean probeDue) {
             // A probe that was answered within one tick is a sample of the response time too.
             // A replica whose disk hangs still answers the probe, which is a read.
-            boolean responding = client.isQuorumReachable()
-                    && (!coordinators.getCatalog().isEnabled(Feature.DURABLE_QUORUM_REPORTS)
-                            || client.getCommitMonitor().hasDurableQuorum());
+            boolean responding =
+                    client.isQuorumReachable() && client.getCommitMonitor().hasDurableQuorum();
             if (probing || !responding) {
                 quorum.recordRequest();
             }

@@ -1,6 +1,5 @@
 package io.beacon.partition.context;
 
-import io.beacon.cluster.Feature;
 import io.beacon.protocol.codec.UnlistedRevocationsEncoder;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,9 +31,7 @@ public final class UnlistedRevocations {
 
     /** Call it with each load report. */
     public void broadcastIfDue() {
-        if (sessionIds.isEmpty()
-                || context.getNanos() - reportNanos < REPORT_INTERVAL_NANOS
-                || !context.getCatalog().isEnabled(Feature.UNLISTED_REVOCATIONS)) {
+        if (sessionIds.isEmpty() || context.getNanos() - reportNanos < REPORT_INTERVAL_NANOS) {
             return;
         }
         reportNanos = context.getNanos();

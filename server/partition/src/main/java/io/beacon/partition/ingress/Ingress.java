@@ -38,7 +38,6 @@ public final class Ingress {
     private final PartitionContext context;
     private final PairReplica replica;
     private final Sequencer sequencer;
-    private final SettingsReconciler settings;
     private final PairAdmission admission;
     private final Publisher publisher;
     private final CursorVerifier cursors;
@@ -72,7 +71,6 @@ public final class Ingress {
         this.replica = replica;
         this.admission = admission;
         this.sequencer = sequencer;
-        this.settings = settings;
         this.publisher = publisher;
         cursors = new CursorVerifier(context.getJournal(replica.getDefinition()), context.getLosses(), replica);
         auctionTimer = new AuctionTimer(context, replica, sequencer);
@@ -202,9 +200,6 @@ public final class Ingress {
         if (entry.entryType() == EntryType.TRADING_STATUS) {
             // Each revision is queued once, so a full queue need not delay a halt.
             if (entry.revision() <= Math.max(queuedStatusRevision, replica.getStatusRevision())) {
-                return;
-            }
-            if (entry.tradingStatus() == TradingStatus.AUCTION && settings.getEnqueuedRulesVersion() < 4) {
                 return;
             }
             if (!tryEnqueueRevocationsBefore(entry.tradingStatus())) {

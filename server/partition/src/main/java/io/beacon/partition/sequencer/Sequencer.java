@@ -1,6 +1,7 @@
 package io.beacon.partition.sequencer;
 
 import io.beacon.journal.client.LogWriter;
+import io.beacon.matching.SessionDeadline;
 import io.beacon.partition.admission.CommitLatencyMeter;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
@@ -28,12 +29,14 @@ public final class Sequencer {
     private final ControlEntries timeoutEntries = new ControlEntries();
 
     private final EntryClock clock;
-    private final SessionTimeouts timeouts;
+
+    /** The last SESSION_TIMEOUT that was queued. */
+    private long lastTimeoutSequence;
+
     /** The sum of the clock's forward steps since the last moment at which all of them were applied, and the entry of the last one. */
     private long forwardStepNanos;
 
     private long forwardStepSequence;
-    private int rulesVersion;
     private long commandCount;
     private long commitWaitStartNanos;
     /** The last entry of the one append whose commit is being timed, or 0. */
@@ -48,7 +51,6 @@ public final class Sequencer {
             PairAdmission admission,
             EntryClock clock) {
         this.clock = clock;
-        timeouts = new SessionTimeouts(replica);
         this.admission = admission;
         this.context = context;
         this.replica = replica;
@@ -85,26 +87,21 @@ public final class Sequencer {
         return replica.getAppliedSequence() < forwardStepSequence ? forwardStepNanos : 0;
     }
 
-    /** Sets the matching rules of the entries that are queued from now on. */
-    void setRulesVersion(int version) {
-        rulesVersion = version;
-    }
-
     /** Copies entries to the queue and gives them their timestamp. A SESSION_TIMEOUT may precede them. */
     public void enqueueEntries(DirectBuffer buffer, int offset, int entryCount) {
         if (entryCount > 0) {
             long timestampNanos = synchronizeClock();
-            if (timeouts.isDueBeforeEntry(timestampNanos, rulesVersion)) {
-                enqueueTimeout(timestampNanos, 0);
-            }
             copyEntries(buffer, offset, entryCount, timestampNanos);
         }
     }
 
-    /** Journals a step of the clock, and the expiry of a deadline that has passed. */
+    /** Journals a step of the clock, and the expiry of a deadline that has passed unless a timeout is on its way. */
     public void checkDeadlines() {
         long timestampNanos = synchronizeClock();
-        if (timeouts.isTimerDue(timestampNanos, rulesVersion)) {
+        SessionDeadline deadline = replica.findNextSessionDeadline();
+        if (deadline != null
+                && deadline.deadlineNanos() <= timestampNanos
+                && replica.getAppliedSequence() >= lastTimeoutSequence) {
             enqueueTimeout(timestampNanos, 0);
         }
     }
@@ -122,21 +119,16 @@ public final class Sequencer {
         long timestampNanos = clock.getTimestampNanos();
         if (stepNanos != 0) {
             writer.setEntryClock(entries.getNextSequence(), clock.getOffsetNanos());
-        }
-        if (stepNanos != 0 && rulesVersion >= 5) {
             forwardStepNanos = getUnappliedStepNanos() + Math.max(0, stepNanos);
             forwardStepSequence = entries.getNextSequence();
             enqueueTimeout(timestampNanos, stepNanos);
-        } else if (stepNanos != 0) {
-            timeouts.recordUnjournaledStep(timestampNanos - stepNanos, stepNanos);
         }
         return timestampNanos;
     }
 
     private void enqueueTimeout(long timestampNanos, long stepNanos) {
-        long expiryNanos = timeouts.computeExpiryNanos(timestampNanos, rulesVersion);
-        timeouts.recordTimeout(timestampNanos);
-        copyEntries(timeoutEntries.encodeSessionTimeout(expiryNanos, stepNanos), 0, 1, timestampNanos);
+        lastTimeoutSequence = entries.getNextSequence();
+        copyEntries(timeoutEntries.encodeSessionTimeout(timestampNanos, stepNanos), 0, 1, timestampNanos);
     }
 
     private void copyEntries(DirectBuffer buffer, int offset, int entryCount, long timestampNanos) {

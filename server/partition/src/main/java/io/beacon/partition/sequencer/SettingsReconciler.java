@@ -1,7 +1,6 @@
 package io.beacon.partition.sequencer;
 
 import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.FundsRules;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.partition.matcher.PairReplica;
@@ -31,7 +30,6 @@ public final class SettingsReconciler {
         this.sequencer = sequencer;
         definition = replica.getDefinition();
         enqueuedRulesVersion = findLastRulesVersion(replica);
-        sequencer.setRulesVersion(enqueuedRulesVersion);
     }
 
     @SuppressWarnings("ReferenceEquality") // A catalog is immutable.
@@ -42,16 +40,13 @@ public final class SettingsReconciler {
         }
         int revision = definition.rules().revision();
         FundsRules funds = definition.rules().funds();
-        // Only the cluster file's catalog has funds settings without the feature, and the leader may not apply them.
-        boolean revised = revision > replica.getRulesRevision() && (funds == null || catalog.isEnabled(Feature.FUNDS));
-        int allowedRulesVersion =
-                catalog.isEnabled(Feature.MATCHING_RULES_5) ? 5 : catalog.isEnabled(Feature.MATCHING_RULES_4) ? 4 : 3;
+        boolean revised = revision > replica.getRulesRevision();
+        int allowedRulesVersion = 5;
         if ((revised && revision > enqueuedRevision) || allowedRulesVersion > enqueuedRulesVersion) {
             enqueuedRulesVersion = Math.max(enqueuedRulesVersion, allowedRulesVersion);
 
             sequencer.enqueueEntries(
                     sequencer.getControlEntries().encodeConfiguration(definition, enqueuedRulesVersion), 0, 1);
-            sequencer.setRulesVersion(enqueuedRulesVersion);
             if (revised && funds != null) {
                 enqueueFundsRules(funds);
             }
@@ -61,11 +56,7 @@ public final class SettingsReconciler {
             }
         }
         // Groups that were restored from different backups can disagree on a revision, but no revision ends the check.
-        if (funds != null
-                && funds.fundsCheck()
-                && !fundsCheckEnqueued
-                && !replica.hasFundsCheck()
-                && catalog.isEnabled(Feature.FUNDS)) {
+        if (funds != null && funds.fundsCheck() && !fundsCheckEnqueued && !replica.hasFundsCheck()) {
             enqueueFundsRules(funds);
         }
     }
@@ -73,10 +64,6 @@ public final class SettingsReconciler {
     private void enqueueFundsRules(FundsRules funds) {
         fundsCheckEnqueued |= funds.fundsCheck();
         sequencer.enqueueEntries(sequencer.getControlEntries().encodeFundsRules(funds), 0, 1);
-    }
-
-    public int getEnqueuedRulesVersion() {
-        return enqueuedRulesVersion;
     }
 
     /** Includes the entries that the matcher has not applied yet. */
