@@ -6,6 +6,7 @@ import io.beacon.sink.Database;
 import io.beacon.sink.FeedAccessMonitor;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 /** Serves the REST API and the account stream (docs/rest-api.md). It is a client of the feeds and of the sink's database. */
 public final class ApiServer {
     public record Settings(Address address, @Nullable ServerTls tls, boolean behindProxy, int maxRequestsPerSecond) {}
+
+    /** The driver's properties that the API's database needs. A lost host must leave time for the URL's next one within the pool's timeout. */
+    public static final Map<String, String> DATABASE_PROPERTIES = Map.of(
+            "ApplicationName", "beacon api",
+            "connectTimeout", "1",
+            "socketTimeout", String.valueOf(ApiException.TIMEOUT_SECONDS + 1));
 
     private static final int MAX_CONNECTION_COUNT = 4096;
     /** Admits a login with the cursors of 4,000 pairs that have the longest symbols. */

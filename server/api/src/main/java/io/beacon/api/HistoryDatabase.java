@@ -10,9 +10,9 @@ import io.beacon.sink.SinkHeartbeat;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -39,23 +39,11 @@ final class HistoryDatabase implements AutoCloseable {
         } catch (SQLException e) {
             throw new IllegalStateException("cannot connect to the database: " + e.getMessage(), e);
         }
-        Properties properties = database.copyProperties();
-        // A generic plan would ignore that one account or pair has most of the rows.
-        properties.setProperty(
-                "options",
-                "-c plan_cache_mode=force_custom_plan -c jit=off -c statement_timeout=" + ApiException.TIMEOUT_SECONDS
-                        + "s");
-        properties.setProperty("socketTimeout", String.valueOf(ApiException.TIMEOUT_SECONDS + 1));
-        // A lost host must leave time for the URL's next one within the pool's connection timeout.
-        properties.setProperty("connectTimeout", "1");
-        properties.setProperty("ApplicationName", "beacon api");
         pool.setJdbcUrl(database.getJdbcUrl());
-        pool.setDataSourceProperties(properties);
+        pool.setDataSourceProperties(database.copyProperties());
         // Otherwise each request would try to start the pool, one at a time, and outside the connection timeout.
         pool.setInitializationFailTimeout(-1);
         pool.setAutoCommit(false);
-        pool.setReadOnly(true);
-        pool.setTransactionIsolation("TRANSACTION_REPEATABLE_READ");
         pool.setConnectionTimeout(TimeUnit.SECONDS.toMillis(2));
         // A request discards each connection to a lost host that it tries.
         pool.setValidationTimeout(250);
@@ -79,6 +67,7 @@ final class HistoryDatabase implements AutoCloseable {
             positions.append("WHERE pair_id = ?", pair.pairId());
         }
         try (Connection connection = pool.getConnection()) {
+            beginTransaction(connection);
             positions.readRows(connection, row -> {
                 sequences.put(row.getString("symbol"), row.getLong("last_sequence"));
                 storedPositions.add(new StoredPosition(
@@ -98,9 +87,17 @@ final class HistoryDatabase implements AutoCloseable {
     /** Blocks. */
     boolean isSinkRunning() {
         try (Connection connection = pool.getConnection()) {
+            beginTransaction(connection);
             return SinkHeartbeat.isEveryShardRunning(connection);
         } catch (SQLException e) {
             throw convertFailure(e);
+        }
+    }
+
+    private static void beginTransaction(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET LOCAL jit = off;"
+                    + " SET LOCAL statement_timeout = '" + ApiException.TIMEOUT_SECONDS + "s'");
         }
     }
 

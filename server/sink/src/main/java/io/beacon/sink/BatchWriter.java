@@ -149,6 +149,10 @@ final class BatchWriter {
     /** The cursors come first, so a second writer of a pair waits for their row locks and then stores nothing. */
     static void writeBatch(Connection connection, Batch batch) throws SQLException {
         List<CursorChange> cursors = new ArrayList<>(batch.cursorsByPairId.values());
+        if (cursors.isEmpty()) {
+            return;
+        }
+        Database.beginTransaction(connection);
         if (MOVE_CURSORS.executeUpdate(connection, cursors) != cursors.size()) {
             throw new SQLTransactionRollbackException("another sink has stored outcomes of the same pair", "40001");
         }

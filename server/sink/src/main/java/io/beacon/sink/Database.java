@@ -5,21 +5,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Opens connections to the sink's database, and migrates its schema. Thread safe. */
+/**
+ * Opens connections to the sink's database, and migrates its schema. A connection pooler can run each transaction on another server
+ * connection, so no caller may leave a setting, a lock or a named statement in a session. Thread safe.
+ */
 public final class Database {
     static final String LOCK_TIMEOUT_STATE = "55P03";
 
@@ -31,63 +35,51 @@ public final class Database {
         "08", "40", "53", "57", "58", "25006", "25P03", LOCK_TIMEOUT_STATE
     };
 
-    /** The variables of libpq that decide how a connection is authenticated and protected, with the driver's properties. */
-    private static final Map<String, String> PROPERTIES_BY_VARIABLE = Map.of(
-            "PGPASSWORD", "password",
-            "PGSSLMODE", "sslmode",
-            "PGSSLROOTCERT", "sslrootcert",
-            "PGSSLCERT", "sslcert",
-            "PGSSLKEY", "sslkey",
-            "PGCHANNELBINDING", "channelBinding");
+    private static final Logger LOG = LoggerFactory.getLogger(Database.class);
 
-    /** The variables of libpq whose protection the driver does not implement. */
-    private static final List<String> UNSUPPORTED_VARIABLES =
-            List.of("PGSSLCRL", "PGSSLCRLDIR", "PGREQUIRESSL", "PGREQUIREAUTH", "PGSSLMINPROTOCOLVERSION");
+    /**
+     * Matches the driver's properties that decide how a server is reached, authenticated and protected. Any other could change how
+     * statements run. Each transaction overrides the settings of "options" that it relies on.
+     */
+    private static final Pattern ACCESS_PROPERTY = Pattern.compile(
+            "user|password|options|(?:ssl|gss|jaas|sspi|socketFactory).*|channelBinding|requireAuth|authenticationPluginClassName"
+                    + "|kerberosServerName|useSpnego|pemKeyAlgorithm|scramMaxIterations|localSocketAddress|(?:connect|login|socket)Timeout");
 
     private final String jdbcUrl;
     private final Properties properties = new Properties();
 
     /** url is a libpq URI or a JDBC URL. Its values override those of the environment variables. */
     public Database(String url, Map<String, String> environment) {
+        this(url, environment, Map.of());
+    }
+
+    /** requiredProperties are those of the driver that the caller relies on. Each parameter of url that has no effect is logged. */
+    public Database(String url, Map<String, String> environment, Map<String, String> requiredProperties) {
+        DatabaseUrl parsedUrl = DatabaseUrl.parseUrl(url);
+        jdbcUrl = parsedUrl.jdbcUrl();
         properties.setProperty("ApplicationName", "beacon");
         properties.setProperty("tcpKeepAlive", "true");
         properties.setProperty("socketTimeout", "120");
-        // A paused process would otherwise keep its cursors locked against its replacement.
-        properties.setProperty("options", "-c idle_in_transaction_session_timeout=10s");
-        PROPERTIES_BY_VARIABLE.forEach((variable, property) -> {
-            if (!environment.getOrDefault(variable, "").isEmpty()) {
-                properties.setProperty(property, environment.get(variable));
-            }
-        });
-        for (String variable : UNSUPPORTED_VARIABLES) {
-            if (!environment.getOrDefault(variable, "").isEmpty()) {
-                throw new IllegalArgumentException(
-                        "the environment has a protection that the JDBC driver does not implement: variable="
-                                + variable);
-            }
-        }
-        DatabaseUrl parsedUrl = DatabaseUrl.parseUrl(url);
-        // The driver prefers sslmode to ssl, also if only the latter is the URL's.
-        if (Objects.requireNonNull(Driver.parseURL(parsedUrl.jdbcUrl(), null))
-                .getProperty("ssl", "false")
-                .matches("(?i)(true)?")) {
-            properties.remove("sslmode");
-        }
-        properties.putAll(parsedUrl.credentials());
-        // With a root certificate, libpq verifies the server's in the mode "require" too, and the driver does not.
-        Properties resolved = Objects.requireNonNull(Driver.parseURL(parsedUrl.jdbcUrl(), properties));
-        Path defaultRootFile = Path.of(environment.getOrDefault("HOME", "/"), ".postgresql", "root.crt");
-        if (!resolved.containsKey("sslrootcert") && Files.exists(defaultRootFile)) {
-            properties.setProperty("sslrootcert", defaultRootFile.toString());
-        }
-        boolean verifies = "require".equalsIgnoreCase(resolved.getProperty("sslmode"))
-                && (resolved.containsKey("sslrootcert") || properties.containsKey("sslrootcert"));
+        // An unnamed statement is also planned for its arguments, and for the tables' current sizes.
+        properties.setProperty("prepareThreshold", "0");
         // Connections to servers with different lags would let a later read be older than an earlier one.
-        if (resolved.getProperty("PGHOST").contains(",")) {
+        if (Objects.requireNonNull(Driver.parseURL(jdbcUrl, null))
+                .getProperty("PGHOST")
+                .contains(",")) {
             properties.setProperty("targetServerType", "primary");
         }
-        jdbcUrl = parsedUrl.jdbcUrl()
-                + (verifies ? (parsedUrl.jdbcUrl().contains("?") ? "&" : "?") + "sslmode=verify-ca" : "");
+        properties.putAll(requiredProperties);
+        Properties configured = ConnectionProtection.resolveProperties(parsedUrl.parameters(), environment);
+        for (String name : configured.stringPropertyNames()) {
+            String value = configured.getProperty(name);
+            if (ACCESS_PROPERTY.matcher(name).matches()
+                    && PGProperty.forName(name) != null
+                    && !requiredProperties.containsKey(name)) {
+                properties.setProperty(name, value);
+            } else if (!value.equals(properties.getProperty(name))) {
+                LOG.warn("ignoring a parameter of the database URL: parameter={}", name);
+            }
+        }
     }
 
     public String getJdbcUrl() {
@@ -110,6 +102,17 @@ public final class Database {
         return openConnection(primaryProperties);
     }
 
+    /** Starts a transaction of the sink. Without the idle timeout, a paused process would keep its cursors locked against its replacement. */
+    static void beginTransaction(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("""
+                    SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
+                    SET LOCAL idle_in_transaction_session_timeout = '10s';
+                    SET LOCAL lock_timeout = '5s'
+                    """);
+        }
+    }
+
     /**
      * Ends the connections of sinks that have locked a cursor and then sent no complete statement for 10 s. PostgreSQL's idle timeout
      * does not apply in the middle of a statement, so a lost machine would keep its locks for hours.
@@ -123,6 +126,7 @@ public final class Database {
                         AND pid IN (SELECT pid FROM pg_locks WHERE relation = 'beacon.pairs'::regclass AND mode = 'RowExclusiveLock')
                     """);
         }
+        connection.commit();
     }
 
     private Connection openConnection(Properties connectionProperties) throws SQLException {
@@ -135,11 +139,17 @@ public final class Database {
     void migrateSchema() throws SQLException {
         try (Connection connection = openPrimaryConnection();
                 Statement statement = connection.createStatement()) {
-            statement.execute("""
-                    SELECT pg_advisory_xact_lock(hashtext('beacon.schema_versions'));
-                    CREATE SCHEMA IF NOT EXISTS beacon;
-                    CREATE TABLE IF NOT EXISTS beacon.schema_versions (version integer PRIMARY KEY)
-                    """);
+            beginTransaction(connection);
+            statement.execute(
+                    "SET LOCAL lock_timeout = 0; SELECT pg_advisory_xact_lock(hashtext('beacon.schema_versions'))");
+            // IF NOT EXISTS needs the privilege to create the object, also if it exists.
+            if (!hasRow(statement, "SELECT FROM pg_namespace WHERE nspname = 'beacon'")) {
+                statement.execute("CREATE SCHEMA beacon");
+            }
+            if (!hasRow(
+                    statement, "SELECT FROM pg_tables WHERE schemaname = 'beacon' AND tablename = 'schema_versions'")) {
+                statement.execute("CREATE TABLE beacon.schema_versions (version integer PRIMARY KEY)");
+            }
             int version;
             try (ResultSet row = statement.executeQuery("SELECT max(version) FROM beacon.schema_versions")) {
                 row.next();
@@ -153,6 +163,12 @@ public final class Database {
                 statement.execute("INSERT INTO beacon.schema_versions VALUES (" + version + ")");
             }
             connection.commit();
+        }
+    }
+
+    private static boolean hasRow(Statement statement, String query) throws SQLException {
+        try (ResultSet row = statement.executeQuery(query)) {
+            return row.next();
         }
     }
 

@@ -10,13 +10,12 @@ import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
-import org.postgresql.PGProperty;
 
 /**
- * A libpq URI or a JDBC URL, split into a JDBC URL and its credentials. The driver and the connection pool print their URL, so it
- * has no password.
+ * A libpq URI or a JDBC URL, split into a JDBC URL that only names the database, and the other parameters. The driver prefers a URL's
+ * parameter to a property, and prints its URL, so it must have neither a setting nor a password.
  */
-record DatabaseUrl(String jdbcUrl, Map<String, String> credentials) {
+record DatabaseUrl(String jdbcUrl, Map<String, String> parameters) {
     private static final String HOST = "(?:\\[[^]/?@]+]|[^]\\[/?@:,]*)(?::\\d+)?";
     private static final Pattern URL =
             Pattern.compile("(?:(?:jdbc:)?postgres(?:ql)?://(?:(?<user>[^/?@:]*)(?::(?<password>[^/?@]*))?@)?"
@@ -24,10 +23,8 @@ record DatabaseUrl(String jdbcUrl, Map<String, String> credentials) {
                     + ")*)(?:/(?<database>[^/?@]*))?|jdbc:postgresql:(?<localDatabase>[^/?@]*|/))"
                     + "(?:\\?(?<query>.*))?");
     private static final Pattern PARAMETER = Pattern.compile("(\\w+)(?:=(.*))?");
-    private static final Set<String> SECRET_PARAMETERS = Set.of("password", "sslpassword");
-
-    /** Matches the names of libpq's parameters that protect a connection. */
-    private static final Pattern PROTECTION = Pattern.compile("(?:ssl|require|gssenc).*");
+    private static final Set<String> LOCATION_PARAMETERS =
+            Set.of("host", "port", "dbname", "PGHOST", "PGPORT", "PGDBNAME");
 
     /** Throws IllegalArgumentException, with a message that has no part of url. */
     static DatabaseUrl parseUrl(String url) {
@@ -35,30 +32,29 @@ record DatabaseUrl(String jdbcUrl, Map<String, String> credentials) {
         if (!parts.matches()) {
             throw createError("its user, host, port or database is invalid");
         }
-        Map<String, String> credentials = new HashMap<>();
+        Map<String, String> parameters = new HashMap<>();
         for (String name : new String[] {"user", "password"}) {
             if (parts.group(name) != null) {
-                credentials.put(name, decodeValue(parts.group(name).replace("+", "%2B")));
+                parameters.put(name, decodeValue(parts.group(name).replace("+", "%2B")));
             }
         }
         StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
         for (String text : parts.group("query") == null
                 ? new String[0]
                 : parts.group("query").split("&", -1)) {
+            if (text.isEmpty()) {
+                continue;
+            }
             Matcher parameter = PARAMETER.matcher(text);
-            if (!parameter.matches() && !text.isEmpty()) {
+            if (!parameter.matches()) {
                 throw createError("a parameter is not NAME=VALUE");
             }
-            String value = text.isEmpty() || parameter.group(2) == null ? "" : decodeValue(parameter.group(2));
-            if (!text.isEmpty() && !value.equals("disable") && isIgnoredProtection(parameter.group(1))) {
-                throw new IllegalArgumentException(
-                        "the database URL has a protection that the JDBC driver does not implement: parameter="
-                                + parameter.group(1));
-            }
-            if (!text.isEmpty() && SECRET_PARAMETERS.contains(parameter.group(1))) {
-                credentials.put(parameter.group(1), value);
+            String name = parameter.group(1);
+            String value = parameter.group(2) == null ? "" : decodeValue(parameter.group(2));
+            if (LOCATION_PARAMETERS.contains(name)) {
+                query.add(text);
             } else {
-                query.add(text.replaceFirst("^channel_binding=", "channelBinding="));
+                parameters.put(name.equals("channel_binding") ? "channelBinding" : name, value);
             }
         }
         String database = parts.group("database") == null ? "" : parts.group("database");
@@ -69,11 +65,7 @@ record DatabaseUrl(String jdbcUrl, Map<String, String> credentials) {
         if (Driver.parseURL(jdbcUrl, null) == null) {
             throw createError("its port or database is invalid");
         }
-        return new DatabaseUrl(jdbcUrl, Map.copyOf(credentials));
-    }
-
-    private static boolean isIgnoredProtection(String name) {
-        return PROTECTION.matcher(name).matches() && PGProperty.forName(name) == null;
+        return new DatabaseUrl(jdbcUrl, Map.copyOf(parameters));
     }
 
     private static String decodeValue(String value) {

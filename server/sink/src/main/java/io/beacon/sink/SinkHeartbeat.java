@@ -34,6 +34,7 @@ public final class SinkHeartbeat {
     void writeRow(Connection connection) throws SQLException {
         connection.setAutoCommit(true);
         try (PreparedStatement statement = connection.prepareStatement("""
+                SELECT set_config('lock_timeout', '5s', true);
                 INSERT INTO beacon.sink_heartbeats VALUES (?, ?, ?, ?, now())
                 ON CONFLICT (shard_count, shard_index, connection_count, connection_index) DO UPDATE SET time = excluded.time
                 """)) {
@@ -41,7 +42,7 @@ public final class SinkHeartbeat {
             statement.setInt(2, settings.shardIndex());
             statement.setInt(3, settings.connectionCount());
             statement.setInt(4, connectionIndex);
-            statement.executeUpdate();
+            statement.execute();
         }
         connection.setAutoCommit(false);
     }

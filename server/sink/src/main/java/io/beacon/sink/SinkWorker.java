@@ -91,23 +91,29 @@ final class SinkWorker {
         try (Connection connection = database.openPrimaryConnection();
                 FeedClient client = feedClientFactory.get();
                 BatchBuffer buffer = new BatchBuffer(keepsUnfilledOrders)) {
-            prepareSession(connection);
+            if (lockTimedOut) {
+                Database.terminateStalledSinks(connection);
+            }
             Map<Integer, Long> storedSequencesByPairId = new HashMap<>();
             BitSet watchedPairIds = new BitSet();
             long lastCheckNanos = System.nanoTime();
             while (!termination.isDone()) {
                 long startNanos = System.nanoTime();
                 List<Pair> listedPairs = pairs;
-                for (Pair pair : listedPairs == null ? List.<Pair>of() : listedPairs) {
-                    if (!storedSequencesByPairId.containsKey(pair.pairId())) {
+                List<Pair> newPairs = Objects.requireNonNullElse(listedPairs, List.<Pair>of()).stream()
+                        .filter(pair -> !storedSequencesByPairId.containsKey(pair.pairId()))
+                        .toList();
+                if (!newPairs.isEmpty()
+                        || (listedPairs != null && startNanos - lastCheckNanos > CURSOR_CHECK_INTERVAL_NANOS)) {
+                    lastCheckNanos = startNanos;
+                    Database.beginTransaction(connection);
+                    for (Pair pair : newPairs) {
                         Cursor cursor = loadCursor(connection, pair);
                         storedSequencesByPairId.put(pair.pairId(), cursor.sequence());
                         subscribeToPair(client, buffer, pair, cursor);
                     }
-                }
-                if (listedPairs != null && startNanos - lastCheckNanos > CURSOR_CHECK_INTERVAL_NANOS) {
-                    lastCheckNanos = startNanos;
                     verifyCursors(connection, client, storedSequencesByPairId, watchedPairIds);
+                    connection.commit();
                 }
                 Batch batch = buffer.takeBatch();
                 BatchWriter.writeBatch(connection, batch);
@@ -120,16 +126,6 @@ final class SinkWorker {
                                 change.pairId(), change.cursor().sequence()));
                 Thread.sleep(Math.max(0, MIN_BATCH_INTERVAL_MILLIS - (System.nanoTime() - startNanos) / 1_000_000));
             }
-        }
-    }
-
-    private void prepareSession(Connection connection) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            // A plan from when a table was small would scan the whole table for each input row.
-            statement.execute("SET lock_timeout = '5s'; SET plan_cache_mode = force_custom_plan");
-        }
-        if (lockTimedOut) {
-            Database.terminateStalledSinks(connection);
         }
     }
 

@@ -108,6 +108,62 @@ class DatabaseTest {
                 .hasMessageContaining("variable=PGSSLCRL");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "PGGSSENCMODE, require",
+        "PGSERVICE, venue",
+        "PGSSLNEGOTIATION, direct",
+        "PGSSLCERTMODE, require",
+        "PGREQUIREPEER, postgres",
+        "PGSSLOFALATERRELEASE, 1"
+    })
+    void shouldRefuseEveryVariableThatCanRequireAProtection(String variable, String value) {
+        assertThatThrownBy(() -> new Database("postgresql://db/venue", Map.of(variable, value)))
+                .hasMessageContaining("variable=" + variable);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PGGSSENCMODE, disable", "PGGSSENCMODE, prefer", "PGSSLSNI, 1", "PGSERVICEFILE, services", "PGTZ, UTC"})
+    void shouldAcceptAVariableThatRequiresNoProtection(String variable, String value) {
+        assertThat(new Database("postgresql://db/venue", Map.of(variable, value)).getJdbcUrl())
+                .isEqualTo("jdbc:postgresql://db/venue");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"service, venue", "SSLMODE, require", "sslrootcert, system"})
+    void shouldRefuseAParameterWhoseProtectionTheDriverLacks(String name, String value) {
+        assertThatThrownBy(() -> new Database("postgresql://db/venue?" + name + "=" + value, Map.of()))
+                .hasMessageContaining("parameter=" + name);
+    }
+
+    @Test
+    void shouldRefuseToVerifyTheServerWithoutTheDefaultRevocationList(@TempDir Path home) throws Exception {
+        Files.createFile(Files.createDirectory(home.resolve(".postgresql")).resolve("root.crl"));
+
+        assertThatThrownBy(() ->
+                        new Database("postgresql://db/venue?sslmode=verify-full", Map.of("HOME", home.toString())))
+                .hasMessageContaining("root.crl");
+    }
+
+    @Test
+    void shouldTakeOnlyTheServerAndTheAccessToItFromTheUrl() {
+        Properties properties = resolveProperties(new Database(
+                "postgresql://db1,db2/venue?targetServerType=any&prepareThreshold=1&ApplicationName=x&tcpKeepAlive=false"
+                        + "&autosave=always&preferQueryMode=simple&socketTimeout=300&options=-c%20role%3Dledger&dbname=other",
+                Map.of()));
+
+        assertThat(properties)
+                .containsAllEntriesOf(Map.of(
+                        "targetServerType", "primary",
+                        "prepareThreshold", "0",
+                        "ApplicationName", "beacon",
+                        "tcpKeepAlive", "true",
+                        "socketTimeout", "300",
+                        "options", "-c role=ledger",
+                        "PGDBNAME", "other"))
+                .doesNotContainKeys("autosave", "preferQueryMode");
+    }
+
     @Test
     void shouldReadOnlyThePrimaryAmongSeveralHosts() {
         assertThat(resolveProperties(new Database("postgresql://db1,db2/venue", Map.of())))

@@ -63,7 +63,7 @@ final class ApiCommand implements Callable<Integer> {
             throw new IllegalArgumentException("requests carry API keys, so --listen " + address
                     + " needs --certificate-file and --key-file, or --behind-proxy");
         }
-        Database source = database.createDatabase();
+        Database source = database.createDatabase(ApiServer.DATABASE_PROPERTIES);
         try (FeedAccessMonitor monitor = feeds.startMonitor()) {
             ApiServer.serveRequests(
                     source,

@@ -1,6 +1,7 @@
 package io.beacon.cli;
 
 import io.beacon.sink.Database;
+import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** The PostgreSQL database of the sink. */
@@ -14,7 +15,7 @@ final class DatabaseOption {
                     + " from the environment. Put the password in PGPASSWORD.")
     String url = "";
 
-    Database createDatabase() {
-        return new Database(url, System.getenv());
+    Database createDatabase(Map<String, String> requiredProperties) {
+        return new Database(url, System.getenv(), requiredProperties);
     }
 }

@@ -4,6 +4,7 @@ import io.beacon.sink.Database;
 import io.beacon.sink.FeedAccessMonitor;
 import io.beacon.sink.PostgresSink;
 import java.io.IOException;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,7 +39,7 @@ final class SinkCommand {
                     boolean keepsUnfilledOrders)
             throws IOException, InterruptedException {
         var settings = new PostgresSink.Settings(shardIndex, shardCount, connectionCount, keepsUnfilledOrders);
-        Database target = database.createDatabase();
+        Database target = database.createDatabase(Map.of());
         try (FeedAccessMonitor monitor = feeds.startMonitor()) {
             PostgresSink.copyOutcomes(target, monitor, settings);
         }

@@ -82,7 +82,10 @@ final class PostgresServer implements AutoCloseable {
                 System.getProperty("java.class.path"),
                 Main.class.getName()));
         command.addAll(List.of(arguments));
-        command.addAll(List.of("--url=" + url, "--cluster=" + cluster.getPath()));
+        command.add("--cluster=" + cluster.getPath());
+        if (command.stream().noneMatch(argument -> argument.startsWith("--url="))) {
+            command.add("--url=" + url);
+        }
         return new ProcessBuilder(command);
     }
 
@@ -91,10 +94,40 @@ final class PostgresServer implements AutoCloseable {
         killServer();
     }
 
-    /** PostgreSQL does not run as root, so root uses the package's account. */
-    private void runProgram(String name, String... arguments) throws IOException {
-        List<String> command = new ArrayList<>(
+    /** Starts a PgBouncer in transaction mode on poolerPort. Its clients take turns on two server connections. */
+    Process startPooler(int poolerPort) throws IOException {
+        Path program = Path.of("/usr/sbin/pgbouncer");
+        Prerequisites.requireProgram(Files.exists(program), "pgbouncer is not installed");
+        Path usersFile = Files.writeString(dataDirectory.resolve("pgbouncer-users.txt"), "\"beacon\" \"\"\n");
+        Path settingsFile =
+                Files.writeString(dataDirectory.resolve("pgbouncer.ini"), """
+                [databases]
+                postgres = host=127.0.0.1 port=%d
+                [pgbouncer]
+                listen_addr = 127.0.0.1
+                listen_port = %d
+                unix_socket_dir =
+                auth_type = trust
+                auth_file = %s
+                pool_mode = transaction
+                default_pool_size = 2
+                server_round_robin = 1
+                """.formatted(port, poolerPort, usersFile));
+        List<String> command = createUnprivilegedCommand();
+        command.addAll(List.of(program.toString(), "--quiet", settingsFile.toString()));
+        return new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+    }
+
+    /** PostgreSQL and PgBouncer do not run as root, so root uses the package's account. */
+    private static List<String> createUnprivilegedCommand() {
+        return new ArrayList<>(
                 IS_ROOT ? List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--init-groups") : List.of());
+    }
+
+    private void runProgram(String name, String... arguments) throws IOException {
+        List<String> command = createUnprivilegedCommand();
         command.addAll(List.of(programDirectory.resolve(name).toString(), "--pgdata=" + dataDirectory));
         command.addAll(List.of(arguments));
         Process process = new ProcessBuilder(command)

@@ -5,21 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.beacon.client.BeaconClient;
-import io.beacon.client.Order;
-import io.beacon.client.Report;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
-import io.beacon.cluster.Role;
 import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.admin.AdminClient;
-import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.network.FreePorts;
 import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.sink.Database;
 import io.beacon.sink.SinkHeartbeat;
 import io.beacon.systemtests.ApiClient.AccountStream;
-import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,62 +27,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.agrona.CloseHelper;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The sink and the API after failures of the database and the feeds. Each test has its own pairs, processes and schema. */
-@Timeout(300)
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class ReaderFailuresIT {
-    private static final int CONDITION_TIMEOUT_SECONDS = 120;
-
+/** The sink and the API after failures of the database and the feeds. */
+class ReaderFailuresIT extends ReaderFixture {
     private static final int UNSERVED_PAIR_ID = 11;
-
-    private final List<Process> processes = new ArrayList<>();
-    private final ExecutorService executor = Executors.newCachedThreadPool();
-    private PostgresServer database;
-    private TestCluster cluster;
-    private Path sinkLog;
-    private int lastAccountId;
-
-    @BeforeAll
-    @Timeout(300)
-    void startVenue(@TempDir Path clusterDirectory, @TempDir Path databaseDirectory) throws Exception {
-        database = new PostgresServer(databaseDirectory);
-        sinkLog = clusterDirectory.resolve("sink.log");
-        cluster = new TestCluster("""
-                {gateways: 1, partitions: 1, spares: 0, journals: 3, feeds: 2, coordinators: 1, zookeepers: 1, feed_copy_count: 1,
-                 pairs: [{symbol: FIRST}, {symbol: SECOND}, {symbol: LOST}, {symbol: LOCKED}, {symbol: PAGED}, {symbol: ROTATED},
-                         {symbol: STAGED}, {symbol: NEWEST}, {symbol: FILLED}, {symbol: UNCOPIED}, {symbol: UNSERVED}],
-                 settings: {partition: {warm_up_millis: 0}}}
-                """, clusterDirectory);
-        cluster.start();
-    }
-
-    @AfterEach
-    void resetReaders() throws Exception {
-        killProcesses();
-        executeSql("DROP SCHEMA IF EXISTS beacon CASCADE");
-        Files.deleteIfExists(sinkLog);
-    }
-
-    @AfterAll
-    void stopVenue() {
-        executor.shutdownNow();
-        CloseHelper.closeAll(cluster, database);
-    }
 
     @Test
     void shouldCopyAgainWhatTheDatabaseHasLostOfAnIdlePair() throws Exception {
@@ -460,56 +409,11 @@ class ReaderFailuresIT {
         }
     }
 
-    /** Returns the seller's account, which uses no other pair. */
-    private int executeTrades(String symbol, int tradeCount) throws Exception {
-        try (BeaconClient buyer = connectClient();
-                BeaconClient seller = connectClient()) {
-            for (int orderId = 1; orderId <= tradeCount; orderId++) {
-                placeOrder(seller, symbol, Order.createLimitOrder(orderId, Side.SELL, 100, 1));
-                placeOrder(buyer, symbol, Order.createLimitOrder(orderId, Side.BUY, 100, 1));
-            }
-        }
-        return lastAccountId;
-    }
-
-    /** Repeats a refused order. */
-    private static void placeOrder(BeaconClient client, String symbol, Order order) throws Exception {
-        waitUntil(() -> client.placeOrder(client.getPair(symbol), order)
-                .thenApply(Report::isAccepted)
-                .exceptionally(refusal -> false)
-                .join());
-    }
-
     private static void sendSignal(String name, String processIds) throws Exception {
         assertThat(new ProcessBuilder("sh", "-c", "kill -" + name + " " + processIds)
                         .start()
                         .waitFor())
                 .isZero();
-    }
-
-    private BeaconClient connectClient() {
-        return BeaconClient.connect(
-                cluster.getClientAddresses(Role.GATEWAY),
-                new AdminClient(cluster.file).createKey(++lastAccountId, false).key(),
-                report -> {});
-    }
-
-    private String createReadOnlyKey(int accountId) {
-        return runCommand("key create " + accountId + " --read-only")
-                .lines()
-                .filter(line -> line.startsWith("bk1."))
-                .findFirst()
-                .orElseThrow();
-    }
-
-    private int countTrades(String symbolPattern) throws SQLException {
-        return database.queryRows("SELECT 1 FROM beacon.trades JOIN beacon.pairs USING (pair_id) WHERE symbol LIKE '"
-                        + symbolPattern + "'")
-                .size();
-    }
-
-    private void waitForTrades(String symbolPattern, int tradeCount) throws Exception {
-        waitUntil(() -> countTrades(symbolPattern) == tradeCount);
     }
 
     /**
@@ -527,14 +431,6 @@ class ReaderFailuresIT {
         return database.queryRows("SELECT sequence FROM " + trades);
     }
 
-    private void executeSql(String sql) throws SQLException {
-        try (Connection connection = new Database(database.url, Map.of()).openConnection();
-                Statement statement = connection.createStatement()) {
-            statement.execute(sql);
-            connection.commit();
-        }
-    }
-
     private boolean succeedsWithin(int timeoutSeconds, Callable<Boolean> action) throws Exception {
         Future<Boolean> result = executor.submit(action);
         try {
@@ -543,61 +439,5 @@ class ReaderFailuresIT {
             result.cancel(true);
             return false;
         }
-    }
-
-    private static void waitUntil(Callable<Boolean> condition) throws Exception {
-        assertThat(pollUntil(CONDITION_TIMEOUT_SECONDS, condition))
-                .as("condition within its timeout")
-                .isTrue();
-    }
-
-    private static boolean pollUntil(int timeoutSeconds, Callable<Boolean> condition) throws Exception {
-        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutSeconds);
-        while (!condition.call()) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                return false;
-            }
-            Thread.sleep(50);
-        }
-        return true;
-    }
-
-    private String runCommand(String command) {
-        TestCommands.CommandResult result = TestCommands.runCommand(cluster.file, command.split(" ", -1));
-        assertThat(result.exitCode()).as(result.output()).isZero();
-        return result.output();
-    }
-
-    /** Returns once the schema exists. */
-    private Process startSink() throws Exception {
-        Process sink = startProcess(ProcessBuilder.Redirect.appendTo(sinkLog.toFile()), "sink", "postgres");
-        waitUntil(this::hasSchema);
-        return sink;
-    }
-
-    private boolean hasSchema() throws SQLException {
-        return database.queryRows("SELECT to_regclass('beacon.pairs') IS NOT NULL")
-                .equals(List.of("t"));
-    }
-
-    private ApiClient startApi() throws Exception {
-        String address = "127.0.0.1:" + FreePorts.findRange(1);
-        Process api = startProcess(
-                ProcessBuilder.Redirect.INHERIT, "api", "--listen=" + address, "--max-requests-per-second=100000");
-        assertThat(api.inputReader().readLine()).startsWith("Serving");
-        return new ApiClient(address);
-    }
-
-    private Process startProcess(ProcessBuilder.Redirect errorOutput, String... arguments) throws IOException {
-        Process process = database.createReaderProcess(cluster.file, arguments)
-                .redirectError(errorOutput)
-                .start();
-        processes.add(process);
-        return process;
-    }
-
-    private void killProcesses() {
-        processes.forEach(process -> process.destroyForcibly().onExit().join());
-        processes.clear();
     }
 }
