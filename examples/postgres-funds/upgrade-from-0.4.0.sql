@@ -1,5 +1,5 @@
--- Gives a ledger of release 0.4.0 the columns of schema.sql. Stop the relay first.
--- Afterwards, copy the procedures complete_transfer and resend_transfers from schema.sql.
+-- Gives a ledger of release 0.4.0 the columns of release 0.5.0. Stop the relay first.
+-- Afterwards, run upgrade-from-0.5.0.sql, and then schema.sql from the procedure complete_transfer to its end.
 BEGIN;
 CREATE DOMAIN asset_amount AS numeric CHECK (VALUE >= 0 AND VALUE < 'Infinity');
 ALTER TABLE balances ALTER amount TYPE asset_amount;

@@ -256,15 +256,18 @@ class FundsIT {
             assertThatThrownBy(() -> server.queryRows("SELECT request_transfer('SOL-USD', " + arguments + ")"))
                     .hasMessageContaining("violates check constraint");
         }
-        server.queryRows(
-                "SELECT request_transfer('SOL-USD', true, 7, 5, 0), request_transfer('SOL-USD', false, 7, 5, 0),"
-                        + " request_transfer('SOL-USD', false, 7, 1e-12, 0)");
+        server.queryRows("""
+                SELECT request_transfer('SOL-USD', grants, account, amount, 0) FROM (
+                    VALUES (true, 7, 5), (true, 7, 1.000000000001), (false, 7, 1e30), (false, -1, 1), (false, 7, 5)
+                ) requests (grants, account, amount)
+                """);
 
-        assertThat(startRelay(url, apiKey).waitFor()).isEqualTo(1);
+        runRelayUntil(server, url, apiKey, 2_005);
 
-        assertThat(directory.resolve(RELAY_LOG)).content().contains("number=2003");
-        assertThat(server.queryRows("DELETE FROM transfer_outbox WHERE moved_base IS NULL RETURNING number"))
-                .containsExactly("2003");
+        assertThat(server.queryRows("SELECT number FROM transfer_outbox WHERE failure IS NOT NULL ORDER BY 1"))
+                .containsExactly("2002", "2003", "2004");
+        assertThat(server.queryRows("SELECT amount = 3000 FROM balances WHERE asset = 'SOL'"))
+                .containsExactly("t");
     }
 
     /** The pair answers the repeats with their first results, as a restored one may. */
@@ -276,7 +279,7 @@ class FundsIT {
         assertThat(server.queryRows("SELECT count(*) FROM transfer_outbox WHERE moved_base IS NULL"))
                 .containsExactly("12");
 
-        runRelayUntil(server, url, apiKey, 2_002);
+        runRelayUntil(server, url, apiKey, 2_005);
 
         assertThat(server.queryRows("SELECT amount::integer FROM balances WHERE asset = 'SOL'"))
                 .containsExactly("3000");

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows the changelog's step for a ledger that is based on the example of release 0.4.0. */
+/** Follows the changelog's steps for a ledger that is based on the example of release 0.4.0. */
 @Timeout(120)
 class LedgerUpgradeIT {
     private static final String EXAMPLE_DIRECTORY = "examples/postgres-funds/";
@@ -30,6 +30,7 @@ class LedgerUpgradeIT {
                     """);
 
             statement.execute(Files.readString(Path.of("../..", EXAMPLE_DIRECTORY, "upgrade-from-0.4.0.sql")));
+            statement.execute(Files.readString(Path.of("../..", EXAMPLE_DIRECTORY, "upgrade-from-0.5.0.sql")));
             statement.execute(schema.substring(schema.indexOf("CREATE PROCEDURE complete_transfer")));
 
             assertThatThrownBy(() -> statement.execute("SELECT request_transfer('SOL-USD', true, 7, 0, 'NaN')"))
