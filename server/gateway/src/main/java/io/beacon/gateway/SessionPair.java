@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.RequestSequences;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
@@ -99,6 +100,12 @@ final class SessionPair {
             awaitingCancelCredit = scheduled;
         }
         return previous != scheduled;
+    }
+
+    /** Returns whether the accepted fence that stops a running deadline has not been forwarded. It precedes every command. */
+    boolean isAcceptanceQueued() {
+        Slot first = unrefusableCommands.peekFirst();
+        return deadlineRunning && first != null && RequestSequences.getCounter(first.requestSequence) == 0;
     }
 
     boolean hasQueuedCommands() {

@@ -72,14 +72,21 @@ final class SessionPairs {
         }
     }
 
-    /** Drops the queued commands, and applies cancel-on-disconnect. Only an accepted login renews a grace period. */
+    /**
+     * Drops the queued commands, and applies cancel-on-disconnect. Only an accepted login renews a grace period, and its acceptance
+     * still reaches each pair with a running deadline.
+     */
     void close(boolean accepted) {
+        if (accepted) {
+            stopDeadlines();
+        }
         if (registryPair != null) {
             registryPair.channel.removeQueuedCommands(registryPair);
         }
         long endRequestSequence =
                 RequestSequences.createRequestSequence(session.getGeneration(), RequestSequences.MAX_COUNTER);
         for (SessionPair sessionPair : pairsById.values()) {
+            boolean acceptanceQueued = sessionPair.isAcceptanceQueued();
             sessionPair.channel.removeQueuedCommands(sessionPair);
             int pairId = sessionPair.channel.getPairId();
             if (session.hasCancelOnDisconnect() && sessionPair.forwarded) {
@@ -88,6 +95,8 @@ final class SessionPairs {
                 fields.relatedId = accepted ? 0 : 1;
                 fields.quantity = cancelGraceMillis;
                 sessionPair.channel.submitEntry(sessionPair, createSlot(sessionPair, fields), false);
+            } else if (acceptanceQueued) {
+                sessionPair.channel.submitEntry(sessionPair, createFence(sessionPair, true), false);
             }
             sessionPair.channel.removeSession(sessionPair);
         }

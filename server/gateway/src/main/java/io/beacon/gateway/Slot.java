@@ -72,7 +72,7 @@ final class Slot {
     }
 
     /**
-     * Returns whether no client waits for this entry, and cancel-on-disconnect does not need it. Before matching rules 5, a
+     * Returns whether no client waits for this entry, and no cancel-on-disconnect needs it. Before matching rules 5, a
      * SESSION_END takes its grace period from the login's fence.
      */
     boolean isOrphaned() {
@@ -80,7 +80,8 @@ final class Slot {
         byte entryType = record.getByte(EntryDecoder.entryTypeEncodingOffset());
         return session.isClosed()
                 && entryType != EntryType.SESSION_END.value()
-                && (entryType != EntryType.SESSION_FENCE.value() || !session.hasCancelOnDisconnect());
+                && (entryType != EntryType.SESSION_FENCE.value()
+                        || !(session.hasCancelOnDisconnect() || getSessionPair().deadlineRunning));
     }
 
     /**
