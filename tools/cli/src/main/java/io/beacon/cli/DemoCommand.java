@@ -54,9 +54,6 @@ final class DemoCommand implements Callable<Integer> {
             return ExitCode.SOFTWARE;
         }
         new OutputDirectory(outputDirectory).deleteHistory();
-        if (report.migrations().stream().noneMatch(Report.Migration::completed)) {
-            throw new IllegalStateException("no migration completed; see the logs under " + outputDirectory);
-        }
         return ExitCode.OK;
     }
 }

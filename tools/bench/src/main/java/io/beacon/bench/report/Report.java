@@ -31,6 +31,7 @@ public record Report(
         long violationCount,
         long unresolvedCommandCount,
         int skippedFaultCount,
+        boolean requiredCutoverMissing,
         long acceptedCommandCount,
         long rejectedCommandCount,
         long neverAcceptedCommandCount,
@@ -213,7 +214,7 @@ public record Report(
     }
 
     public boolean isPassed() {
-        return violationCount == 0 && unresolvedCommandCount == 0 && skippedFaultCount == 0;
+        return violationCount == 0 && unresolvedCommandCount == 0 && skippedFaultCount == 0 && !requiredCutoverMissing;
     }
 
     public void writeFile(Path file) throws IOException {

@@ -65,6 +65,7 @@ public final class ReportBuilder {
                 takeovers.stream().map(TakeoverMeasurement::createResult).toList();
         boolean outagePossible = attached
                 || run.faults().stream().anyMatch(fault -> !fault.fault().action.isSlowdown());
+        CutoverBound cutoverBound = CutoverBound.evaluateCutovers(migrationResults, outagePossible ? List.of() : takeoverResults);
         return new Report(
                 scenarioName,
                 plan.getSeed(),
@@ -81,6 +82,7 @@ public final class ReportBuilder {
                                         - new Allowances(plan).getGrantCount())),
                 verification.counts().unresolvedCommandCount(),
                 run.skippedFaultCount(),
+                plan.getScenario().requireCutover && cutoverBound.measuredCount() == 0,
                 total.getCount() - total.getInfiniteCount(),
                 statistics.rejectedCount,
                 total.getInfiniteCount(),
@@ -91,7 +93,7 @@ public final class ReportBuilder {
                 describeTopology(catalog),
                 mapPopulations(this::summarizeGroup),
                 summarizeGroup(statistics.all),
-                CutoverBound.evaluateCutovers(migrationResults, outagePossible ? List.of() : takeoverResults),
+                cutoverBound,
                 migrationResults,
                 takeoverResults,
                 run.longestUncross(),

@@ -38,10 +38,13 @@ public final class ReportText {
 
     private void appendVerification(Report report) {
         int skippedCount = report.skippedFaultCount();
-        if (skippedCount == 0 || !report.verification().isPassed()) {
+        if ((skippedCount == 0 && !report.requiredCutoverMissing()) || !report.verification().isPassed()) {
             text.append(report.verification().formatText());
         } else {
             appendLine("The recorded history has no violation and no unresolved command.");
+        }
+        if (report.requiredCutoverMissing()) {
+            appendLine("FAILED: no cutover was measured. The machine may be overloaded; the nodes' logs say why no pair moved.");
         }
         if (skippedCount > 0) {
             appendLine(

@@ -23,6 +23,7 @@ public record DemoScenario(Scenario scenario, boolean reduced) {
             cluster: {pairs: %1$d, partitions: %6$d, spares: 2, gateways: %7$d, feeds: %7$d, coordinators: %8$d, zookeepers: %8$d}
             duration_seconds: 16
             warmup_seconds: 5
+            require_cutover: true
             sessions: [{count: %3$d, pairs_per_session: %6$d}]
             flows: [{per_second: %2$d}]
             preloads: [{pairs: 1, order_count: %4$d}]

@@ -34,6 +34,9 @@ public final class Scenario {
     /** How long the load may continue after durationSeconds, until all faults have ended and the cluster is ready. */
     public double maxExtensionSeconds;
 
+    /** Whether the run fails unless it has measured the latency of a cutover. */
+    public boolean requireCutover;
+
     public double warmupSeconds = 5;
     public double drainTimeoutSeconds = 30;
     /** What each account is granted on each funded pair that it trades. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.beacon.bench.TestPlans;
+import io.beacon.bench.scenario.DemoScenario;
 import io.beacon.bench.scenario.Fault;
 import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.Population;
@@ -29,7 +30,7 @@ class ReportBuilderTest {
     private static final long ORIGIN_EPOCH_NANOS = 1_800_000_000_000_000_000L;
     private static final long SOURCE_EPOCH = Epochs.createEpoch(1, 0);
 
-    private final LoadPlan plan = TestPlans.createPlan(
+    private LoadPlan plan = TestPlans.createPlan(
             "{duration_seconds: 10, surges: [{pairs: 1, at_seconds: 2, ramp_seconds: 1, per_second: 1000}]}");
     private final List<RunRecord.ObservedMigration> migrations = new ArrayList<>();
     private final List<EpochChange> epochChanges = new ArrayList<>();
@@ -41,6 +42,20 @@ class ReportBuilderTest {
 
     @TempDir
     Path directory;
+
+    @Test
+    void shouldPassTheDemoOnlyIfACutoverWasMeasured() throws IOException {
+        plan = new LoadPlan(DemoScenario.createForMachine(1, 1024).scenario(), TestPlans.CATALOG.getTradingPairs(), 7);
+        verification = new VerificationResult(0, List.of(), verification.counts());
+        Report unmeasured = buildReport(millis -> 100);
+        addMigration(3500, 4000, 4020);
+        Report measured = buildReport(millis -> 100);
+
+        assertThat(ReportText.formatReport(unmeasured)).doesNotContain("PASSED").contains("FAILED: no cutover");
+        assertThat(unmeasured.isPassed()).isFalse();
+        assertThat(ReportText.formatReport(measured)).contains("PASSED").doesNotContain("FAILED");
+        assertThat(measured.isPassed()).isTrue();
+    }
 
     @Test
     void shouldDivideTheCpuTimeOfLikeThreadsByTheResults() throws IOException {
