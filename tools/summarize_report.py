@@ -26,6 +26,7 @@ HEALTHY_SECONDS = (6, 7, 8, 15, 16, 23, 24, 31, 32, 39, 40, 46, 47)
 SLOW_STAGE_START_SECONDS = {"partition": 9, "gateway": 17, "journal": 25, "owner": 33}
 SLOW_STAGE_SECONDS = 5
 PAUSE_SECONDS = (41, 44)
+PARTITION_FAULT_SECONDS = (*range(9, 14), *PAUSE_SECONDS)
 # The seconds of scenarios/many-shards.yaml, without the first two of each phase.
 SHARD_PHASES = {"20_pairs_60k": (2, 10), "20_pairs_150k": (12, 20), "1_pair_150k": (22, 30)}
 TARGETS_LEGEND = """With --targets, times are in ms. p50 (settled), worst (window) and refused are of the worst population. cores is the median
@@ -191,7 +192,31 @@ def compute_slow_machine_figures(report: Record) -> dict[str, list[Any]]:
            for name, start in SLOW_STAGE_START_SECONDS.items()},
         "first_seconds": [latencies[start] for start in SLOW_STAGE_START_SECONDS.values()],
         "pauses": [latencies[second] for second in PAUSE_SECONDS],
+        "unaffected_pairs_x": [subset["p99_ms"] / healthy_millis for second in PARTITION_FAULT_SECONDS
+                               if (subset := report["time_series"][second].get("subsets", {}).get("unaffected_pairs"))
+                               and subset["command_count"]],
     }
+
+
+def format_subsets(report: Record) -> list[str]:
+    """Reports of release 0.5.0 have no subsets."""
+    subsets = {name: row for name, row in report.get("subsets", {}).items()
+               if row["command_count"] != report["overall"]["command_count"]}
+    if not subsets:
+        return []
+    figures: dict[str, list[Any]] = {}
+    for name, row in subsets.items():
+        if not name.startswith(("gateway/", "generator/")):
+            figures[name.removeprefix("group/")] = [row["settled_p50_ms"], row["worst_window_p99_ms"]]
+    lines = [f"p50/worst: {format_figures(figures)}"] if figures else []
+    figures = {f"worst_by_{kind}": [row["worst_window_p99_ms"] for name, row in subsets.items() if name.startswith(f"{kind}/")]
+               for kind in ("gateway", "generator")}
+    if figures["worst_by_generator"]:
+        responses = [move["unstarved_cutover_answer_p99_ms"] for move in report["migrations"] + report["takeovers"]]
+        measured = [response for response in responses if response is not None]
+        figures["steal_cores_by_generator"] = report["generator"]["steal_cores"]
+        figures["unstarved_response_median/max"] = [statistics.median(measured), max(measured)] if measured else []
+    return lines + [line for line in [format_figures(figures)] if line]
 
 
 def format_cpu_usage(report: Record) -> list[str]:
@@ -215,7 +240,7 @@ def format_targets(report: Record) -> str:
     lines = [f"{name} seed={report['seed']} {format_figures(compute_main_figures(report))}"]
     if compute_scenario_figures:
         lines.append(format_figures(compute_scenario_figures(report)))
-    return "\n  ".join(lines + format_cpu_usage(report))
+    return "\n  ".join(lines + format_subsets(report) + format_cpu_usage(report))
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints each role's CPU, traffic and stage latencies from the results that run_machine.py collected."""
+"""Prints the report's targets, and each role's CPU, traffic and stage latencies, from the results that run_machine.py collected."""
 
 from __future__ import annotations
 
@@ -8,6 +8,8 @@ import csv
 import json
 import lzma
 import statistics
+import subprocess
+import sys
 from collections import defaultdict
 from pathlib import Path
 
@@ -18,6 +20,7 @@ COUNTERS = {
     "sent_packets": ("sent packets/ms", 1e3), "retransmissions": ("retransmissions/s", 1),
 }
 MIN_LISTED_THREAD_CORES = 0.03
+SUMMARIZER = Path(__file__).resolve().parents[2] / "tools" / "summarize_report.py"
 
 
 def read_lines(path: Path) -> list[str]:
@@ -39,7 +42,8 @@ def summarize_samples(path: Path, start_epoch_seconds: float, end_epoch_seconds:
     for name, times in last["threads"].items():
         running, waiting = ((end - start) / seconds for end, start in zip(times, first["threads"].get(name, (0, 0))))
         if running >= MIN_LISTED_THREAD_CORES:
-            figures.update({f"{name} cores": running, f"{name} run queue": waiting})
+            figures.update({f"{name} cores": running, f"{name} run queue": waiting,
+                            f"{name} running or waiting": running + waiting})
     return figures
 
 
@@ -60,7 +64,12 @@ def main() -> None:
     parser.add_argument("end_seconds", type=float)
     arguments = parser.parse_args()
     (report_path,) = arguments.results_directory.glob("*/report.json.xz")
-    origin_epoch_seconds = json.loads("".join(read_lines(report_path)))["origin_epoch_millis"] / 1e3
+    report_text = "".join(read_lines(report_path))
+    subprocess.run([sys.executable, SUMMARIZER, "--targets", "/dev/stdin"], input=report_text, text=True, check=True)
+    report = json.loads(report_text)
+    origin_epoch_seconds = report["origin_epoch_millis"] / 1e3
+    results_per_second = statistics.mean(second["accepted_count"] for second in report["time_series"]
+                                         if arguments.start_seconds - 1 < second["second"] < arguments.end_seconds)
     interval = (origin_epoch_seconds + arguments.start_seconds, origin_epoch_seconds + arguments.end_seconds)
     rows: dict[str, dict[str, list[tuple[float, str]]]] = defaultdict(lambda: defaultdict(list))
     for samples_path in sorted(arguments.results_directory.glob("*/sampler.log.xz")):
@@ -73,10 +82,12 @@ def main() -> None:
         for label, value in figures.items():
             rows[",".join(sorted(roles))][label].append((value, directory.name))
     for role_names, values_by_label in sorted(rows.items()):
-        print(f"{role_names}: the median machine, the highest")
+        print(f"{role_names}: the median machine, the highest; for cores, also all machines' microseconds per command")
         for label, values in values_by_label.items():
             highest_value, host = max(values)
-            print(f"  {label:<38}{statistics.median(value for value, _ in values):8.2f}{highest_value:9.2f} {host}")
+            micros = 1e6 * sum(value for value, _ in values) / max(1, results_per_second)
+            print(f"  {label:<48}{statistics.median(value for value, _ in values):8.2f}{highest_value:9.2f} {host}",
+                  *([f"{micros:.2f}"] if label.endswith(" cores") else []))
 
 
 if __name__ == "__main__":

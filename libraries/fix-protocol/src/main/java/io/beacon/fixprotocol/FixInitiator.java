@@ -102,6 +102,11 @@ public final class FixInitiator {
         connect();
     }
 
+    /** Returns the gateway of the latest connection attempt. */
+    public Address getGatewayAddress() {
+        return gateways.get(Math.max(0, attemptCount - 1) % gateways.size());
+    }
+
     public boolean isLoggedOn() {
         return session.isLoggedOn();
     }

@@ -136,7 +136,8 @@ public final class BarrierServer implements LoadSource {
         return new Usage(
                 usages.stream().flatMap(usage -> usage.busyNanos().stream()).toList(),
                 usages.stream().mapToLong(Usage::collectionCount).sum(),
-                usages.stream().mapToLong(Usage::collectionMillis).sum());
+                usages.stream().mapToLong(Usage::collectionMillis).sum(),
+                usages.stream().flatMap(usage -> usage.stealSeconds().stream()).toList());
     }
 
     @Override

@@ -71,8 +71,8 @@ public final class Allowances {
     /** A pair has one pending grant at a time, so that a refused one keeps its position among the transfer numbers. */
     void sendGrants(int firstAccountId, BiFunction<String, Transfer, CompletableFuture<?>> grantFunds) {
         ArrayDeque<PairGrants> readyPairs = new ArrayDeque<>();
-        accountIndexesBySymbol.forEach(
-                (symbol, accountIndexes) -> readyPairs.add(new PairGrants(symbol, createGrants(firstAccountId, accountIndexes))));
+        accountIndexesBySymbol.forEach((symbol, accountIndexes) ->
+                readyPairs.add(new PairGrants(symbol, createGrants(firstAccountId, accountIndexes))));
         long progressNanos = System.nanoTime();
         while (!readyPairs.isEmpty()) {
             Map<PairGrants, CompletableFuture<?>> results = new LinkedHashMap<>();

@@ -72,6 +72,16 @@ final class CommandTracker {
         }
     }
 
+    /** sequencedNanos is the timestamp of the entry that caused the fill, on this thread's monotonic clock. */
+    void recordRestingFill(Trader trader, long sequencedNanos, long nowNanos) {
+        if (trader.measured) {
+            beginSample(trader, sequencedNanos, Sample.convertToMicros(Math.max(0, nowNanos - sequencedNanos)), true);
+            sample.refused = false;
+            sample.rejected = false;
+            context.sampleSink.accept(sample);
+        }
+    }
+
     void submitDueRetries(long nowNanos) {
         for (CommandPool.Queue queue : retryQueues) {
             while (!queue.isEmpty() && queue.getFirst().retryNanos <= nowNanos) {
@@ -103,11 +113,8 @@ final class CommandTracker {
             @Nullable Command command,
             boolean rejected) {
         if (trader.measured) {
-            sample.intendedMicros = Math.floorDiv(intendedNanos - context.originNanos, 1000);
-            sample.latencyMicros = latencyMicros;
+            beginSample(trader, intendedNanos, latencyMicros, false);
             sample.sendLagMicros = Sample.convertToMicros(sendLagNanos);
-            sample.pairIndex = trader.pairIndex;
-            sample.population = trader.population;
             sample.refused = command != null && command.refusalCount > 0;
             sample.refusalMicros = command != null && sample.refused
                     ? Sample.convertToMicros(command.firstRefusalNanos - intendedNanos)
@@ -117,5 +124,16 @@ final class CommandTracker {
             sample.rejected = rejected;
             context.sampleSink.accept(sample);
         }
+    }
+
+    private void beginSample(Trader trader, long intendedNanos, int latencyMicros, boolean restingFill) {
+        LoadSession session = context.sessions.get(trader.sessionSlot);
+        sample.intendedMicros = Math.floorDiv(intendedNanos - context.originNanos, 1000);
+        sample.latencyMicros = latencyMicros;
+        sample.pairIndex = trader.pairIndex;
+        sample.population = trader.population;
+        sample.groupIndex = session.groupIndex;
+        sample.gatewayIndex = session.gatewayIndex;
+        sample.restingFill = restingFill;
     }
 }

@@ -14,6 +14,7 @@ import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.RefusalReason;
+import io.beacon.runtime.Address;
 import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.HashMap;
@@ -103,6 +104,11 @@ final class FixDriver implements SessionDriver, FixInitiator.Listener {
     @Override
     public boolean isLoggedIn() {
         return initiator.isLoggedOn();
+    }
+
+    @Override
+    public Address getGatewayAddress() {
+        return initiator.getGatewayAddress();
     }
 
     @Override

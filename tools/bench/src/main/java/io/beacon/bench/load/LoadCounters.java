@@ -8,6 +8,9 @@ public final class LoadCounters {
     public long loggedInCount;
     public long connectionLossCount;
 
+    /** Logins on another gateway than the session's previous one. */
+    public long sessionMoveCount;
+
     /** Commands that were created and have no result yet. */
     public long pendingCount;
 
@@ -44,6 +47,7 @@ public final class LoadCounters {
         recordUncross(other.longestUncross);
         loggedInCount += other.loggedInCount;
         connectionLossCount += other.connectionLossCount;
+        sessionMoveCount += other.sessionMoveCount;
         pendingCount += other.pendingCount;
         remainingPreloadCount += other.remainingPreloadCount;
         ackCount += other.ackCount;

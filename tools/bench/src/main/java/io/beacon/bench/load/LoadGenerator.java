@@ -6,6 +6,7 @@ import io.beacon.bench.scenario.LoadPlan;
 import io.beacon.bench.scenario.SessionPlan;
 import io.beacon.history.HistoryFile;
 import io.beacon.history.HistoryWriter;
+import io.beacon.runtime.CpuTimes;
 import io.beacon.runtime.NettyEnvironment;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  */
 public final class LoadGenerator implements LoadSource {
     private static final double COMMANDS_PER_SECOND_PER_RECORDER = 700_000;
+    private static final double TICKS_PER_SECOND = 100;
     private static final int RECORDER_BATCH_MICROS = 2000;
 
     private record Hosted<T>(NettyEnvironment environment, T value) {}
@@ -147,7 +149,8 @@ public final class LoadGenerator implements LoadSource {
                         .sum(),
                 collectors.stream()
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-                        .sum());
+                        .sum(),
+                List.of(CpuTimes.readTimes().stealTicks() / TICKS_PER_SECOND));
     }
 
     @Override

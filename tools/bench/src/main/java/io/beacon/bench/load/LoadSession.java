@@ -6,6 +6,7 @@ import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.Placement;
 import io.beacon.protocol.codec.RefusalReason;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
@@ -21,6 +22,13 @@ final class LoadSession {
     final SessionDriver driver;
     final List<Trader> traders = new ArrayList<>();
 
+    /** The index in the scenario's list of session groups. */
+    final int groupIndex;
+
+    /** The gateway of the latest login. */
+    int gatewayIndex;
+
+    private final LoadTarget target;
     private final ShardContext context;
     private final CommandTracker tracker;
     private final HistoryWriter history;
@@ -32,6 +40,8 @@ final class LoadSession {
         this.context = context;
         this.tracker = tracker;
         this.plan = plan;
+        this.target = target;
+        groupIndex = context.plan.getScenario().sessions.indexOf(plan.group());
         history = context.history;
         backlog = tracker.getPool().createQueue();
         driver = switch (plan.group().protocol) {
@@ -61,6 +71,9 @@ final class LoadSession {
     }
 
     void onLogin() {
+        int previousGatewayIndex = gatewayIndex;
+        gatewayIndex = target.findGatewayIndex(plan.group().protocol, driver.getGatewayAddress());
+        context.counters.sessionMoveCount += loggedInOnce && gatewayIndex != previousGatewayIndex ? 1 : 0;
         loggedInOnce = true;
         sendBacklog();
     }
@@ -96,6 +109,11 @@ final class LoadSession {
             context.counters.lastRejection = outcome.reason().name();
         } else if (outcome.outcomeType() == OutcomeType.CANCELLED && outcome.reason() == OutcomeReason.DISCONNECTED) {
             context.counters.disconnectCancelCount++;
+        } else if (outcome.outcomeType() == OutcomeType.FILL && outcome.placement() == Placement.RESTING) {
+            Trader trader = traderByPairId.get(pairId);
+            if (trader != null) {
+                tracker.recordRestingFill(trader, outcome.timestampNanos() - context.epochOffsetNanos, nowNanos);
+            }
         }
         context.reports.recordReport(
                 plan.index(), nowNanos + context.epochOffsetNanos, pairId, partitionId, epoch, outcome);

@@ -6,8 +6,9 @@ import java.util.List;
 
 /** The clients of a run, in this process or in several others. One thread calls the methods. */
 public interface LoadSource extends AutoCloseable {
-    /** Totals since the start: the working time of each load thread, and the garbage collections of all processes. */
-    record Usage(List<Long> busyNanos, long collectionCount, long collectionMillis) {}
+    /** Totals since the start: the working time of each load thread, the garbage collections of all processes, and
+     * the steal time of each process's machine. */
+    record Usage(List<Long> busyNanos, long collectionCount, long collectionMillis, List<Double> stealSeconds) {}
 
     void startPreload();
 

@@ -1,6 +1,7 @@
 package io.beacon.bench.load;
 
 import io.beacon.bench.scenario.GeneratorSettings;
+import io.beacon.bench.scenario.Protocol;
 import io.beacon.bench.scenario.SessionPlan;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
@@ -52,6 +53,15 @@ public record LoadTarget(Catalog catalog, ApiKeys apiKeys, int firstSessionId, N
         return listGatewayMembers(session).stream()
                 .map(gateway -> session.group().protocol.getAddress(gateway))
                 .toList();
+    }
+
+    /** Returns the index of the gateway that serves protocol at address. */
+    int findGatewayIndex(Protocol protocol, Address address) {
+        return catalog.getMembers(Role.GATEWAY).stream()
+                .filter(gateway -> protocol.getAddress(gateway).equals(address))
+                .findAny()
+                .orElseThrow()
+                .index();
     }
 
     /** Returns the group's gateways, ordered so that the sessions spread evenly over them, also after a failover. */

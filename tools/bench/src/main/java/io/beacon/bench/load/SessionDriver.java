@@ -1,5 +1,7 @@
 package io.beacon.bench.load;
 
+import io.beacon.runtime.Address;
+
 /**
  * The client of one protocol behind a {@link LoadSession}. It reconnects by itself, records its logins and commands in
  * the history, and passes results and reports to the session. Used only on the environment's thread.
@@ -8,6 +10,9 @@ interface SessionDriver {
     void start();
 
     boolean isLoggedIn();
+
+    /** Returns the gateway of the current login. */
+    Address getGatewayAddress();
 
     boolean canSend();
 

@@ -76,6 +76,7 @@ final class MigrationMeasurement {
                 cutover.latencies().getPercentileMillis(99),
                 cutover.latencies().getPercentileMillis(100),
                 cutover.answerDelays().getPercentileMillis(99),
+                cutover.unstarvedAnswerDelays().getPercentileMillis(99),
                 sealToEpochStartMillis,
                 run.convertToSeconds(getStartEpochNanos()),
                 phaseStarts,

@@ -39,9 +39,12 @@ public record Report(
         long connectionCount,
         long connectionLossCount,
         long disconnectCancelCount,
+        long pairMoveCount,
+        long sessionMoveCount,
         Topology topology,
         Map<String, Latencies> populations,
         Latencies overall,
+        Map<String, Latencies> subsets,
         CutoverBound cutoverBound,
         List<Migration> migrations,
         List<Takeover> takeovers,
@@ -89,6 +92,7 @@ public record Report(
             @Nullable Double cutoverP99Ms,
             @Nullable Double cutoverMaxMs,
             @Nullable Double cutoverAnswerP99Ms,
+            @Nullable Double unstarvedCutoverAnswerP99Ms,
             @Nullable Double sealToEpochStartMs,
             double startSeconds,
             Map<String, Double> phaseStartMs,
@@ -104,7 +108,8 @@ public record Report(
             int targetPartition,
             double atSeconds,
             @Nullable Double cutoverP99Ms,
-            @Nullable Double cutoverAnswerP99Ms) {}
+            @Nullable Double cutoverAnswerP99Ms,
+            @Nullable Double unstarvedCutoverAnswerP99Ms) {}
 
     /** phase and afterSeal say where the migration's source was when the fault was injected. */
     public record FaultResult(
@@ -129,6 +134,7 @@ public record Report(
      *
      * @param utilization that of its busiest thread
      * @param bottleneck whether its send lag is at least half of the latency in the worst window, both as p99
+     * @param stealCores the mean steal time of each generator process's machine
      */
     public record Generator(
             int threadCount,
@@ -139,7 +145,8 @@ public record Report(
             @Nullable Double sendLagWorstWindowP99Ms,
             @Nullable Double sendLagMaxMs,
             long garbageCollectionCount,
-            long garbageCollectionMs) {}
+            long garbageCollectionMs,
+            List<Double> stealCores) {}
 
     /** The nodes that run on the bench process's machine, by role. */
     public record ResourceSample(double atSeconds, Map<String, RoleResources> roles) {}
@@ -192,7 +199,8 @@ public record Report(
             Percentiles cancels,
             Percentiles refusals,
             Map<String, Percentiles> populations,
-            List<Percentiles> generators) {}
+            List<Percentiles> generators,
+            Map<String, Percentiles> subsets) {}
 
     public record Percentiles(
             long commandCount,

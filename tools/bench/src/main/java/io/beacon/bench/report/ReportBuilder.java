@@ -34,7 +34,7 @@ public final class ReportBuilder {
         this.run = run;
         durationSeconds = plan.getScenario().durationSeconds;
         pairIds = plan.getPairs().stream().map(PairPlan::getPairId).toList();
-        statistics = new SampleStatistics(durationSeconds, pairIds.size());
+        statistics = new SampleStatistics(durationSeconds, pairIds.size(), new SampleSubsets(plan, run));
         for (RunRecord.ObservedMigration migration : run.migrations()) {
             migrations.add(new MigrationMeasurement(
                     migration, run, pairIds.indexOf(migration.record().pairId()), statistics));
@@ -65,7 +65,8 @@ public final class ReportBuilder {
                 takeovers.stream().map(TakeoverMeasurement::createResult).toList();
         boolean outagePossible = attached
                 || run.faults().stream().anyMatch(fault -> !fault.fault().action.isSlowdown());
-        CutoverBound cutoverBound = CutoverBound.evaluateCutovers(migrationResults, outagePossible ? List.of() : takeoverResults);
+        CutoverBound cutoverBound =
+                CutoverBound.evaluateCutovers(migrationResults, outagePossible ? List.of() : takeoverResults);
         return new Report(
                 scenarioName,
                 plan.getSeed(),
@@ -90,9 +91,12 @@ public final class ReportBuilder {
                 run.connectionCount(),
                 run.connectionLossCount(),
                 run.disconnectCancelCount(),
+                migrationResults.stream().filter(Report.Migration::completed).count() + takeoverResults.size(),
+                run.sessionMoveCount(),
                 describeTopology(catalog),
                 mapPopulations(this::summarizeGroup),
                 summarizeGroup(statistics.all),
+                mapSubsets(this::summarizeGroup),
                 cutoverBound,
                 migrationResults,
                 takeoverResults,
@@ -129,6 +133,12 @@ public final class ReportBuilder {
         for (Population population : Population.values()) {
             values.put(population.getLabel(), mapper.apply(statistics.getGroup(population)));
         }
+        return values;
+    }
+
+    private <T> Map<String, T> mapSubsets(Function<SampleStatistics.Group, T> mapper) {
+        Map<String, T> values = new LinkedHashMap<>();
+        statistics.subsets.listSubsets().forEach((name, group) -> values.put(name, mapper.apply(group)));
         return values;
     }
 
@@ -226,7 +236,8 @@ public final class ReportBuilder {
                 worst == null ? null : worst.p99Millis(),
                 lags.getPercentileMillis(100),
                 usage.collectionCount(),
-                usage.collectionMillis());
+                usage.collectionMillis(),
+                usage.stealCores());
     }
 
     /** Uses the result delays, because no lag is half of the infinite latency of commands that were never accepted. */
@@ -255,9 +266,10 @@ public final class ReportBuilder {
                     listPercentiles(statistics.cancelLatencies.mergeSecond(second)),
                     listPercentiles(statistics.refusalDelays.mergeSecond(second)),
                     mapPopulations(group -> listPercentiles(group.latencies.mergeSecond(second))),
-                    statistics.latenciesByProcess.stream()
-                            .map(latencies -> listPercentiles(latencies.mergeSecond(second)))
-                            .toList()));
+                    statistics.subsets.getGenerators().stream()
+                            .map(group -> listPercentiles(group.latencies.mergeSecond(second)))
+                            .toList(),
+                    mapSubsets(group -> listPercentiles(group.latencies.mergeSecond(second)))));
         }
         return series;
     }

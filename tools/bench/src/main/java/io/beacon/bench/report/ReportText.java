@@ -38,13 +38,15 @@ public final class ReportText {
 
     private void appendVerification(Report report) {
         int skippedCount = report.skippedFaultCount();
-        if ((skippedCount == 0 && !report.requiredCutoverMissing()) || !report.verification().isPassed()) {
+        if ((skippedCount == 0 && !report.requiredCutoverMissing())
+                || !report.verification().isPassed()) {
             text.append(report.verification().formatText());
         } else {
             appendLine("The recorded history has no violation and no unresolved command.");
         }
         if (report.requiredCutoverMissing()) {
-            appendLine("FAILED: no cutover was measured. The machine may be overloaded; the nodes' logs say why no pair moved.");
+            appendLine(
+                    "FAILED: no cutover was measured. The machine may be overloaded; the nodes' logs say why no pair moved.");
         }
         if (skippedCount > 0) {
             appendLine(
@@ -159,23 +161,24 @@ public final class ReportText {
 
     private void appendLatencies(Report report) {
         appendLine(
-                "%-15s %12s %13s %17s %12s %9s",
+                "%-20s %12s %13s %17s %12s %9s",
                 "Latency in ms", "commands", "baseline p99", "worst second p99", "settled p99", "refused");
-        report.populations()
-                .forEach((name, latencies) -> appendLine(
-                        "%-15s %,12d %13s %17s %12s %8.3f%%",
-                        name,
-                        latencies.commandCount(),
-                        formatMillis(latencies.baselineP99Ms()),
-                        formatMillis(latencies.worstWindowP99Ms()),
-                        formatMillis(latencies.settledP99Ms()),
-                        100 * latencies.refusedFraction()));
+        report.populations().forEach(this::appendLatencyRow);
+        report.subsets().forEach((name, latencies) -> {
+            // A subset with every command repeats the overall figures.
+            if (latencies.commandCount() != report.overall().commandCount()) {
+                appendLatencyRow(name, latencies);
+            }
+        });
         appendLine(
                 "%,.0f commands/s accepted on average over %,d connections; %,d never accepted; %,d connection losses",
                 report.acceptedPerSecond(),
                 report.connectionCount(),
                 report.neverAcceptedCommandCount(),
                 report.connectionLossCount());
+        appendLine(
+                "Moves: %,d of pairs, %,d of sessions; %,d orders cancelled by a disconnect",
+                report.pairMoveCount(), report.sessionMoveCount(), report.disconnectCancelCount());
         Report.Generator generator = report.generator();
         appendLine(
                 "Load generator: %d threads, the busiest at %.0f%%; send lag p99 %s ms, %s ms in the worst second; %d garbage collections",
@@ -193,6 +196,17 @@ public final class ReportText {
             appendLine("Steal time: the host withheld %.1f%% of this machine's CPU time", 100 * stealFraction);
         }
         appendLine("");
+    }
+
+    private void appendLatencyRow(String name, Report.Latencies latencies) {
+        appendLine(
+                "%-20s %,12d %13s %17s %12s %8.3f%%",
+                name,
+                latencies.commandCount(),
+                formatMillis(latencies.baselineP99Ms()),
+                formatMillis(latencies.worstWindowP99Ms()),
+                formatMillis(latencies.settledP99Ms()),
+                100 * latencies.refusedFraction());
     }
 
     @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.

@@ -18,6 +18,7 @@ public record RunRecord(
         long connectionCount,
         long connectionLossCount,
         long disconnectCancelCount,
+        long sessionMoveCount,
         GeneratorUsage generatorUsage,
         List<ObservedMigration> migrations,
         List<EpochChange> epochChanges,
@@ -32,7 +33,12 @@ public record RunRecord(
     /** The subject of the "check" event whose error describes a drain timeout. */
     public static final String DRAIN_EVENT_SUBJECT = "drain";
 
-    public record GeneratorUsage(int threadCount, double utilization, long collectionCount, long collectionMillis) {}
+    public record GeneratorUsage(
+            int threadCount,
+            double utilization,
+            long collectionCount,
+            long collectionMillis,
+            List<Double> stealCores) {}
 
     public record ObservedMigration(MigrationRecord record, boolean targetWasStandby) {}
 

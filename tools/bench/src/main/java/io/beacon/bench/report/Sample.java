@@ -3,18 +3,19 @@ package io.beacon.bench.report;
 import io.beacon.bench.scenario.Population;
 import java.nio.ByteBuffer;
 
-/** The measurement of one command, reused for each record of a sample file. Times count from the end of the warm-up. */
+/** The measurement of one command or resting fill, reused for each record of a sample file. Times count from the end of the warm-up. */
 public final class Sample {
     /** The latency of a command that was never accepted. */
     public static final int INFINITE_MICROS = Integer.MAX_VALUE;
 
-    static final int ENCODED_LENGTH = 24;
+    static final int ENCODED_LENGTH = 28;
 
     private static final Population[] POPULATIONS = Population.values();
     private static final int POPULATION_MASK = 3;
     private static final int REFUSED_FLAG = 4;
     private static final int REJECTED_FLAG = 8;
     private static final int CANCEL_FLAG = 16;
+    private static final int RESTING_FILL_FLAG = 32;
     private static final int PAIR_INDEX_SHIFT = 8;
 
     public long intendedMicros;
@@ -22,6 +23,15 @@ public final class Sample {
     public int sendLagMicros;
     public int pairIndex;
     public Population population = Population.OTHER;
+
+    /** The index in the scenario's list of session groups. */
+    public int groupIndex;
+
+    /** The gateway of the session's latest login when the sample ended. */
+    public int gatewayIndex;
+
+    /** Whether this is not a command, but a fill of a resting order, from its entry's timestamp until its receipt. */
+    public boolean restingFill;
 
     /** Whether a gateway refused the command at least once. */
     public boolean refused;
@@ -56,12 +66,15 @@ public final class Sample {
         int flags = population.ordinal()
                 | (refused ? REFUSED_FLAG : 0)
                 | (rejected ? REJECTED_FLAG : 0)
-                | (cancel ? CANCEL_FLAG : 0);
+                | (cancel ? CANCEL_FLAG : 0)
+                | (restingFill ? RESTING_FILL_FLAG : 0);
         buffer.putLong(intendedMicros)
                 .putInt(latencyMicros)
                 .putInt(sendLagMicros)
                 .putInt(refusalMicros)
-                .putInt(pairIndex << PAIR_INDEX_SHIFT | flags);
+                .putInt(pairIndex << PAIR_INDEX_SHIFT | flags)
+                .putChar((char) groupIndex)
+                .putChar((char) gatewayIndex);
     }
 
     void decodeFrom(ByteBuffer buffer) {
@@ -75,5 +88,8 @@ public final class Sample {
         refused = (bits & REFUSED_FLAG) != 0;
         cancel = (bits & CANCEL_FLAG) != 0;
         rejected = (bits & REJECTED_FLAG) != 0;
+        restingFill = (bits & RESTING_FILL_FLAG) != 0;
+        groupIndex = buffer.getChar();
+        gatewayIndex = buffer.getChar();
     }
 }

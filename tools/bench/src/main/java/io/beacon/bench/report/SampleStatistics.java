@@ -12,9 +12,10 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** Accumulates a run's samples in one pass. Samples from before the end of the warm-up are ignored. */
 final class SampleStatistics {
-    /** One population, or all commands. */
+    /** One population or subset, or all commands. */
     static final class Group {
         final LatencySeries latencies;
+        long sampleCount;
         long refusedCount;
 
         Group(double durationSeconds) {
@@ -23,21 +24,31 @@ final class SampleStatistics {
 
         void recordSample(Sample sample) {
             latencies.recordMicros(sample.intendedMicros, sample.latencyMicros);
+            sampleCount++;
             refusedCount += sample.refused ? 1 : 0;
         }
     }
 
     /** answerDelays end at a command's first ack or refusal; latencies include its retries. */
     record PairWindow(
-            long startMicros, long endMicros, LatencyDistribution latencies, LatencyDistribution answerDelays) {
+            long startMicros,
+            long endMicros,
+            LatencyDistribution latencies,
+            LatencyDistribution answerDelays,
+            LatencyDistribution unstarvedAnswerDelays) {
         PairWindow(long startMicros, long endMicros) {
-            this(startMicros, endMicros, new LatencyDistribution(), new LatencyDistribution());
+            this(
+                    startMicros,
+                    endMicros,
+                    new LatencyDistribution(),
+                    new LatencyDistribution(),
+                    new LatencyDistribution());
         }
     }
 
     final Group all;
     final Map<Population, Group> groups = new EnumMap<>(Population.class);
-    final List<LatencySeries> latenciesByProcess = new ArrayList<>();
+    final SampleSubsets subsets;
     final LatencySeries sendLags;
     final LatencySeries cancelLatencies;
 
@@ -60,7 +71,8 @@ final class SampleStatistics {
     private final List<List<PairWindow>> windowsByPair;
     private final Int2ObjectHashMap<ResultGaps> gapsByPair = new Int2ObjectHashMap<>();
 
-    SampleStatistics(double durationSeconds, int pairCount) {
+    SampleStatistics(double durationSeconds, int pairCount, SampleSubsets subsets) {
+        this.subsets = subsets;
         durationMicros = (long) (durationSeconds * 1e6);
         all = new Group(durationSeconds);
         for (Population population : Population.values()) {
@@ -101,12 +113,15 @@ final class SampleStatistics {
         if (sample.intendedMicros < 0) {
             return;
         }
+        // A fill can be caused after the load has ended.
+        if (!sample.restingFill || sample.intendedMicros < durationMicros) {
+            subsets.recordSample(sample);
+        }
+        if (sample.restingFill) {
+            return;
+        }
         all.recordSample(sample);
         getGroup(sample.population).recordSample(sample);
-        while (latenciesByProcess.size() <= sample.processIndex) {
-            latenciesByProcess.add(new LatencySeries(durationMicros / 1e6));
-        }
-        latenciesByProcess.get(sample.processIndex).recordMicros(sample.intendedMicros, sample.latencyMicros);
         sendLags.recordMicros(sample.intendedMicros, sample.sendLagMicros);
         if (sample.refused && !sample.isAccepted()) {
             resultDelays.recordMicros(sample.intendedMicros, sample.refusalMicros);
@@ -128,7 +143,11 @@ final class SampleStatistics {
         for (PairWindow window : windowsByPair.get(sample.pairIndex)) {
             if (sample.intendedMicros >= window.startMicros() && sample.intendedMicros <= window.endMicros()) {
                 window.latencies().recordMicros(sample.latencyMicros);
-                window.answerDelays().recordMicros(sample.refused ? sample.refusalMicros : sample.latencyMicros);
+                int answerMicros = sample.refused ? sample.refusalMicros : sample.latencyMicros;
+                window.answerDelays().recordMicros(answerMicros);
+                if (!subsets.isGeneratorStarved(sample)) {
+                    window.unstarvedAnswerDelays().recordMicros(answerMicros);
+                }
             }
         }
         ResultGaps gaps = gapsByPair.get(sample.pairIndex);

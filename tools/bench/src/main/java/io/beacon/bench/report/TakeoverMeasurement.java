@@ -35,6 +35,7 @@ record TakeoverMeasurement(EpochChange start, double atSeconds, SampleStatistics
                 start.partitionId(),
                 atSeconds,
                 window.latencies().getPercentileMillis(99),
-                window.answerDelays().getPercentileMillis(99));
+                window.answerDelays().getPercentileMillis(99),
+                window.unstarvedAnswerDelays().getPercentileMillis(99));
     }
 }

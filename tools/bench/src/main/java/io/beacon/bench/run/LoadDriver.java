@@ -112,6 +112,7 @@ final class LoadDriver {
                 first.loggedInCount,
                 last.connectionLossCount - first.connectionLossCount,
                 last.disconnectCancelCount,
+                last.sessionMoveCount - first.sessionMoveCount,
                 usage,
                 monitor.listMigrations(),
                 generator.listEpochChanges(),
@@ -223,7 +224,12 @@ final class LoadDriver {
                 threadCount,
                 maxBusyNanos / 1e9 / clock.getSeconds(),
                 lastUsage.collectionCount() - firstUsage.collectionCount(),
-                lastUsage.collectionMillis() - firstUsage.collectionMillis());
+                lastUsage.collectionMillis() - firstUsage.collectionMillis(),
+                IntStream.range(0, lastUsage.stealSeconds().size())
+                        .mapToObj(index -> (lastUsage.stealSeconds().get(index)
+                                        - firstUsage.stealSeconds().get(index))
+                                / clock.getSeconds())
+                        .toList());
     }
 
     /** Continues the load until the faults have ended, and sets scenario.durationSeconds to its length for the report. */

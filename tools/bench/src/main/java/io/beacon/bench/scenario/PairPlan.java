@@ -28,6 +28,11 @@ public record PairPlan(
         return !surges.isEmpty();
     }
 
+    /** Returns whether the mean rate stays below 10 commands/s. */
+    public boolean isQuiet() {
+        return computeMaxPerSecond() < 10 * flow.microbursts.factor;
+    }
+
     /** Returns the rate without microbursts. Of overlapping surges, the one that gives the highest rate applies. */
     public double getMeanPerSecondAt(double seconds) {
         double base = rateFactor * flow.getPerSecondAt(seconds);

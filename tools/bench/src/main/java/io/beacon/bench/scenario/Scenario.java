@@ -112,6 +112,7 @@ public final class Scenario {
                 allowanceLots >= 0 && allowanceQuoteUnits >= 0,
                 "allowance_lots and allowance_quote_units must not be negative");
         requireCondition(!sessions.isEmpty(), "sessions must have at least one group");
+        requireRange("the number of session groups", sessions.size(), 1, Character.MAX_VALUE);
         validateList("sessions", sessions, SessionGroup::validateValues);
         requireRange(
                 "the sum of sessions.count",

@@ -26,7 +26,8 @@ class AllowancesTest {
     AllowancesTest(@TempDir Path directory) {
         ClusterFile file = ClusterFile.createTemporary("pairs: [{count: 2, funds_check: true}]", directory);
         Scenario scenario = Scenario.parseTree(
-                YamlFiles.parseTree("{allowance_lots: 5, sessions: [{count: 3, pairs_per_session: 2}]}", "test"), "test");
+                YamlFiles.parseTree("{allowance_lots: 5, sessions: [{count: 3, pairs_per_session: 2}]}", "test"),
+                "test");
         allowances = new Allowances(new LoadPlan(scenario, file.getCatalog().getTradingPairs(), 7));
     }
 

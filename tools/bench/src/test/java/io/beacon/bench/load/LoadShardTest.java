@@ -37,6 +37,7 @@ class LoadShardTest {
     private final List<LoadShard> shards = new ArrayList<>();
     private final List<Result> results = new ArrayList<>();
     private SimulatedProcess generator;
+    private int restingFillCount;
 
     @Test
     void shouldFollowTheRateAndKeepTheBookAboveItsPreload() {
@@ -60,6 +61,7 @@ class LoadShardTest {
                 .isZero();
         assertThat(countResults(0, 3000, Result::rejected)).isLessThan(36_000 / 20);
         assertThat(gateway.fillCount).isGreaterThan(500);
+        assertThat(2L * restingFillCount).isEqualTo(gateway.fillCount);
         assertThat(gateway.matcher.getRestingOrderCount()).isBetween(3000L, 3500L);
         assertThat(shards).allMatch(shard -> shard.isLoadFinished() && shard.copyCounters().pendingCount == 0);
     }
@@ -159,6 +161,10 @@ class LoadShardTest {
     }
 
     private void addResult(Sample sample) {
+        if (sample.restingFill) {
+            restingFillCount++;
+            return;
+        }
         results.add(new Result(
                 sample.intendedMicros, sample.latencyMicros, sample.sendLagMicros, sample.refused, sample.rejected));
     }

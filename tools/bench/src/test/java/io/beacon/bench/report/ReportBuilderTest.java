@@ -22,6 +22,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,11 +39,64 @@ class ReportBuilderTest {
     private final List<RunRecord.InjectedFault> faults = new ArrayList<>();
     private final List<ThreadInterval> threadIntervals = new ArrayList<>();
     private IntUnaryOperator sendLagMicrosByMillis = millis -> 0;
+    private ObjIntConsumer<Sample> adjustSample = (sample, millis) -> {};
+    private List<Double> stealCores = List.of(0.0, 0.0);
     private int skippedFaultCount;
     private VerificationResult verification = HistoryVerifier.verifyHistory(new MemoryHistory());
 
     @TempDir
     Path directory;
+
+    @Test
+    void shouldReportGroupsGatewaysQuietPairsAndRestingFillsSeparately() throws IOException {
+        plan = TestPlans.createPlan("""
+                {duration_seconds: 10, sessions: [{name: makers}, {name: retail}],
+                 flows: [{per_second: 1000}, {pairs: 4, per_second: 2}]}""");
+        adjustSample = (sample, millis) -> {
+            int remainder = Math.floorMod(millis, 1000);
+            sample.groupIndex = remainder == 1 ? 1 : 0;
+            sample.gatewayIndex = remainder == 2 ? 1 : 0;
+            sample.pairIndex = remainder == 3 ? 3 : 0;
+            sample.restingFill = remainder == 4;
+        };
+
+        Report report = buildReport(millis -> Math.floorMod(millis, 1000) < 5 ? 100 + Math.floorMod(millis, 1000) : 50);
+
+        assertThat(report.overall().commandCount()).isEqualTo(9990);
+        assertThat(report.subsets().get("group/makers").worstWindowP99Ms()).isEqualTo(0.05);
+        assertThat(Stream.of("group/retail", "gateway/1", "quiet_pairs", "resting_fills")
+                        .map(name -> report.subsets().get(name).worstWindowP99Ms()))
+                .containsExactly(0.101, 0.102, 0.103, 0.104);
+        assertThat(report.timeSeries().get(5).subsets().get("quiet_pairs"))
+                .isEqualTo(new Report.Percentiles(1, 0.103, 0.103, 0.103));
+    }
+
+    @Test
+    void shouldReportThePairsThatAFaultDoesNotAffectWhileItLasts() throws IOException {
+        Fault fault = new Fault();
+        fault.durationSeconds = 2.0;
+        faults.add(new RunRecord.InjectedFault(fault, "partition-0", "none", false, 3, List.of(1)));
+        adjustSample = (sample, millis) -> sample.pairIndex = Math.floorMod(millis, 2);
+
+        Report.Latencies unaffected =
+                buildReport(millis -> millis % 2 == 0 ? 90_000 : 200).subsets().get("unaffected_pairs");
+
+        assertThat(unaffected.commandCount()).isEqualTo(1000);
+        assertThat(unaffected.maxMs()).isEqualTo(0.2);
+    }
+
+    @Test
+    void shouldReportTheCutoverWithoutTheSessionsOfAStarvedGenerator() throws IOException {
+        stealCores = List.of(0.9, 1.0);
+        addMigration(3500, 4000, 4020);
+
+        Report report = buildReport(millis -> millis % 2 == 0 ? 100 : 200);
+
+        assertThat(report.pairMoveCount()).isEqualTo(1);
+        assertThat(report.migrations().get(0).cutoverAnswerP99Ms()).isEqualTo(0.2);
+        assertThat(report.migrations().get(0).unstarvedCutoverAnswerP99Ms()).isEqualTo(0.1);
+        assertThat(report.subsets().get("unstarved_generators").maxMs()).isEqualTo(0.1);
+    }
 
     @Test
     void shouldPassTheDemoOnlyIfACutoverWasMeasured() throws IOException {
@@ -352,6 +407,7 @@ class ReportBuilderTest {
                 sample.sendLagMicros = sendLagMicrosByMillis.applyAsInt(millis);
                 sample.refused = sample.latencyMicros == Sample.INFINITE_MICROS;
                 sample.refusalMicros = sample.refused ? 7000 : 0;
+                adjustSample.accept(sample, millis);
                 (millis % 2 == 0 ? first : second).appendSample(sample);
             }
         }
@@ -360,7 +416,8 @@ class ReportBuilderTest {
                 1,
                 0,
                 0,
-                new RunRecord.GeneratorUsage(1, 0, 0, 0),
+                0,
+                new RunRecord.GeneratorUsage(1, 0, 0, 0, stealCores),
                 migrations,
                 epochChanges,
                 null,
