@@ -62,8 +62,8 @@ MUTATIONS = [
     Mutation(
         "command-gap-accepted",
         "partition/Ingress",
-        "gapSubscriptions.add(subscription);",
-        "subscription.recordCommands(Sequencer.getEntryCount(length));",
+        "recordCommandGap(subscription);",
+        "subscription.recordCommands(row.recordCount, subscription.getLastEntrySequence());",
     ),
     Mutation(
         "new-owner-ignores-cursor",

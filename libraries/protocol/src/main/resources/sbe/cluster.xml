@@ -84,6 +84,31 @@
       <validValue name="SOURCE_REFUSED">7</validValue>
       <validValue name="HANDOFF_UNCONFIRMED">8</validValue>
     </enum>
+    <!-- Consecutive records of one subscription in CommandRows. It holds whole commands. -->
+    <composite name="CommandRow">
+      <type name="pairId" primitiveType="int32"/>
+      <type name="subscriptionId" primitiveType="int32"/>
+      <!-- The low 16 bits of the number of records that the subscription has sent before. -->
+      <type name="firstRecordNumber" primitiveType="int16"/>
+      <type name="recordCount" primitiveType="uint16"/>
+      <!-- 1 if a CommandDemand follows. Otherwise orderCount and cancelCount are 0, and offeredCount is recordCount. -->
+      <type name="hasDemand" primitiveType="int8"/>
+    </composite>
+    <composite name="CommandDemand">
+      <!-- The shard's refusable and other commands without a result on this pair, queued ones included. -->
+      <type name="orderCount" primitiveType="int32"/>
+      <type name="cancelCount" primitiveType="int32"/>
+      <!-- The commands that reached the shard since its last row, refused ones included. -->
+      <type name="offeredCount" primitiveType="int32"/>
+    </composite>
+    <!-- The next selected outcomes of one subscription in OutcomeRows. The last one is the new cursor, and names its entry. -->
+    <composite name="OutcomeRow">
+      <type name="pairId" primitiveType="int32"/>
+      <type name="subscriptionId" primitiveType="int32"/>
+      <!-- The low 32 bits of the cursor of the subscription's previous row or OutcomeBatch. -->
+      <type name="previousCursor" primitiveType="int32"/>
+      <type name="outcomeCount" primitiveType="uint16"/>
+    </composite>
   </types>
 
   <!-- A shared link carries one stream per gateway shard, each of which is used like a connection. The same four messages
@@ -156,18 +181,31 @@
     <field name="gatewayId" id="5" type="int32"/>
   </sbe:message>
 
-  <!-- Gateway to partition; the payload is entries. Commands are numbered from 0 in each subscription, and may
-       follow Subscribe at once unless its cursor is -1. A batch for a rejected or replaced subscription is
-       discarded. -->
+  <!-- Gateway to partition: one round's commands for all pairs. The payload is rowBytes of CommandRow, followed by the records of
+       all rows (EntryCodec). Rows may follow Subscribe at once unless its cursor is -1. A row of a rejected or replaced
+       subscription is discarded. -->
+  <sbe:message name="CommandRows" id="150">
+    <field name="rowBytes" id="1" type="int32"/>
+  </sbe:message>
+  <!-- Owner to gateway: one round's outcomes for all pairs. The payload is rowBytes of OutcomeRow, followed by the outcomes of all
+       rows (OutcomeCodec). Each row has the partition, the epoch and the limits of its subscription's last OutcomeBatch. -->
+  <sbe:message name="OutcomeRows" id="151">
+    <field name="rowBytes" id="1" type="int32"/>
+  </sbe:message>
+  <!-- Never sent. SBE generates the codec of a composite only if a message has it. -->
+  <sbe:message name="RowLayouts" id="152">
+    <field name="commandRow" id="1" type="CommandRow"/>
+    <field name="commandDemand" id="2" type="CommandDemand"/>
+    <field name="outcomeRow" id="3" type="OutcomeRow"/>
+  </sbe:message>
+  <!-- One CommandRow with its CommandDemand and its records, as it is sent below feature level 4. -->
   <sbe:message name="CommandBatch" id="103">
     <field name="pairId" id="1" type="int32"/>
     <field name="subscriptionId" id="2" type="int32"/>
     <field name="epoch" id="3" type="int64"/>
     <field name="firstCommandNumber" id="4" type="int64"/>
-    <!-- The shard's refusable and other commands without a result on this pair, queued ones included. -->
     <field name="orderCount" id="5" type="int32"/>
     <field name="cancelCount" id="6" type="int32"/>
-    <!-- The commands that reached the shard since its last batch, refused ones included. -->
     <field name="offeredCount" id="7" type="int32"/>
   </sbe:message>
 

@@ -13,7 +13,8 @@ package io.beacon.cluster;
  * </pre>
  */
 public enum Feature {
-    ;
+    /** The messages CommandRows and OutcomeRows. */
+    LINK_ROWS(4);
 
     /** The level of a catalog that names none, and of a cluster file. */
     public static final int OLDEST_READABLE_LEVEL = 1;

@@ -3,6 +3,9 @@ package io.beacon.routing;
 import static io.beacon.protocol.Records.NEWEST_CURSOR;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
+import io.beacon.protocol.codec.OutcomeRowDecoder;
+import io.beacon.routing.rows.CommandRowWriter;
+import io.beacon.routing.rows.CommandRow;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
@@ -94,16 +97,21 @@ public final class PairSubscription {
 
     private State state = State.DETACHED;
     private long cursor;
-    private EntryMark cursorEntry = EntryMark.NONE;
+    private long cursorEntrySequence;
+    private long cursorEntryTimestampNanos;
     private boolean cursorEntryIncomplete;
     private long firstRetainedSequence;
     private long firstAmbiguousSequence = Cursors.UNKNOWN_SEQUENCE;
-    private @Nullable Connection connection;
+    private @Nullable CommandRowWriter connection;
     private @Nullable CommitEvidence commitEvidence;
     private int subscriptionId;
     private long epoch = Epochs.NONE;
+
+    /** The sender of the active attempt's last OutcomeBatch, which also emits the rows after it. */
+    private int emittingPartitionId;
+
     private boolean commandStreamOpen;
-    private long nextCommandNumber;
+    private long nextRecordNumber;
     private int orderCreditLimit = Records.MAX_CREDIT_LIMIT;
     private int cancelCreditLimit = Records.MAX_CREDIT_LIMIT;
     private int expectedDelayMicros;
@@ -130,7 +138,7 @@ public final class PairSubscription {
 
     /** Returns the entry that caused the outcome at the cursor, or a later committed one, or NONE. */
     public EntryMark getCursorEntry() {
-        return cursorEntry;
+        return new EntryMark(cursorEntrySequence, cursorEntryTimestampNanos);
     }
 
     /** Returns whether the last batch's entry may have further outcomes. */
@@ -145,7 +153,8 @@ public final class PairSubscription {
 
     /** Identifies the history of an initial cursor, so that an owner with another history rejects it. */
     public void setCursorEntry(EntryMark entry) {
-        cursorEntry = entry;
+        cursorEntrySequence = entry.sequence();
+        cursorEntryTimestampNanos = entry.timestampNanos();
     }
 
     /** Returns the epoch of the latest attempt, or 0. */
@@ -218,24 +227,25 @@ public final class PairSubscription {
         return refusedGrowth;
     }
 
-    /** Sends entries as one CommandBatch, whose schema defines the counts. Requires {@link #canSendCommands}. */
+    /** Sends whole commands as one row of this round's frame. CommandDemand defines the counts. Requires {@link #canSendCommands}. */
     public void sendCommands(DirectBuffer entries, int entryCount, int orderCount, int cancelCount, int offeredCount) {
         if (!commandStreamOpen || connection == null) {
             throw new IllegalStateException("command stream is closed: pairId=" + pairId + ", state=" + state);
         }
-        links.beginCommandBatch()
-                .pairId(pairId)
-                .subscriptionId(subscriptionId)
-                .epoch(epoch)
-                .firstCommandNumber(nextCommandNumber)
-                .orderCount(orderCount)
-                .cancelCount(cancelCount)
-                .offeredCount(offeredCount);
-        links.sendCommandBatch(connection, entries, entryCount);
-        if (nextCommandNumber == 0) {
+        CommandRow row = links.getCommandRow();
+        row.pairId = pairId;
+        row.subscriptionId = subscriptionId;
+        row.firstRecordNumber = nextRecordNumber;
+        row.orderCount = orderCount;
+        row.cancelCount = cancelCount;
+        row.offeredCount = offeredCount;
+        row.records = entries;
+        row.recordCount = entryCount;
+        links.sendCommandRow(connection, epoch);
+        if (nextRecordNumber == 0) {
             connection.flush(); // Resent commands are late already, so they bypass write pacing.
         }
-        nextCommandNumber += entryCount;
+        nextRecordNumber += entryCount;
     }
 
     /** Records that the consumer has the outcomes up to newCursor from elsewhere. A lower value has no effect. */
@@ -311,19 +321,14 @@ public final class PairSubscription {
             return;
         }
         if (cursor != NEWEST_CURSOR && batch.previousCursor() > cursor) {
-            LOG.warn(
-                    "outcome gap: pairId={}, epoch={}, cursor={}, previousCursor={}",
-                    pairId,
-                    Epochs.formatEpoch(epoch),
-                    cursor,
-                    batch.previousCursor());
-            retryLater();
+            retryAfterGap(batch.previousCursor());
             return;
         }
         if (state != State.ACTIVE) {
             links.toggleActiveEpoch(pairId, epoch);
         }
         state = State.ACTIVE;
+        emittingPartitionId = batch.partitionId();
         retryNanos = MIN_RETRY_NANOS;
         // An owner that has released its book still publishes the last outcomes.
         if (batch.firstAmbiguousSequence() != Cursors.UNKNOWN_SEQUENCE) {
@@ -339,6 +344,25 @@ public final class PairSubscription {
         }
     }
 
+    /** The owner sends rows only after an OutcomeBatch, and only in the epoch that the attempt has named. */
+    void onOutcomeRow(OutcomeRowDecoder row, DirectBuffer outcomes, int offset) {
+        if (!isCurrentAttempt(row.subscriptionId())) {
+            return;
+        }
+        int gapLength = row.previousCursor() - (int) cursor;
+        if (gapLength > 0 || !isActive()) {
+            retryAfterGap(cursor + gapLength);
+            return;
+        }
+        int endOffset = offset + row.outcomeCount() * OUTCOME_LENGTH;
+        int lastOffset = endOffset - OUTCOME_LENGTH;
+        int firstOffset = skipDeliveredOutcomes(outcomes, offset, endOffset);
+        cursor = Math.max(cursor, getSequence(outcomes, lastOffset));
+        advanceCursorEntry(
+                EntryMark.readEntrySequence(outcomes, lastOffset), EntryMark.readTimestampNanos(outcomes, lastOffset));
+        listener.onOutcomes(emittingPartitionId, epoch, outcomes, firstOffset, (endOffset - firstOffset) / OUTCOME_LENGTH);
+    }
+
     void onRejection(SubscriptionRejectedDecoder rejection) {
         if (rejection.subscriptionId() == REGENERATION_REQUEST_ID && state == State.RECOVERING) {
             listener.onRegenerationRejected();
@@ -351,7 +375,7 @@ public final class PairSubscription {
             startRecovery(rejection.firstRetainedSequence());
         } else if (rejection.reason() == SubscriptionRejection.CURSOR_LOST) {
             cursor = NEWEST_CURSOR;
-            cursorEntry = EntryMark.NONE;
+            setCursorEntry(EntryMark.NONE);
             retryLater();
             listener.onCursorLost();
         } else {
@@ -391,6 +415,16 @@ public final class PairSubscription {
         listener.onCursorNotRetained(retainedSequence);
     }
 
+    private void retryAfterGap(long previousCursor) {
+        LOG.warn(
+                "outcome gap: pairId={}, epoch={}, cursor={}, previousCursor={}",
+                pairId,
+                Epochs.formatEpoch(epoch),
+                cursor,
+                previousCursor);
+        retryLater();
+    }
+
     private void retryLater() {
         endAttempt(State.DETACHED);
         scheduleRetry(retryNanos);
@@ -404,7 +438,7 @@ public final class PairSubscription {
         }
         endAttempt(State.DETACHED);
         RouteTable.Route route = links.findRoute(pairId);
-        Connection ownerConnection = route == null ? null : links.findConnection(route.partitionId());
+        CommandRowWriter ownerConnection = route == null ? null : links.findConnection(route.partitionId());
         if (route == null || ownerConnection == null) {
             return;
         }
@@ -416,7 +450,7 @@ public final class PairSubscription {
         }
         state = State.REQUESTED;
         connection = ownerConnection;
-        subscriptionId = links.sendSubscribe(ownerConnection, pairId, epoch, cursor, cursorEntry);
+        subscriptionId = links.sendSubscribe(ownerConnection, pairId, epoch, cursor, getCursorEntry());
         if (pipelineCommands && cursor != NEWEST_CURSOR && refusedGrowth == RefusedGrowth.NONE) {
             openCommandStream();
         }
@@ -433,7 +467,7 @@ public final class PairSubscription {
 
     private void openCommandStream() {
         commandStreamOpen = true;
-        nextCommandNumber = 0;
+        nextRecordNumber = 0;
         listener.onCommandStreamStart();
     }
 
@@ -455,21 +489,32 @@ public final class PairSubscription {
         OutcomeCodec.Decoder payload = links.getOutcomeDecoder();
         int endOffset = payload.decodeFrame(frame, offset, length) * OUTCOME_LENGTH;
         DirectBuffer buffer = payload.getOutcomes();
-        int outcomeOffset = 0;
-        while (outcomeOffset < endOffset && getSequence(buffer, outcomeOffset) <= cursor) {
-            outcomeOffset += OUTCOME_LENGTH;
-        }
+        int outcomeOffset = skipDeliveredOutcomes(buffer, 0, endOffset);
         cursor = Math.max(cursor, batch.cursor());
         cursorEntryIncomplete = batch.entryIncomplete() != 0;
-        if (batch.entrySequence() > cursorEntry.sequence()) {
-            cursorEntry = new EntryMark(batch.entrySequence(), batch.entryTimestampNanos());
-        }
+        advanceCursorEntry(batch.entrySequence(), batch.entryTimestampNanos());
         listener.onOutcomes(
                 batch.partitionId(),
                 batch.epoch(),
                 buffer,
                 outcomeOffset,
                 (endOffset - outcomeOffset) / OUTCOME_LENGTH);
+    }
+
+    /** Returns the offset of the first outcome after the cursor, or endOffset. */
+    private int skipDeliveredOutcomes(DirectBuffer outcomes, int firstOffset, int endOffset) {
+        int offset = firstOffset;
+        while (offset < endOffset && getSequence(outcomes, offset) <= cursor) {
+            offset += OUTCOME_LENGTH;
+        }
+        return offset;
+    }
+
+    private void advanceCursorEntry(long entrySequence, long timestampNanos) {
+        if (entrySequence > cursorEntrySequence) {
+            cursorEntrySequence = entrySequence;
+            cursorEntryTimestampNanos = timestampNanos;
+        }
     }
 
     private static long getSequence(DirectBuffer buffer, int outcomeOffset) {

@@ -1,5 +1,13 @@
 package io.beacon.routing;
 
+import io.beacon.protocol.codec.OutcomeRowsDecoder;
+import io.beacon.protocol.codec.OutcomeRowDecoder;
+import io.beacon.routing.rows.OutcomeRowReader;
+import io.beacon.routing.rows.OpenFrames;
+import io.beacon.routing.rows.LegacyCommandBatches;
+import io.beacon.routing.rows.CommandRowWriter;
+import io.beacon.routing.rows.CommandRow;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogAnnouncements;
@@ -80,7 +88,10 @@ public final class PartitionLinks {
     private final IntHashSet replayedPairIds = new IntHashSet();
     private final MessageBuffer message = new MessageBuffer();
     private final SubscribeEncoder subscribeEncoder = new SubscribeEncoder();
-    private final CommandBatchEncoder commandBatchEncoder = new CommandBatchEncoder();
+    private final OpenFrames openFrames = new OpenFrames();
+    private final CommandRow commandRow = new CommandRow();
+    private final OutcomeRowReader outcomeRows = new OutcomeRowReader();
+    private final OutcomeRowReader.Handler outcomeRowHandler = this::onOutcomeRow;
     private final EntryCodec entryCodec = new EntryCodec();
     private final PingEncoder pingEncoder = new PingEncoder();
 
@@ -93,6 +104,7 @@ public final class PartitionLinks {
     private final OutcomeCodec.Decoder outcomeDecoder = new OutcomeCodec.Decoder();
     private OwnerHeartbeatListener ownerHeartbeatListener =
             (partitionId, maxAgeNanos, stalledGroups, stalledPairIds) -> {};
+    private boolean rowsEnabled;
     private int lastSubscriptionId;
     private long activeEpochsHash;
 
@@ -125,6 +137,12 @@ public final class PartitionLinks {
         this.feedIndex = feedIndex;
         accessLists = AccessLists.copyFromCatalog(catalog);
         updateCatalog(catalog);
+        if (gatewayId != Records.NO_GATEWAY_ID) {
+            environment.addPoller(() -> {
+                sendCommandFrames();
+                return false;
+            });
+        }
     }
 
     /** Creates the links of a feed's outcome streams, which report its direct memory to every partition. */
@@ -177,6 +195,7 @@ public final class PartitionLinks {
 
     /** Connects to each partition that is new or has a new address, and disconnects from the removed ones. */
     public void updateCatalog(Catalog catalog) {
+        rowsEnabled = catalog.isEnabled(Feature.LINK_ROWS);
         if (catalog.version() >= accessLists.catalogVersion()) {
             accessLists = AccessLists.copyFromCatalog(catalog);
         }
@@ -217,6 +236,11 @@ public final class PartitionLinks {
             subscription.scheduleRetry(0);
         }
         return subscription;
+    }
+
+    /** Sends one frame to each partition that has new commands. Only a poller that sends commands has to call it. */
+    public void sendCommandFrames() {
+        openFrames.sendFrames();
     }
 
     /** Returns the partitions' gateway_loss_millis, which every Route carries. */
@@ -304,9 +328,9 @@ public final class PartitionLinks {
 
     /** A partition that has missed a restore counts as disconnected, because it would fill the orders of lost keys. */
     @Nullable
-    Connection findConnection(int partitionId) {
+    CommandRowWriter findConnection(int partitionId) {
         PartitionLink link = linksByPartitionId.get(partitionId);
-        return link == null || link.restoreMissed ? null : link.link.getConnection();
+        return link == null || link.restoreMissed ? null : link.writer;
     }
 
     public @Nullable Connection findOwnerConnection(int pairId) {
@@ -358,13 +382,24 @@ public final class PartitionLinks {
         connection.send(message.getBuffer(), message.getLength());
     }
 
-    CommandBatchEncoder beginCommandBatch() {
-        return message.beginMessage(commandBatchEncoder);
+    /** Returns the row that {@link #sendCommandRow} sends. */
+    CommandRow getCommandRow() {
+        return commandRow;
     }
 
-    void sendCommandBatch(Connection connection, DirectBuffer entries, int entryCount) {
-        int length = entryCodec.encodeEntries(entries, 0, entryCount);
-        connection.send(message.getBuffer(), message.getLength(), entryCodec.getPayload(), 0, length);
+    void sendCommandRow(CommandRowWriter connection, long epoch) {
+        if (rowsEnabled) {
+            connection.addRow(commandRow);
+        } else {
+            LegacyCommandBatches.sendBatch(connection, message, entryCodec, commandRow, epoch);
+        }
+    }
+
+    private void onOutcomeRow(OutcomeRowDecoder row, DirectBuffer outcomes, int offset) {
+        PairSubscription subscription = subscriptionsByPairId.get(row.pairId());
+        if (subscription != null) {
+            subscription.onOutcomeRow(row, outcomes, offset);
+        }
     }
 
     private final class PartitionLink implements ConnectionHandler {
@@ -379,6 +414,9 @@ public final class PartitionLinks {
 
         private boolean restoreMissed;
 
+        /** Wraps the open connection. */
+        private @Nullable CommandRowWriter writer;
+
         PartitionLink(int partitionId, Address address) {
             this.partitionId = partitionId;
             this.address = address;
@@ -387,6 +425,7 @@ public final class PartitionLinks {
 
         @Override
         public void onOpen(Connection connection) {
+            writer = new CommandRowWriter(connection, openFrames, entryCodec);
             frameAge.recordOpen();
             deniedRanges = List.of();
             restoreMissed = !lostRanges.isEmpty();
@@ -405,6 +444,7 @@ public final class PartitionLinks {
 
         @Override
         public void onClose(Connection connection) {
+            writer = null;
             notifyDisconnect();
         }
 
@@ -427,6 +467,7 @@ public final class PartitionLinks {
                 frameListeners.get(index).onFrame(partitionId, templateId == PingEncoder.TEMPLATE_ID);
             }
             switch (templateId) {
+                case OutcomeRowsDecoder.TEMPLATE_ID -> outcomeRows.readFrame(buffer, offset, length, outcomeRowHandler);
                 case OutcomeBatchDecoder.TEMPLATE_ID -> onOutcomeBatch(connection, buffer, offset, length);
                 case AccessUpdateDecoder.TEMPLATE_ID -> onAccessUpdate(buffer, offset, length);
                 case CatalogVersionDecoder.TEMPLATE_ID ->
@@ -467,7 +508,7 @@ public final class PartitionLinks {
 
         private void requestCommitStatus() {
             message.beginMessage(new CommitStatusRequestEncoder()).roundTripNanos(medianRoundTripNanos);
-            link.send(message.getBuffer(), message.getLength());
+            sendMessage();
         }
 
         /** A feed requests the commit status instead, because release 0.4.0 counts each Ping as one of a gateway. */
@@ -479,7 +520,13 @@ public final class PartitionLinks {
                 requestCommitStatus();
             } else {
                 message.beginMessage(pingEncoder);
-                link.send(message.getBuffer(), message.getLength());
+                sendMessage();
+            }
+        }
+
+        private void sendMessage() {
+            if (writer != null) {
+                writer.send(message.getBuffer(), message.getLength());
             }
         }
 
@@ -530,7 +577,7 @@ public final class PartitionLinks {
             accessListsConfirmed = true;
             boolean newer = routes.recordRoute(partitionId, route);
             if (routes.hasClaim(route.pairId(), partitionId)) {
-                sendConfirmOwner(link.getConnection(), route.pairId(), CLAIM_REQUEST_ID);
+                sendConfirmOwner(writer, route.pairId(), CLAIM_REQUEST_ID);
                 return;
             }
             OwnerConfirmations confirmations = confirmationsByPairId.get(route.pairId());

@@ -269,6 +269,7 @@ final class Router {
             expireOrders();
             flushChannels(); // A refusal can overflow a session, whose close submits SESSION_END entries.
         }
+        partitionLinks.sendCommandFrames();
         if (!expiryTimerRunning && !channelsToExpire.isEmpty()) {
             expiryTimerRunning = true;
             resources.environment().schedule(EXPIRY_INTERVAL_NANOS, this::onExpiryTimer);

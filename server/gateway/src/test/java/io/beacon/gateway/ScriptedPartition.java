@@ -2,6 +2,9 @@ package io.beacon.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.protocol.codec.CommandRowsDecoder;
+import io.beacon.routing.rows.CommandRow;
+import io.beacon.routing.rows.CommandRowReader;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Member;
 import io.beacon.protocol.EntryCodec;
@@ -161,7 +164,7 @@ final class ScriptedPartition {
                     onSubscribe(connection, Messages.wrapMessage(new SubscribeDecoder(), buffer, offset));
                 case ConfirmOwnerDecoder.TEMPLATE_ID ->
                     onConfirmOwner(connection, Messages.wrapMessage(new ConfirmOwnerDecoder(), buffer, offset));
-                case CommandBatchDecoder.TEMPLATE_ID -> onCommands(connection, buffer, offset, length);
+                case CommandRowsDecoder.TEMPLATE_ID, CommandBatchDecoder.TEMPLATE_ID -> new CommandRowReader().readFrame(buffer, offset, length, row -> onCommands(connection, row));
                 case ReadSessionOutcomesDecoder.TEMPLATE_ID ->
                     onSessionRead(connection, Messages.wrapMessage(new ReadSessionOutcomesDecoder(), buffer, offset));
                 case ReadGatewayOutcomesDecoder.TEMPLATE_ID ->
@@ -261,19 +264,16 @@ final class ScriptedPartition {
             }
         }
 
-        private void onCommands(Connection connection, DirectBuffer buffer, int offset, int length) {
+        private void onCommands(Connection connection, CommandRow row) {
             commandBatchCount++;
-            CommandBatchDecoder batch = Messages.wrapMessage(new CommandBatchDecoder(), buffer, offset);
             for (Subscription subscription : subscriptions) {
                 if (subscription.connection == connection
-                        && subscription.subscriptionId == batch.subscriptionId()
-                        && batch.epoch() == subscription.pair.epoch) {
-                    assertThat(batch.firstCommandNumber()).isEqualTo(subscription.nextCommandNumber);
-                    EntryCodec codec = new EntryCodec();
-                    int entryCount = codec.decodeFramePayload(buffer, offset, length);
-                    for (int index = 0; index < entryCount; index++) {
+                        && subscription.subscriptionId == row.subscriptionId
+                        && subscription.epoch == subscription.pair.epoch) {
+                    assertThat((short) row.firstRecordNumber).isEqualTo((short) subscription.nextCommandNumber);
+                    for (int index = 0; index < row.recordCount; index++) {
                         byte[] entry = new byte[Records.ENTRY_LENGTH];
-                        codec.getEntries().getBytes(index * Records.ENTRY_LENGTH, entry);
+                        row.records.getBytes(row.recordOffset + index * Records.ENTRY_LENGTH, entry);
                         subscription.pair.uncommittedEntries.add(entry);
                         subscription.nextCommandNumber++;
                     }

@@ -1,5 +1,7 @@
 package io.beacon.partition;
 
+import io.beacon.routing.rows.CommandRowReader;
+import io.beacon.partition.publisher.ConsumerLinks;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
@@ -35,6 +37,7 @@ public final class PartitionNode {
     private final PartitionContext context;
     private final MatcherStage matcher;
     private final RouteAnnouncer routes;
+    private final ConsumerLinks links;
     private final PairTable pairs;
     private final PageAccounting pages;
     private final CoordinatorRequests requests;
@@ -70,6 +73,7 @@ public final class PartitionNode {
         if (catalog.isCommitted()) {
             routes.announceAccessLists(AccessLists.copyFromCatalog(catalog));
         }
+        links = new ConsumerLinks(settings);
         pairs = new PairTable(context, matcher, routes, member.spare());
         pages = new PageAccounting(context.getBudget(), environment.getHeapLimitBytes(), context.getAllocator(), pairs);
         requests = new CoordinatorRequests(context, pairs, pages, observer);
@@ -93,10 +97,11 @@ public final class PartitionNode {
 
     public void start() {
         Environment environment = context.getEnvironment();
+        CommandRowReader commandRows = new CommandRowReader();
         environment.listen(
                 member.getInternalAddress(),
                 ConnectionKind.INTERNAL,
-                () -> new StreamAcceptor(environment, () -> new PeerHandler(context, pairs, pages, routes)));
+                () -> new StreamAcceptor(environment, () -> new PeerHandler(context, pairs, pages, routes, links, commandRows)));
         environment.addPoller(this::runRound);
         environment.scheduleRepeating(PartitionContext.TICK_NANOS, this::onTick);
         onTick();
@@ -146,6 +151,7 @@ public final class PartitionNode {
 
     private boolean runRound() {
         boolean hasWork = pairs.runRound();
+        links.finishRound();
         routes.finishRound();
         pages.enforceBudgetIfUsageChanged();
         if (pairs.takeChanged()) {

@@ -1,5 +1,9 @@
 package io.beacon.partition;
 
+import io.beacon.routing.rows.CommandRowReader;
+import io.beacon.routing.rows.CommandRow;
+import io.beacon.partition.publisher.ConsumerLinks;
+import io.beacon.partition.publisher.ConsumerLink;
 import io.beacon.cluster.GatewayIds;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.OwnedPair;
@@ -40,18 +44,32 @@ final class PeerHandler implements ConnectionHandler {
     private final PairTable pairs;
     private final PageAccounting pages;
     private final RouteAnnouncer routes;
-    private final CommandBatchDecoder batchDecoder = new CommandBatchDecoder();
+    private final ConsumerLinks links;
+    private final CommandRowReader commandRows;
+    private final CommandRowReader.Handler rowHandler = this::onCommandRow;
     private final SubscribeDecoder subscribeDecoder = new SubscribeDecoder();
-    private final EntryCodec entryCodec = new EntryCodec();
     private final PingEncoder ping = new PingEncoder();
     private @Nullable TargetMigration migration;
+
+    /** Wraps the connection from its start. A migration does not use it. */
+    @SuppressWarnings("NullAway.Init")
+    private ConsumerLink link;
+
     private int gatewayId = Records.NO_GATEWAY_ID;
 
-    PeerHandler(PartitionContext context, PairTable pairs, PageAccounting pages, RouteAnnouncer routes) {
+    /** The handlers of a partition share commandRows. */
+    PeerHandler(PartitionContext context, PairTable pairs, PageAccounting pages, RouteAnnouncer routes, ConsumerLinks links, CommandRowReader commandRows) {
         this.context = context;
         this.pairs = pairs;
         this.pages = pages;
         this.routes = routes;
+        this.links = links;
+        this.commandRows = commandRows;
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+        link = links.addLink(connection);
     }
 
     @Override
@@ -61,15 +79,17 @@ final class PeerHandler implements ConnectionHandler {
             return;
         }
         int templateId = Messages.getTemplateId(buffer, offset);
-        if (templateId == CommandBatchDecoder.TEMPLATE_ID) {
-            onCommandBatch(connection, buffer, offset, length);
+        if (CommandRowReader.hasCommands(templateId)) {
+            commandRows.readFrame(buffer, offset, length, rowHandler);
+        } else if (templateId == MigrationOfferDecoder.TEMPLATE_ID) {
+            onMigrationOffer(connection, buffer, offset);
         } else {
-            onRareFrame(connection, templateId, buffer, offset);
+            onRareFrame(link, templateId, buffer, offset);
         }
     }
 
     /** The first use of a decoder's class discards the compiled code of the method that creates it. */
-    private void onRareFrame(Connection connection, int templateId, DirectBuffer buffer, int offset) {
+    private void onRareFrame(ConsumerLink connection, int templateId, DirectBuffer buffer, int offset) {
         switch (templateId) {
             case SubscribeDecoder.TEMPLATE_ID ->
                 onSubscribe(connection, Messages.wrapMessage(subscribeDecoder, buffer, offset));
@@ -98,8 +118,6 @@ final class PeerHandler implements ConnectionHandler {
             case ConfirmOwnerDecoder.TEMPLATE_ID ->
                 onConfirmOwner(connection, Messages.wrapMessage(new ConfirmOwnerDecoder(), buffer, offset));
             case CatalogUpdateDecoder.TEMPLATE_ID -> routes.sendCatalog(connection);
-            case MigrationOfferDecoder.TEMPLATE_ID ->
-                onMigrationOffer(connection, Messages.wrapMessage(new MigrationOfferDecoder(), buffer, offset));
             default -> connection.close();
         }
     }
@@ -108,23 +126,21 @@ final class PeerHandler implements ConnectionHandler {
     public void onClose(Connection connection) {
         if (migration != null) {
             migration.onClose(connection);
-            return;
-        }
-        routes.removeConsumer(connection);
-        for (PairLifecycle pair : pairs.getPairs()) {
-            if (pair.getState() instanceof OwnedPair owned) {
-                owned.removeConsumer(connection);
+        } else {
+            routes.removeConsumer(link);
+            for (PairLifecycle pair : pairs.getPairs()) {
+                if (pair.getState() instanceof OwnedPair owned) {
+                    owned.removeConsumer(link);
+                }
             }
         }
+        links.removeLink(link);
     }
 
-    private void onCommandBatch(Connection connection, DirectBuffer buffer, int offset, int length) {
-        Messages.wrapMessage(batchDecoder, buffer, offset);
-        OwnedPair owner = pairs.findOwnedPair(batchDecoder.pairId());
+    private void onCommandRow(CommandRow row) {
+        OwnedPair owner = pairs.findOwnedPair(row.pairId);
         if (owner != null) {
-            int entryCount = entryCodec.decodeFramePayload(buffer, offset, length);
-            owner.onCommandBatch(
-                    connection, batchDecoder, entryCodec.getEntries(), 0, entryCount * Records.ENTRY_LENGTH);
+            owner.onCommandRow(link, row);
         }
     }
 
@@ -136,7 +152,7 @@ final class PeerHandler implements ConnectionHandler {
         context.sendCommitStatus(connection);
     }
 
-    private void onSubscribe(Connection connection, SubscribeDecoder request) {
+    private void onSubscribe(ConsumerLink connection, SubscribeDecoder request) {
         OwnedPair owner = pairs.findOwnedPair(request.pairId());
 
         SubscriptionRejection rejection =
@@ -147,7 +163,7 @@ final class PeerHandler implements ConnectionHandler {
     }
 
     /** Any other partition ignores the request; the gateway repeats it, and follows the next route. */
-    private void onOutcomeRead(Connection connection, ReadGatewayOutcomesDecoder request) {
+    private void onOutcomeRead(ConsumerLink connection, ReadGatewayOutcomesDecoder request) {
         OwnedPair owned = pairs.findOwnedPair(request.pairId());
         if (owned != null && owned.getRole() == PairRole.OWNER) {
             owned.regenerateOutcomes(connection, request);
@@ -175,7 +191,8 @@ final class PeerHandler implements ConnectionHandler {
         }
     }
 
-    private void onMigrationOffer(Connection connection, MigrationOfferDecoder offer) {
+    private void onMigrationOffer(Connection connection, DirectBuffer buffer, int offset) {
+        MigrationOfferDecoder offer = Messages.wrapMessage(new MigrationOfferDecoder(), buffer, offset);
         if (!pages.canHostPair(offer.pairId(), offer.sizeBytes())) {
             LOG.warn(
                     "refused a pair that does not fit: pairId={}, sizeBytes={}, availableBytes={}",

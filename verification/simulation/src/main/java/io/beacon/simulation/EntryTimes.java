@@ -1,5 +1,6 @@
 package io.beacon.simulation;
 
+import io.beacon.routing.rows.CommandRowReader;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Epochs;
@@ -42,6 +43,7 @@ final class EntryTimes {
     private final SimulatedCluster cluster;
     private final DurabilityOracle durability;
     private final EntryCodec codec = new EntryCodec();
+    private final CommandRowReader commandRows = new CommandRowReader();
     private final Map<DeliveryKey, Long> deliveryTimesNanos = new HashMap<>();
     private final Map<EntryKey, Long> appendTimesNanos = new HashMap<>();
     private final Map<EpochKey, Long> lastOfferTimesNanos = new HashMap<>();
@@ -141,16 +143,15 @@ final class EntryTimes {
 
     private void onDelivery(
             SimulatedProcess sender, SimulatedProcess receiver, DirectBuffer buffer, int offset, int length) {
-        if (Messages.getTemplateId(buffer, offset) == CommandBatchDecoder.TEMPLATE_ID) {
-            int pairId = Messages.wrapMessage(new CommandBatchDecoder(), buffer, offset)
-                    .pairId();
-            int entryCount = codec.decodeFramePayload(buffer, offset, length);
-            for (int index = 0; index < entryCount; index++) {
-                deliveryTimesNanos.putIfAbsent(
-                        createDeliveryKey(
-                                receiver.getHost().getName(), pairId, codec.getEntries(), index * Records.ENTRY_LENGTH),
-                        cluster.world.getMonotonicNanos());
-            }
+        if (CommandRowReader.hasCommands(Messages.getTemplateId(buffer, offset))) {
+            commandRows.readFrame(buffer, offset, length, row -> {
+                for (int index = 0; index < row.recordCount; index++) {
+                    int entryOffset = row.recordOffset + index * Records.ENTRY_LENGTH;
+                    deliveryTimesNanos.putIfAbsent(
+                            createDeliveryKey(receiver.getHost().getName(), row.pairId, row.records, entryOffset),
+                            cluster.world.getMonotonicNanos());
+                }
+            });
         }
     }
 

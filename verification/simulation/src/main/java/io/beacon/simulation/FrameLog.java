@@ -1,5 +1,9 @@
 package io.beacon.simulation;
 
+import io.beacon.protocol.codec.CommandRowsDecoder;
+import io.beacon.protocol.codec.OutcomeRowsDecoder;
+import io.beacon.routing.rows.CommandRowReader;
+import io.beacon.routing.rows.OutcomeRowReader;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
 import io.beacon.protocol.codec.AccessUpdateDecoder;
@@ -66,6 +70,9 @@ final class FrameLog implements FrameObserver {
 
     private final Int2ObjectHashMap<MessageDecoderFlyweight> decodersByTemplateId = new Int2ObjectHashMap<>();
 
+    private final CommandRowReader commandRows = new CommandRowReader();
+    private final OutcomeRowReader outcomeRows = new OutcomeRowReader();
+
     FrameLog() {
         for (MessageDecoderFlyweight decoder : List.of(
                 new LoginDecoder(),
@@ -125,13 +132,18 @@ final class FrameLog implements FrameObserver {
     @Override
     public void onFrame(
             SimulatedProcess sender, SimulatedProcess receiver, DirectBuffer buffer, int offset, int length) {
-        MessageDecoderFlyweight decoder = decodersByTemplateId.get(Messages.getTemplateId(buffer, offset));
-        if (decoder != null) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        String host = sender.getHost().getName();
+        MessageDecoderFlyweight decoder = decodersByTemplateId.get(templateId);
+        if (templateId == CommandRowsDecoder.TEMPLATE_ID) {
+            commandRows.readFrame(buffer, offset, length, row -> LOG.info("from {}: [CommandRow] {}", host, row.toString()));
+        } else if (templateId == OutcomeRowsDecoder.TEMPLATE_ID) {
+            outcomeRows.readFrame(buffer, offset, length, (row, outcomes, outcomeOffset) -> LOG.info("from {}: [OutcomeRow] {}", host, row.toString()));
+        } else if (decoder != null) {
             String text = Messages.wrapMessage(decoder, buffer, offset).toString();
             LOG.info(
                     "from {}: {} length={}",
-                    sender.getHost().getName(),
-                    text.replaceFirst("\\(sbeTemplateId[^)]*\\):", " "),
+host, text.replaceFirst("\\(sbeTemplateId[^)]*\\):", " "),
                     length);
         }
     }

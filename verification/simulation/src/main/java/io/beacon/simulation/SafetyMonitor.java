@@ -1,5 +1,10 @@
 package io.beacon.simulation;
 
+import java.util.Set;
+import java.util.HashSet;
+import io.beacon.protocol.codec.OutcomeRowDecoder;
+import io.beacon.protocol.codec.OutcomeRowsDecoder;
+import io.beacon.routing.rows.OutcomeRowReader;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Epochs;
@@ -48,6 +53,8 @@ final class SafetyMonitor implements FrameObserver {
         long highestPublishedEpoch;
     }
 
+    private record SubscriptionKey(SimulatedProcess owner, SimulatedProcess consumer, int pairId, int subscriptionId) {}
+
     final DurabilityOracle durability = new DurabilityOracle();
 
     private final SimulatedWorld world;
@@ -61,6 +68,11 @@ final class SafetyMonitor implements FrameObserver {
     private final StreamOutcomesDecoder stream = new StreamOutcomesDecoder();
     private final PartitionLoadDecoder load = new PartitionLoadDecoder();
     private final OutcomeCodec.Decoder batchPayload = new OutcomeCodec.Decoder();
+    private final OutcomeRowReader outcomeRows = new OutcomeRowReader();
+
+    /** The subscriptions whose owner has named its partition and epoch in an OutcomeBatch. */
+    private final Set<SubscriptionKey> answeredSubscriptions = new HashSet<>();
+
     private final OutcomeDecoder batchOutcome = new OutcomeDecoder();
     private final byte[] outcomeBytes = new byte[Records.OUTCOME_LENGTH];
     private long traceHash;
@@ -129,7 +141,8 @@ final class SafetyMonitor implements FrameObserver {
                 throw new Violation("false report of a lost entry: "
                         + Messages.wrapMessage(new LossEvidenceDecoder(), buffer, offset));
             case JournalAppendDecoder.TEMPLATE_ID -> checkAppend(sender, buffer, offset, length);
-            case OutcomeBatchDecoder.TEMPLATE_ID -> checkOutcomeBatch(sender, buffer, offset, length);
+            case OutcomeBatchDecoder.TEMPLATE_ID -> checkOutcomeBatch(sender, receiver, buffer, offset, length);
+            case OutcomeRowsDecoder.TEMPLATE_ID -> outcomeRows.readFrame(buffer, offset, length, (row, outcomes, outcomeOffset) -> checkOutcomeRow(sender, receiver, row, outcomes, outcomeOffset));
             case ExecutionReportDecoder.TEMPLATE_ID -> {
                 Messages.wrapMessage(report, buffer, offset);
                 checkOutcome(sender, report.pairId(), report.outcome());
@@ -169,13 +182,14 @@ final class SafetyMonitor implements FrameObserver {
         }
     }
 
-    private void checkOutcomeBatch(SimulatedProcess sender, DirectBuffer buffer, int offset, int length) {
+    private void checkOutcomeBatch(SimulatedProcess sender, SimulatedProcess receiver, DirectBuffer buffer, int offset, int length) {
         int pairId = Messages.wrapMessage(batch, buffer, offset).pairId();
         boolean sentByOwner = sender.getHost().getName().startsWith(Role.PARTITION.getLabel());
         if (sentByOwner) {
             PairRecord pair = getPair(pairId);
             pair.highestPublishedEpoch = Math.max(pair.highestPublishedEpoch, batch.epoch());
             checkOwner(sender, pairId, batch.epoch());
+            answeredSubscriptions.add(new SubscriptionKey(sender, receiver, pairId, batch.subscriptionId()));
         }
         int outcomeCount = batchPayload.decodeFrame(buffer, offset, length);
         for (int index = 0; index < outcomeCount; index++) {
@@ -184,6 +198,18 @@ final class SafetyMonitor implements FrameObserver {
                 completeShortAck(pairId, batchOutcome);
             }
             checkOutcome(sender, pairId, batchOutcome);
+        }
+    }
+
+    private void checkOutcomeRow(
+            SimulatedProcess sender, SimulatedProcess receiver, OutcomeRowDecoder row, DirectBuffer outcomes, int offset) {
+        if (!answeredSubscriptions.contains(new SubscriptionKey(sender, receiver, row.pairId(), row.subscriptionId()))) {
+            throw new Violation("outcomes without an epoch: row=" + row + ", sender=" + sender.getHost().getName());
+        }
+        for (int index = 0; index < row.outcomeCount(); index++) {
+            batchOutcome.wrap(outcomes, offset + index * Records.OUTCOME_LENGTH);
+            completeShortAck(row.pairId(), batchOutcome);
+            checkOutcome(sender, row.pairId(), batchOutcome);
         }
     }
 

@@ -3,6 +3,10 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.protocol.Records;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeRowsDecoder;
+import io.beacon.routing.rows.OutcomeRowReader;
 import io.beacon.cluster.Role;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.Messages;
@@ -33,6 +37,14 @@ class IdleSubscriptionTest {
         run.world.runFor(500 * MILLISECOND);
         run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             String host = receiver.getHost().getName();
+            if (Messages.getTemplateId(buffer, offset) == OutcomeRowsDecoder.TEMPLATE_ID) {
+                new OutcomeRowReader().readFrame(buffer, offset, length, (row, outcomes, firstOffset) -> {
+                    int lastOffset = firstOffset + (row.outcomeCount() - 1) * Records.OUTCOME_LENGTH;
+                    if (row.pairId() == ScriptedRun.PAIR_ID) {
+                        cursorsByHost.put(host, new OutcomeDecoder().wrap(outcomes, lastOffset).sequence());
+                    }
+                });
+            }
             if (Messages.getTemplateId(buffer, offset) == OutcomeBatchDecoder.TEMPLATE_ID
                     && host.startsWith(Role.GATEWAY.getLabel())
                     && Messages.wrapMessage(new OutcomeBatchDecoder(), buffer, offset)

@@ -6,6 +6,8 @@ import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.routing.rows.CommandRow;
+import io.beacon.routing.rows.CommandRowReader;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.MessageHeaderDecoder;
@@ -18,27 +20,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OrderBurstTest {
     /** Derives the length of one gateway shard's admission queue from its batches. Refused orders count as queued. */
     private static final class QueueObserver {
-        private final CommandBatchDecoder batch = new CommandBatchDecoder();
-        private long initialCommandNumber = -1;
+        private final CommandRowReader rows = new CommandRowReader();
+        private long forwardedCount;
         private long offeredCount;
         private long maxQueuedCount;
 
         /** The first ignoredCount orders do not count toward maxQueuedCount. */
         private long ignoredCount;
 
-        void recordFrame(DirectBuffer buffer, int offset) {
-            if (Messages.getTemplateId(buffer, offset) != CommandBatchDecoder.TEMPLATE_ID
-                    || batch.wrapAndApplyHeader(buffer, offset, new MessageHeaderDecoder())
-                                    .pairId()
-                            != ScriptedRun.PAIR_ID) {
-                return;
+        void recordFrame(DirectBuffer buffer, int offset, int length) {
+            if (CommandRowReader.hasCommands(Messages.getTemplateId(buffer, offset))) {
+                rows.readFrame(buffer, offset, length, this::recordRow);
             }
-            if (initialCommandNumber < 0) {
-                initialCommandNumber = batch.firstCommandNumber();
+        }
+
+        private void recordRow(CommandRow row) {
+            if (row.pairId == ScriptedRun.PAIR_ID) {
+                maxQueuedCount = Math.max(maxQueuedCount, offeredCount - Math.max(forwardedCount, ignoredCount));
+                offeredCount += row.offeredCount;
+                forwardedCount += row.recordCount;
             }
-            long forwardedCount = batch.firstCommandNumber() - initialCommandNumber;
-            maxQueuedCount = Math.max(maxQueuedCount, offeredCount - Math.max(forwardedCount, ignoredCount));
-            offeredCount += batch.offeredCount();
         }
     }
 
@@ -177,7 +178,7 @@ class OrderBurstTest {
         run.world
                 .getNetwork()
                 .addSendObserver(
-                        (sender, receiver, buffer, offset, length) -> queueObserver.recordFrame(buffer, offset));
+                        (sender, receiver, buffer, offset, length) -> queueObserver.recordFrame(buffer, offset, length));
 
         run.sendOrders(orderCount);
         run.world.runFor(delayMillis * MILLISECOND);

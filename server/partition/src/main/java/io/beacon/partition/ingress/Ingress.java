@@ -1,5 +1,7 @@
 package io.beacon.partition.ingress;
 
+import io.beacon.routing.rows.CommandRow;
+import io.beacon.partition.publisher.ConsumerLink;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.LostStatuses;
 import io.beacon.partition.admission.PairAdmission;
@@ -47,8 +49,7 @@ public final class Ingress {
     private final @Nullable AccessReconciler access;
 
     private final long epochStartSequence;
-    private final Long2LongHashMap lastSequencesByGatewayId = new Long2LongHashMap(-1);
-    /** The subscriptions with a dropped batch that are not rejected yet. */
+    /** The subscriptions with a dropped row that are not rejected yet. */
     private final List<Subscription> gapSubscriptions = new ArrayList<>();
 
     private long queuedStatusRevision;
@@ -132,7 +133,7 @@ public final class Ingress {
     }
 
     /** Returns null if the subscription was added. */
-    public @Nullable SubscriptionRejection addSubscription(Connection connection, SubscribeDecoder request) {
+    public @Nullable SubscriptionRejection addSubscription(ConsumerLink connection, SubscribeDecoder request) {
         SubscriptionRejection rejection =
                 cursors.findRejection(new EntryMark(request.entrySequence(), request.entryTimestampNanos()));
         if (rejection != null) {
@@ -145,43 +146,42 @@ public final class Ingress {
         return null;
     }
 
-    public void onCommandBatch(
-            Connection connection, CommandBatchDecoder batch, DirectBuffer buffer, int offset, int length) {
+    /** Discards the row unless its subscription is the link's current one, which has named this epoch. */
+    public void onCommandRow(ConsumerLink connection, CommandRow row) {
         Subscription subscription = publisher.findSubscription(connection);
-        if (subscription == null || subscription.getSubscriptionId() != batch.subscriptionId()) {
+        if (subscription == null || subscription.getSubscriptionId() != row.subscriptionId) {
             return;
         }
         admission.recordDemand(
-                context.getNanos(),
-                subscription.getDemand(),
-                batch.orderCount(),
-                batch.cancelCount(),
-                batch.offeredCount());
-        if (gapSubscriptions.contains(subscription)) {
+                context.getNanos(), subscription.getDemand(), row.orderCount, row.cancelCount, row.offeredCount);
+        if (subscription.hasCommandGap()) {
             return;
         }
-        if (batch.firstCommandNumber() != subscription.getNextCommandNumber()
-                || !canQueueBatch(subscription, length)
+        if (!subscription.isNextRecord(row.firstRecordNumber)
+                || !canQueueRow(subscription, row)
                 || (access != null && access.hasPendingRestore())) {
-            gapSubscriptions.add(subscription);
-            auctionTimer.recordCommandGap();
+            recordCommandGap(subscription);
             return;
         }
-        int entryCount = Sequencer.getEntryCount(length);
-        subscription.recordCommands(entryCount);
+        if (row.recordCount == 0) {
+            return;
+        }
         if (access != null) {
-            access.checkCommands(buffer, offset, entryCount);
+            access.checkCommands(row.records, row.recordOffset, row.recordCount);
         }
-        sequencer.enqueueEntries(buffer, offset, entryCount);
-        if (entryCount > 0) {
-            lastSequencesByGatewayId.put(
-                    subscription.getGatewayId(), replica.getEntries().getNextSequence() - 1);
-        }
+        sequencer.enqueueEntries(row.records, row.recordOffset, row.recordCount);
+        subscription.recordCommands(row.recordCount, replica.getEntries().getNextSequence() - 1);
     }
 
-    /** A full queue still takes one batch from each shard. Otherwise the nearest shards would refill it before the others resend. */
-    private boolean canQueueBatch(Subscription subscription, int length) {
-        return length == 0
+    private void recordCommandGap(Subscription subscription) {
+        subscription.recordCommandGap();
+        gapSubscriptions.add(subscription);
+        auctionTimer.recordCommandGap();
+    }
+
+    /** A full queue still takes one row from each shard. Otherwise the nearest shards would refill it before the others resend. */
+    private boolean canQueueRow(Subscription subscription, CommandRow row) {
+        return row.recordCount == 0
                 || sequencer.hasCapacity()
                 || (!hasUnappliedEntry(subscription)
                         && context.getEntryPool().getUsedRecordCount()
@@ -241,7 +241,7 @@ public final class Ingress {
         if (publisher.findSubscription(subscription.getConnection()) != subscription) {
             return true;
         }
-        if (lastSequencesByGatewayId.get(subscription.getGatewayId())
+        if (subscription.getLastEntrySequence()
                 > publisher.getPublishedEntrySequence(replica.getAppliedSequence())) {
             return false;
         }
@@ -250,7 +250,7 @@ public final class Ingress {
     }
 
     private boolean hasUnappliedEntry(Subscription subscription) {
-        return lastSequencesByGatewayId.get(subscription.getGatewayId()) > replica.getAppliedSequence();
+        return subscription.getLastEntrySequence() > replica.getAppliedSequence();
     }
 
     /** serving is false before the epoch is active and after its seal. */

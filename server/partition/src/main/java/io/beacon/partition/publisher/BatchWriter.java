@@ -1,5 +1,8 @@
 package io.beacon.partition.publisher;
 
+import io.beacon.routing.rows.OutcomeRowWriter;
+import io.beacon.protocol.codec.RefusedGrowth;
+import io.beacon.cluster.Feature;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
@@ -13,7 +16,10 @@ import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import org.jspecify.annotations.Nullable;
 
-/** Builds and sends the OutcomeBatch frames of one pair in one epoch. */
+/**
+ * Writes the outcomes of one pair in one epoch to its subscribers' links. An OutcomeBatch carries the pair's state too, which is the
+ * epoch and the limits. A gateway that has the current state gets rows in the frame that all pairs share.
+ */
 final class BatchWriter {
 
     private final PartitionContext context;
@@ -25,6 +31,17 @@ final class BatchWriter {
     private final int maxFrameOutcomeCount;
     private final OutcomeBatchEncoder batchEncoder = new OutcomeBatchEncoder();
     private @Nullable PairReplica replica;
+    private boolean rowsDisabled;
+    private boolean sendsRows;
+
+    /** Increases when one of the fields after it changes. */
+    private int stateVersion;
+
+    private long firstAmbiguousSequence;
+    private int orderCreditLimit;
+    private int cancelCreditLimit;
+    private int expectedDelayMicros;
+    private RefusedGrowth refusedGrowth = RefusedGrowth.NONE;
 
     BatchWriter(
             PartitionContext context,
@@ -46,6 +63,29 @@ final class BatchWriter {
         replica = source;
     }
 
+    /** Call it if the subscriptions are reads, which have no state that a row could refer to. */
+    void disableRows() {
+        rowsDisabled = true;
+    }
+
+    /** Call it before each pass over the outcomes. */
+    void updateState() {
+        sendsRows = !rowsDisabled && context.getCatalog().isEnabled(Feature.LINK_ROWS);
+        long ambiguousSequence = replica == null ? Cursors.UNKNOWN_SEQUENCE : replica.getFirstAmbiguousSequence();
+        if (firstAmbiguousSequence != ambiguousSequence
+                || orderCreditLimit != admission.getOrderCreditLimit()
+                || cancelCreditLimit != admission.getCancelCreditLimit()
+                || expectedDelayMicros != admission.getExpectedDelayMicros()
+                || refusedGrowth != admission.getRefusedGrowth()) {
+            stateVersion++;
+            firstAmbiguousSequence = ambiguousSequence;
+            orderCreditLimit = admission.getOrderCreditLimit();
+            cancelCreditLimit = admission.getCancelCreditLimit();
+            expectedDelayMicros = admission.getExpectedDelayMicros();
+            refusedGrowth = admission.getRefusedGrowth();
+        }
+    }
+
     boolean canSend(Subscription subscription) {
         return resources.canSend(subscription.connection);
     }
@@ -54,8 +94,35 @@ final class BatchWriter {
         return replica != null && subscription.sentAppliedSequence != replica.getAppliedSequence();
     }
 
-    /** Adds outcomes that are adjacent in one chunk to the subscription's frame, and sends the frame whenever it is full. */
+    /** Adds outcomes that are adjacent in one chunk to the link's rows, or to the subscription's batch. */
     void appendOutcomes(Subscription subscription, long firstSequence, long lastSequence) {
+        if (sendsRows
+                && subscription.answered
+                && subscription.sentStateVersion == stateVersion
+                && subscription.frameOutcomeCount == 0
+                && !subscription.isFeed()) {
+            appendToRows(subscription, firstSequence, lastSequence);
+        } else {
+            appendToBatch(subscription, firstSequence, lastSequence);
+        }
+    }
+
+    private void appendToRows(Subscription subscription, long firstSequence, long lastSequence) {
+        for (long sequence = firstSequence; sequence <= lastSequence; ) {
+            sequence += subscription.connection.addOutcomes(
+                    pairId,
+                    subscription.subscriptionId,
+                    subscription.sentCursor,
+                    outcomes.getBuffer(sequence),
+                    outcomes.getOffset(sequence),
+                    (int) (lastSequence - sequence + 1));
+            subscription.sentCursor = sequence - 1;
+        }
+        subscription.scannedCursor = lastSequence;
+    }
+
+    /** Sends the batch whenever it is full. */
+    private void appendToBatch(Subscription subscription, long firstSequence, long lastSequence) {
         for (long sequence = firstSequence; sequence <= lastSequence; sequence = subscription.scannedCursor + 1) {
             if (subscription.frame == null) {
                 subscription.frame = resources.getEncoders().acquireEncoder(subscription.gatewayId);
@@ -64,7 +131,7 @@ final class BatchWriter {
                     (int) Math.min(lastSequence - sequence + 1, maxFrameOutcomeCount - subscription.frameOutcomeCount);
             subscription.frame.appendOutcomes(outcomes.getBuffer(sequence), outcomes.getOffset(sequence), count);
             subscription.frameOutcomeCount += count;
-            subscription.frameHasResult = subscription.frameHasResult || containsResult(sequence, count);
+            subscription.frameHasResult = subscription.frameHasResult || OutcomeRowWriter.containsResult(outcomes.getBuffer(sequence), outcomes.getOffset(sequence), count);
             subscription.scannedCursor = sequence + count - 1;
             if (subscription.frameOutcomeCount == maxFrameOutcomeCount) {
                 sendBatch(subscription);
@@ -93,6 +160,7 @@ final class BatchWriter {
     }
 
     private void sendPayload(Subscription subscription, OutcomeCodec.@Nullable Encoder payload, boolean hasResult) {
+        updateState();
         // The entry of any outcome from the cursor on identifies the cursor's history.
         long sequence = Math.max(subscription.scannedCursor, outcomes.getFirstSequence());
         EntryMark entry = sequence < outcomes.getNextSequence()
@@ -105,14 +173,13 @@ final class BatchWriter {
                 .epoch(epoch)
                 .previousCursor(subscription.sentCursor)
                 .cursor(subscription.scannedCursor)
-                .firstAmbiguousSequence(
-                        replica == null ? Cursors.UNKNOWN_SEQUENCE : replica.getFirstAmbiguousSequence())
+                .firstAmbiguousSequence(firstAmbiguousSequence)
                 .entrySequence(entry.sequence())
                 .entryTimestampNanos(entry.timestampNanos())
-                .creditLimit(admission.getOrderCreditLimit())
-                .cancelCreditLimit(admission.getCancelCreditLimit())
-                .refusedGrowth(admission.getRefusedGrowth())
-                .expectedDelayMicros(admission.getExpectedDelayMicros())
+                .creditLimit(orderCreditLimit)
+.cancelCreditLimit(cancelCreditLimit)
+.refusedGrowth(refusedGrowth)
+.expectedDelayMicros(expectedDelayMicros)
                 .entryIncomplete((byte)
                         (subscription.gatewayId == Records.NO_GATEWAY_ID
                                         && isEntryIncomplete(entry, subscription.scannedCursor)
@@ -127,6 +194,7 @@ final class BatchWriter {
         subscription.connection.setUnsolicited(false);
         subscription.sentCursor = subscription.scannedCursor;
         subscription.answered = true;
+        subscription.sentStateVersion = stateVersion;
         subscription.sentAppliedSequence = replica == null ? 0 : replica.getAppliedSequence();
     }
 
@@ -136,18 +204,5 @@ final class BatchWriter {
                 ? EntryMark.readOutcomeMark(outcomes.getBuffer(sequence), outcomes.getOffset(sequence))
                         .equals(entry)
                 : entry.sequence() > (replica == null ? 0 : replica.getAppliedSequence());
-    }
-
-    private boolean containsResult(long firstSequence, int outcomeCount) {
-        for (long sequence = firstSequence; sequence < firstSequence + outcomeCount; sequence++) {
-            int type = outcomes.getBuffer(sequence)
-                    .getByte(outcomes.getOffset(sequence) + OutcomeDecoder.outcomeTypeEncodingOffset());
-            if (type == OutcomeType.ACCEPTED.value()
-                    || type == OutcomeType.REJECTED.value()
-                    || type == OutcomeType.CONTROL.value()) {
-                return true;
-            }
-        }
-        return false;
     }
 }

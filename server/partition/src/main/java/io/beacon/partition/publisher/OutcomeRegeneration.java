@@ -31,7 +31,7 @@ public final class OutcomeRegeneration {
     private final PublisherResources resources;
     private final PairReplica owner;
     private final long epoch;
-    private final Map<Connection, Request> requests = new LinkedHashMap<>();
+    private final Map<ConsumerLink, Request> requests = new LinkedHashMap<>();
     private final RecordQueue outcomes;
     private @Nullable CheckpointReplay replay;
     private @Nullable JournalReplayer replayer;
@@ -53,7 +53,7 @@ public final class OutcomeRegeneration {
     }
 
     /** Ignores a repeated request, whose cursor trails the batches that are in flight. */
-    public void addRequest(Connection connection, ReadGatewayOutcomesDecoder message) {
+    public void addRequest(ConsumerLink connection, ReadGatewayOutcomesDecoder message) {
         Request request = new Request(message.requestId(), message.gatewayId(), message.cursor());
         if (requests.putIfAbsent(connection, request) != null) {
             return;
@@ -65,7 +65,7 @@ public final class OutcomeRegeneration {
         }
     }
 
-    public void removeRequest(Connection connection) {
+    public void removeRequest(ConsumerLink connection) {
         if (requests.remove(connection) != null && publisher != null) {
             publisher.removeSubscription(connection);
         }
@@ -137,7 +137,7 @@ public final class OutcomeRegeneration {
         requests.forEach(this::subscribeRequest);
     }
 
-    private void subscribeRequest(Connection connection, Request request) {
+    private void subscribeRequest(ConsumerLink connection, Request request) {
         if (publisher != null) {
             publisher.addSubscription(connection, request.requestId(), request.gatewayId(), request.cursor());
         }

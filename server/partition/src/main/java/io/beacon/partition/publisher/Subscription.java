@@ -3,16 +3,20 @@ package io.beacon.partition.publisher;
 import io.beacon.partition.admission.ShardDemand;
 import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.Records;
-import io.beacon.runtime.Connection;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's or feed's subscription, and for a gateway the position in its command stream. */
 public final class Subscription {
-    final Connection connection;
+    final ConsumerLink connection;
     final int subscriptionId;
     final int gatewayId;
     private final ShardDemand demand = new ShardDemand();
-    private long nextCommandNumber;
+    private long nextRecordNumber;
+
+    /** The last entry that the shard's rows have queued in this epoch, also under an earlier subscription. */
+    long lastEntrySequence;
+
+    private boolean commandGap;
     long sentCursor;
 
     /** The last applied entry at the time of the last batch. */
@@ -28,6 +32,9 @@ public final class Subscription {
     /** Whether the subscriber has been sent the current credits. */
     boolean answered;
 
+    /** The {@link BatchWriter}'s stateVersion at the time of the last batch. */
+    int sentStateVersion;
+
     /** Whether the frame has the result of a command. */
     boolean frameHasResult;
 
@@ -39,7 +46,7 @@ public final class Subscription {
 
     int frameOutcomeCount;
 
-    Subscription(Connection connection, int subscriptionId, int gatewayId, long cursor) {
+    Subscription(ConsumerLink connection, int subscriptionId, int gatewayId, long cursor) {
         this.connection = connection;
         this.subscriptionId = subscriptionId;
         this.gatewayId = gatewayId;
@@ -51,7 +58,7 @@ public final class Subscription {
         return gatewayId == Records.NO_GATEWAY_ID;
     }
 
-    public Connection getConnection() {
+    public ConsumerLink getConnection() {
         return connection;
     }
 
@@ -67,11 +74,26 @@ public final class Subscription {
         return subscriptionId;
     }
 
-    public long getNextCommandNumber() {
-        return nextCommandNumber;
+    /** Compares the 16 bits that a row has. */
+    public boolean isNextRecord(long recordNumber) {
+        return (short) recordNumber == (short) nextRecordNumber;
     }
 
-    public void recordCommands(int commandCount) {
-        nextCommandNumber += commandCount;
+    public void recordCommands(int recordCount, long lastSequence) {
+        nextRecordNumber += recordCount;
+        lastEntrySequence = lastSequence;
+    }
+
+    public long getLastEntrySequence() {
+        return lastEntrySequence;
+    }
+
+    /** Returns whether the owner has dropped a row. It then drops all later ones. */
+    public boolean hasCommandGap() {
+        return commandGap;
+    }
+
+    public void recordCommandGap() {
+        commandGap = true;
     }
 }

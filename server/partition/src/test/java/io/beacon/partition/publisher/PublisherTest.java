@@ -2,6 +2,10 @@ package io.beacon.partition.publisher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.partition.admission.PairAdmission;
+import io.beacon.cluster.Feature;
+import io.beacon.protocol.codec.OutcomeRowsDecoder;
+import io.beacon.routing.rows.OutcomeRowReader;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
 import io.beacon.cluster.Member;
@@ -37,12 +41,14 @@ import org.junit.jupiter.api.Test;
 class PublisherTest {
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final RecordQueue outcomes = new RecordQueue(new RecordQueue.ChunkPool(Records.OUTCOME_LENGTH, 4), 1);
+    private final ConsumerLinks links = new ConsumerLinks(PartitionSettings.createDefault());
+    private final PairAdmission admission = new PairAdmission();
     private Publisher publisher;
 
     @BeforeEach
     void createPublisher() {
         Member member = new Member(Role.PARTITION, 0, "partition-0", 9000, false);
-        Catalog catalog = new Catalog(0, List.of(member), List.of(), 0, List.of(), List.of());
+        Catalog catalog = new Catalog(0, List.of(member), List.of(), 0, List.of(), List.of()).withMinFeatureLevel(Feature.NEWEST_LEVEL);
         world.startProcess(member.host(), environment -> {
             PartitionContext context = new PartitionContext(
                     environment,
@@ -52,7 +58,7 @@ class PublisherTest {
                     JournalClientSettings.createDefault(),
                     new CoordinatorClient.Listener() {});
             publisher =
-                    new Publisher(context, new PublisherResources(context, new RouteAnnouncer(1000)), 1, outcomes, 1);
+                    new Publisher(context, new PublisherResources(context, new RouteAnnouncer(1000)), 1, outcomes, 1, admission);
         });
         world.runFor(TimeUnit.MILLISECONDS.toNanos(10));
     }
@@ -67,8 +73,37 @@ class PublisherTest {
 
         assertThat(active.sequences).containsExactly(1L, 2L, 4L);
         assertThat(idle.callCount).isEqualTo(idleCallCount);
-        publisher.publishOutcomes(true);
+        runRound(true);
         assertThat(idle.cursor).isEqualTo(4);
+    }
+
+    @Test
+    void shouldSendABatchOnlyAsTheFirstAnswerAndWhenALimitChanges() {
+        Subscriber gateway = addSubscriber(1, 0);
+        publishOutcomes(1, 2, 1);
+        publishOutcomes(1);
+        assertThat(gateway.batchCount).isEqualTo(1);
+
+        admission.setRefusingOrders(true);
+        publishOutcomes(1);
+        publishOutcomes(1);
+
+        assertThat(gateway.batchCount).isEqualTo(2);
+        assertThat(gateway.creditLimit).isZero();
+        assertThat(gateway.sequences).containsExactly(1L, 3L, 4L, 5L, 6L);
+    }
+
+    @Test
+    void shouldSendOpenRowsBeforeARejection() {
+        Subscriber gateway = addSubscriber(1, 0);
+        appendOutcomes(1);
+        publisher.publishOutcomes(false);
+        assertThat(gateway.sequences).isEmpty();
+
+        publisher.rejectAllSubscriptions();
+
+        assertThat(gateway.sequences).containsExactly(1L);
+        assertThat(gateway.rejection).isEqualTo(SubscriptionRejection.WRONG_EPOCH);
     }
 
     @Test
@@ -104,7 +139,7 @@ class PublisherTest {
         for (int round = 0; round < 5; round++) {
             publishOutcomes(1, 2);
         }
-        publisher.publishOutcomes(true);
+        runRound(true);
 
         assertThat(feed.sequences)
                 .isEqualTo(LongStream.rangeClosed(1, 20_012).boxed().toList());
@@ -148,7 +183,7 @@ class PublisherTest {
         assertThat(gateway.sequences).containsExactly(1L);
 
         finishStage();
-        publisher.advanceCursors();
+        runRound(true);
 
         assertThat(gateway.sequences)
                 .isEqualTo(LongStream.rangeClosed(1, 4002).boxed().toList());
@@ -162,7 +197,7 @@ class PublisherTest {
         Subscriber gateway = addSubscriber(1, 0);
         publishLargeBatch();
 
-        publisher.publishOutcomes(true);
+        runRound(true);
 
         assertThat(gateway.sequences).hasSize(4000);
         finishStage();
@@ -182,25 +217,35 @@ class PublisherTest {
         assertThat(gateway.rejection).isEqualTo(SubscriptionRejection.CURSOR_NOT_RETAINED);
     }
 
+    private void runRound(boolean flush) {
+        publisher.publishOutcomes(flush);
+        links.finishRound();
+    }
+
     private void publishLargeBatch() {
         publishOutcomes(IntStream.generate(() -> 1).limit(4000).toArray());
     }
 
     private void finishStage() {
         world.runFor(TimeUnit.MILLISECONDS.toNanos(100));
-        publisher.publishOutcomes(false);
+        runRound(false);
     }
 
     private Subscriber addSubscriber(int gatewayId, long cursor) {
         Subscriber subscriber = new Subscriber();
         subscriber.cursor = cursor;
-        publisher.addSubscription(subscriber, 1, gatewayId, cursor);
-        publisher.publishOutcomes(false);
+        publisher.addSubscription(links.addLink(subscriber), 1, gatewayId, cursor);
+        runRound(false);
         return subscriber;
     }
 
     /** Appends one ack for each of gatewayIds, and runs one round. */
     private void publishOutcomes(int... gatewayIds) {
+        appendOutcomes(gatewayIds);
+        runRound(false);
+    }
+
+    private void appendOutcomes(int... gatewayIds) {
         UnsafeBuffer outcome = new UnsafeBuffer(new byte[Records.OUTCOME_LENGTH]);
         for (int gatewayId : gatewayIds) {
             new OutcomeEncoder()
@@ -212,7 +257,6 @@ class PublisherTest {
                     .sequence(outcomes.getNextSequence());
             outcomes.appendRecords(outcome, 0, 1);
         }
-        publisher.publishOutcomes(false);
     }
 
     private static final class Subscriber implements Connection {
@@ -221,6 +265,8 @@ class PublisherTest {
         private long cursor;
         private long queuedBytes;
         private int callCount;
+        private int batchCount;
+        private int creditLimit;
         private int shortAckCount;
         private SubscriptionRejection rejection;
 
@@ -237,14 +283,32 @@ class PublisherTest {
                         .reason();
                 return;
             }
+            if (Messages.getTemplateId(message, 0) == OutcomeRowsDecoder.TEMPLATE_ID) {
+                UnsafeBuffer frame = new UnsafeBuffer(new byte[length + payloadLength]);
+                frame.putBytes(0, message, 0, length);
+                frame.putBytes(length, payload, payloadOffset, payloadLength);
+                new OutcomeRowReader().readFrame(frame, 0, frame.capacity(), (row, rowOutcomes, offset) -> {
+                    assertThat(rejection).isNull();
+                    assertThat(row.previousCursor()).isEqualTo(cursor);
+                    recordOutcomes(rowOutcomes, offset, row.outcomeCount());
+                    cursor = sequences.get(sequences.size() - 1);
+                });
+                return;
+            }
             OutcomeBatchDecoder batch = Messages.wrapMessage(new OutcomeBatchDecoder(), message, 0);
             assertThat(batch.previousCursor()).isEqualTo(cursor);
             cursor = batch.cursor();
+            creditLimit = batch.creditLimit();
+            batchCount++;
             int outcomeCount = decoder.decodePayload(payload, payloadOffset, payloadLength);
-            for (int offset = 0; offset < outcomeCount * Records.OUTCOME_LENGTH; offset += Records.OUTCOME_LENGTH) {
-                sequences.add(
-                        new OutcomeDecoder().wrap(decoder.getOutcomes(), offset).sequence());
-                shortAckCount += ShortAcks.isShortAck(decoder.getOutcomes(), offset) ? 1 : 0;
+            recordOutcomes(decoder.getOutcomes(), 0, outcomeCount);
+        }
+
+        private void recordOutcomes(DirectBuffer buffer, int firstOffset, int outcomeCount) {
+            for (int index = 0; index < outcomeCount; index++) {
+                int offset = firstOffset + index * Records.OUTCOME_LENGTH;
+                sequences.add(new OutcomeDecoder().wrap(buffer, offset).sequence());
+                shortAckCount += ShortAcks.isShortAck(buffer, offset) ? 1 : 0;
             }
         }
 
