@@ -23,7 +23,8 @@ public final class OwnerConfirmations {
 
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private final PartitionLinks links;
+    private final OwnerLinks owners;
+    private final OwnerRequests requests;
     private final Environment environment;
     private final int pairId;
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -33,8 +34,9 @@ public final class OwnerConfirmations {
     private long requiredRequestId;
     private boolean overdue;
 
-    OwnerConfirmations(PartitionLinks links, Environment environment, int pairId) {
-        this.links = links;
+    OwnerConfirmations(OwnerLinks owners, OwnerRequests requests, Environment environment, int pairId) {
+        this.owners = owners;
+this.requests = requests;
         this.environment = environment;
         this.pairId = pairId;
     }
@@ -86,7 +88,7 @@ public final class OwnerConfirmations {
 
     void repeatRequest() {
         if (timer != null) {
-            links.sendConfirmOwner(pairId, sentRequestId);
+            requests.sendConfirmOwner(owners.findConnection(pairId), pairId, sentRequestId);
         }
     }
 
@@ -103,7 +105,7 @@ public final class OwnerConfirmations {
         while (!waiters.isEmpty()
                 && (overdue
                         || isConfirmed(waiters.getFirst().requestId())
-                        || links.findOwnerConnection(pairId) == null)) {
+                        || owners.findConnection(pairId) == null)) {
             waiters.removeFirst().task().run();
         }
     }

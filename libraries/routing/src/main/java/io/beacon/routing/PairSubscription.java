@@ -90,7 +90,9 @@ public final class PairSubscription {
     private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private final PartitionLinks links;
+    private final SubscriptionTable table;
+    private final OwnerLinks owners;
+    private final OwnerRequests requests;
     private final Environment environment;
     private final int pairId;
     private final Listener listener;
@@ -119,8 +121,10 @@ public final class PairSubscription {
     private Environment.@Nullable Cancellable retryTimer;
     private long retryNanos = MIN_RETRY_NANOS;
 
-    PairSubscription(PartitionLinks links, Environment environment, int pairId, long cursor, Listener listener) {
-        this.links = links;
+    PairSubscription(SubscriptionTable table, OwnerLinks owners, OwnerRequests requests, Environment environment, int pairId, long cursor, Listener listener) {
+        this.table = table;
+this.owners = owners;
+this.requests = requests;
         this.environment = environment;
         this.pairId = pairId;
         this.cursor = cursor;
@@ -164,7 +168,7 @@ public final class PairSubscription {
 
     /** Returns the partition of the newest route, or -1. */
     public int getOwnerPartitionId() {
-        RouteTable.Route route = links.findRoute(pairId);
+        RouteTable.Route route = owners.routes.findRoute(pairId);
         return route == null ? -1 : route.partitionId();
     }
 
@@ -232,7 +236,7 @@ public final class PairSubscription {
         if (!commandStreamOpen || connection == null) {
             throw new IllegalStateException("command stream is closed: pairId=" + pairId + ", state=" + state);
         }
-        CommandRow row = links.getCommandRow();
+        CommandRow row = requests.getCommandRow();
         row.pairId = pairId;
         row.subscriptionId = subscriptionId;
         row.firstRecordNumber = nextRecordNumber;
@@ -241,7 +245,7 @@ public final class PairSubscription {
         row.offeredCount = offeredCount;
         row.records = entries;
         row.recordCount = entryCount;
-        links.sendCommandRow(connection, epoch);
+        requests.sendCommandRow(connection, epoch);
         if (nextRecordNumber == 0) {
             connection.flush(); // Resent commands are late already, so they bypass write pacing.
         }
@@ -268,7 +272,7 @@ public final class PairSubscription {
     public void requestRegeneration() {
         Connection ownerConnection = findOwnerConnection();
         if (state == State.RECOVERING && ownerConnection != null) {
-            links.sendOutcomeRead(ownerConnection, pairId, REGENERATION_REQUEST_ID, cursor);
+            requests.sendOutcomeRead(ownerConnection, pairId, REGENERATION_REQUEST_ID, cursor);
         }
     }
 
@@ -281,11 +285,11 @@ public final class PairSubscription {
     /** Ends delivery. */
     public void close() {
         if (connection != null) {
-            links.sendUnsubscribe(connection, pairId);
+            requests.sendUnsubscribe(connection, pairId);
         }
         if (state != State.CLOSED) {
             endAttempt(State.CLOSED);
-            links.removeSubscription(pairId);
+            table.removeSubscription(pairId);
         }
     }
 
@@ -325,7 +329,7 @@ public final class PairSubscription {
             return;
         }
         if (state != State.ACTIVE) {
-            links.toggleActiveEpoch(pairId, epoch);
+            table.toggleActiveEpoch(pairId, epoch);
         }
         state = State.ACTIVE;
         emittingPartitionId = batch.partitionId();
@@ -388,7 +392,7 @@ public final class PairSubscription {
     }
 
     private @Nullable Connection findOwnerConnection() {
-        return links.findOwnerConnection(pairId);
+        return owners.findConnection(pairId);
     }
 
     private boolean isCurrentAttempt(int frameSubscriptionId) {
@@ -437,20 +441,21 @@ public final class PairSubscription {
             return;
         }
         endAttempt(State.DETACHED);
-        RouteTable.Route route = links.findRoute(pairId);
-        CommandRowWriter ownerConnection = route == null ? null : links.findConnection(route.partitionId());
-        if (route == null || ownerConnection == null) {
+        RouteTable.Route route = owners.routes.findRoute(pairId);
+        PartitionLink link = owners.findLink(pairId);
+CommandRowWriter ownerConnection = owners.findConnection(pairId);
+        if (route == null || link == null || ownerConnection == null) {
             return;
         }
         epoch = route.epoch();
-        commitEvidence = links.getCommitEvidence(route.partitionId());
+        commitEvidence = link.commitEvidence;
         if (cursor == NEWEST_CURSOR && !listener.needsOutcomes()) {
             enterIdleState();
             return;
         }
         state = State.REQUESTED;
         connection = ownerConnection;
-        subscriptionId = links.sendSubscribe(ownerConnection, pairId, epoch, cursor, getCursorEntry());
+        subscriptionId = requests.sendSubscribe(ownerConnection, pairId, epoch, cursor, getCursorEntry());
         if (pipelineCommands && cursor != NEWEST_CURSOR && refusedGrowth == RefusedGrowth.NONE) {
             openCommandStream();
         }
@@ -461,7 +466,7 @@ public final class PairSubscription {
         retryNanos = MIN_RETRY_NANOS;
         orderCreditLimit = Records.MAX_CREDIT_LIMIT;
         expectedDelayMicros = 0;
-        links.toggleActiveEpoch(pairId, epoch);
+        table.toggleActiveEpoch(pairId, epoch);
         listener.onIdle();
     }
 
@@ -473,7 +478,7 @@ public final class PairSubscription {
 
     private void endAttempt(State nextState) {
         if (isActive() || isIdle()) {
-            links.toggleActiveEpoch(pairId, epoch);
+            table.toggleActiveEpoch(pairId, epoch);
             listener.onInactive();
         }
         state = nextState;
@@ -486,7 +491,7 @@ public final class PairSubscription {
     }
 
     private void deliverOutcomes(OutcomeBatchDecoder batch, DirectBuffer frame, int offset, int length) {
-        OutcomeCodec.Decoder payload = links.getOutcomeDecoder();
+        OutcomeCodec.Decoder payload = table.getOutcomeDecoder();
         int endOffset = payload.decodeFrame(frame, offset, length) * OUTCOME_LENGTH;
         DirectBuffer buffer = payload.getOutcomes();
         int outcomeOffset = skipDeliveredOutcomes(buffer, 0, endOffset);
