@@ -7,7 +7,6 @@ import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.codec.TradingStatus;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
-import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -244,9 +243,9 @@ public final class PairState implements AutoCloseable {
         return deadlines.findEarliestRunning();
     }
 
-    /** Passes each gatewayId that has a session with cancel-on-disconnect, once. consumer must not apply entries. */
-    public void forEachCancelOnDisconnectGateway(IntConsumer consumer) {
-        sessions.forEachCancelOnDisconnectGateway(consumer);
+    /** Returns each gatewayId that has a session with cancel-on-disconnect, once. Nobody may modify the array, so any thread can read it. */
+    public int[] getCancelOnDisconnectGatewayIds() {
+        return sessions.getCancelOnDisconnectGatewayIds();
     }
 
     /**

@@ -9,9 +9,9 @@ import static io.beacon.matching.RecordPool.NO_RECORD;
 import io.beacon.protocol.RequestSequences;
 import java.nio.ByteBuffer;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions and accounts that a pair has seen. A session is one 64-byte record and is never removed, so index order
@@ -70,6 +70,9 @@ final class SessionTable extends RecordPool {
     private final HashIndex accountsById;
     /** The indexes of the sessions with cancel-on-disconnect, by gatewayId. Derived from the records. */
     private final Int2ObjectHashMap<IntHashSet> flaggedSessions = new Int2ObjectHashMap<>();
+
+    /** The keys of flaggedSessions, or null after they have changed. */
+    private int @Nullable [] flaggedGatewayIds;
 
     private long stateHash;
     /** A direct-mapped cache of sessionsById. The record tells whether an index is that of the requested session. */
@@ -291,10 +294,13 @@ final class SessionTable extends RecordPool {
                 : indexes.stream().mapToInt(Integer::intValue).sorted().toArray();
     }
 
-    void forEachCancelOnDisconnectGateway(IntConsumer consumer) {
-        if (!flaggedSessions.isEmpty()) {
-            flaggedSessions.forEachInt((gatewayId, indexes) -> consumer.accept(gatewayId));
+    int[] getCancelOnDisconnectGatewayIds() {
+        if (flaggedGatewayIds == null) {
+            flaggedGatewayIds = flaggedSessions.keySet().stream()
+                    .mapToInt(Integer::intValue)
+                    .toArray();
         }
+        return flaggedGatewayIds;
     }
 
     /** Implements {@link PairState#visitSessions}; a cursor is a record index. */
@@ -366,6 +372,7 @@ final class SessionTable extends RecordPool {
             indexes.remove(findIndex(session));
             if (indexes.isEmpty()) {
                 flaggedSessions.remove(getGatewayId(session));
+                flaggedGatewayIds = null;
             }
         }
         int otherFlags = getInt(session + FLAGS) & ~FLAG_CANCEL_ON_DISCONNECT;
@@ -376,9 +383,12 @@ final class SessionTable extends RecordPool {
 
     private void registerFlaggedSession(long session) {
         if (hasCancelOnDisconnect(session)) {
-            flaggedSessions
-                    .computeIfAbsent(getGatewayId(session), (int gatewayId) -> new IntHashSet())
-                    .add(findIndex(session));
+            IntHashSet indexes =
+                    flaggedSessions.computeIfAbsent(getGatewayId(session), (int gatewayId) -> new IntHashSet());
+            if (indexes.isEmpty()) {
+                flaggedGatewayIds = null;
+            }
+            indexes.add(findIndex(session));
         }
     }
 

@@ -22,6 +22,7 @@ import io.beacon.protocol.codec.OutcomeReason;
 import io.beacon.protocol.codec.SelfTradePrevention;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -296,9 +297,7 @@ class MatchingRulesTest {
     }
 
     private List<Integer> listCancelOnDisconnectGateways() {
-        List<Integer> gatewayIds = new ArrayList<>();
-        state.forEachCancelOnDisconnectGateway(gatewayIds::add);
-        return gatewayIds;
+        return Arrays.stream(state.getCancelOnDisconnectGatewayIds()).boxed().toList();
     }
 
     private EntryEncoder createCommand(EntryType type, int sessionId, long clientOrderId) {

@@ -36,7 +36,7 @@ public final class OwnerConfirmations {
 
     OwnerConfirmations(OwnerLinks owners, OwnerRequests requests, Environment environment, int pairId) {
         this.owners = owners;
-this.requests = requests;
+        this.requests = requests;
         this.environment = environment;
         this.pairId = pairId;
     }
@@ -103,9 +103,7 @@ this.requests = requests;
 
     private void runWaiters() {
         while (!waiters.isEmpty()
-                && (overdue
-                        || isConfirmed(waiters.getFirst().requestId())
-                        || owners.findConnection(pairId) == null)) {
+                && (overdue || isConfirmed(waiters.getFirst().requestId()) || owners.findConnection(pairId) == null)) {
             waiters.removeFirst().task().run();
         }
     }

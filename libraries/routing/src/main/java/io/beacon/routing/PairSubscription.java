@@ -3,9 +3,6 @@ package io.beacon.routing;
 import static io.beacon.protocol.Records.NEWEST_CURSOR;
 import static io.beacon.protocol.Records.OUTCOME_LENGTH;
 
-import io.beacon.protocol.codec.OutcomeRowDecoder;
-import io.beacon.routing.rows.CommandRowWriter;
-import io.beacon.routing.rows.CommandRow;
 import io.beacon.protocol.Cursors;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.Epochs;
@@ -13,9 +10,12 @@ import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeRowDecoder;
 import io.beacon.protocol.codec.RefusedGrowth;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.routing.rows.CommandRow;
+import io.beacon.routing.rows.CommandRowWriter;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.Environment;
 import java.nio.ByteOrder;
@@ -121,10 +121,17 @@ public final class PairSubscription {
     private Environment.@Nullable Cancellable retryTimer;
     private long retryNanos = MIN_RETRY_NANOS;
 
-    PairSubscription(SubscriptionTable table, OwnerLinks owners, OwnerRequests requests, Environment environment, int pairId, long cursor, Listener listener) {
+    PairSubscription(
+            SubscriptionTable table,
+            OwnerLinks owners,
+            OwnerRequests requests,
+            Environment environment,
+            int pairId,
+            long cursor,
+            Listener listener) {
         this.table = table;
-this.owners = owners;
-this.requests = requests;
+        this.owners = owners;
+        this.requests = requests;
         this.environment = environment;
         this.pairId = pairId;
         this.cursor = cursor;
@@ -364,7 +371,8 @@ this.requests = requests;
         cursor = Math.max(cursor, getSequence(outcomes, lastOffset));
         advanceCursorEntry(
                 EntryMark.readEntrySequence(outcomes, lastOffset), EntryMark.readTimestampNanos(outcomes, lastOffset));
-        listener.onOutcomes(emittingPartitionId, epoch, outcomes, firstOffset, (endOffset - firstOffset) / OUTCOME_LENGTH);
+        listener.onOutcomes(
+                emittingPartitionId, epoch, outcomes, firstOffset, (endOffset - firstOffset) / OUTCOME_LENGTH);
     }
 
     void onRejection(SubscriptionRejectedDecoder rejection) {
@@ -443,7 +451,7 @@ this.requests = requests;
         endAttempt(State.DETACHED);
         RouteTable.Route route = owners.routes.findRoute(pairId);
         PartitionLink link = owners.findLink(pairId);
-CommandRowWriter ownerConnection = owners.findConnection(pairId);
+        CommandRowWriter ownerConnection = owners.findConnection(pairId);
         if (route == null || link == null || ownerConnection == null) {
             return;
         }

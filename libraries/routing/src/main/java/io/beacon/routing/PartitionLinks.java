@@ -1,61 +1,34 @@
 package io.beacon.routing;
 
-import io.beacon.protocol.codec.OutcomeRowsDecoder;
-import io.beacon.protocol.codec.OutcomeRowDecoder;
-import io.beacon.routing.rows.OutcomeRowReader;
-import io.beacon.routing.rows.OpenFrames;
-import io.beacon.routing.rows.LegacyCommandBatches;
-import io.beacon.routing.rows.CommandRowWriter;
-import io.beacon.routing.rows.CommandRow;
-import io.beacon.cluster.Feature;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogAnnouncements;
-import io.beacon.cluster.KeyState;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.OpenedAuctions;
 import io.beacon.cluster.Role;
-import io.beacon.protocol.EntryCodec;
-import io.beacon.protocol.EntryMark;
-import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
-import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.AccessUpdateDecoder;
 import io.beacon.protocol.codec.CatalogVersionDecoder;
-import io.beacon.protocol.codec.CommandBatchEncoder;
-import io.beacon.protocol.codec.CommitStatusDecoder;
-import io.beacon.protocol.codec.CommitStatusRequestEncoder;
-import io.beacon.protocol.codec.ConfirmOwnerEncoder;
-import io.beacon.protocol.codec.ConsumerHelloEncoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.OutcomeRowsDecoder;
 import io.beacon.protocol.codec.OwnerConfirmedDecoder;
 import io.beacon.protocol.codec.OwnerHeartbeatDecoder;
 import io.beacon.protocol.codec.PingEncoder;
-import io.beacon.protocol.codec.ReadGatewayOutcomesEncoder;
 import io.beacon.protocol.codec.RouteDecoder;
-import io.beacon.protocol.codec.SubscribeEncoder;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
 import io.beacon.protocol.codec.TakeoverReplayDecoder;
-import io.beacon.protocol.codec.UnsubscribeEncoder;
-import io.beacon.runtime.Address;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Connector;
 import io.beacon.runtime.Environment;
-import io.beacon.runtime.Link;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
-
-import java.util.Collection;
-import java.util.function.LongSupplier;
 
 /**
  * The connections of a gateway shard or feed to every partition. All of them stay open, so a cutover needs no connection
@@ -188,14 +161,16 @@ public final class PartitionLinks {
         for (Member member : catalog.getMembers(Role.PARTITION)) {
             PartitionLink previous = linksByPartitionId.get(member.index());
             if (previous == null || !previous.address.equals(member.getInternalAddress())) {
-                linksByPartitionId.put(member.index(), new PartitionLink(environment, connector, member, hello, requests, linkEvents));
+                linksByPartitionId.put(
+                        member.index(), new PartitionLink(environment, connector, member, hello, requests, linkEvents));
                 if (previous != null) {
                     closeLink(previous);
                 }
             }
         }
         if (hello.isGateway()) {
-List.copyOf(linksByPartitionId.values()).forEach(link -> link.setLostRanges(catalog.keys().lostRanges()));
+            List.copyOf(linksByPartitionId.values())
+                    .forEach(link -> link.setLostRanges(catalog.keys().lostRanges()));
         }
     }
 
@@ -204,7 +179,7 @@ List.copyOf(linksByPartitionId.values()).forEach(link -> link.setLostRanges(cata
      * this method returns. A pair has at most one open subscription.
      */
     public PairSubscription subscribe(int pairId, long cursor, PairSubscription.Listener listener) {
-return subscriptions.addSubscription(pairId, cursor, listener);
+        return subscriptions.addSubscription(pairId, cursor, listener);
     }
 
     /** Sends one frame to each partition that has new commands. Only a poller that sends commands has to call it. */
@@ -262,8 +237,7 @@ return subscriptions.addSubscription(pairId, cursor, listener);
     public boolean hasCommitStall() {
         long nowNanos = environment.getMonotonicNanos();
         return linksByPartitionId.values().stream()
-                .anyMatch(partition ->
-                        partition.isConnected() && partition.commitEvidence.hasStall(nowNanos));
+                .anyMatch(partition -> partition.isConnected() && partition.commitEvidence.hasStall(nowNanos));
     }
 
     public boolean hasCommittingPartition() {
@@ -330,7 +304,8 @@ return subscriptions.addSubscription(pairId, cursor, listener);
                 case OwnerHeartbeatDecoder.TEMPLATE_ID ->
                     onOwnerHeartbeat(link, Messages.wrapMessage(new OwnerHeartbeatDecoder(), buffer, offset));
                 case TakeoverReplayDecoder.TEMPLATE_ID ->
-                    replayedPairIds.add(Messages.wrapMessage(new TakeoverReplayDecoder(), buffer, offset).pairId());
+                    replayedPairIds.add(Messages.wrapMessage(new TakeoverReplayDecoder(), buffer, offset)
+                            .pairId());
                 case RouteDecoder.TEMPLATE_ID -> onRoute(link, Messages.wrapMessage(routeDecoder, buffer, offset));
                 case SubscriptionRejectedDecoder.TEMPLATE_ID ->
                     subscriptions.onRejection(Messages.wrapMessage(rejectionDecoder, buffer, offset));
@@ -352,7 +327,8 @@ return subscriptions.addSubscription(pairId, cursor, listener);
             heartbeat.stalledGroups().forEach(row -> stalledGroups.add(row.journalGroup()));
             IntHashSet stalledPairIds = new IntHashSet();
             heartbeat.stalledPairs().forEach(row -> stalledPairIds.add(row.pairId()));
-            ownerHeartbeatListener.onOwnerHeartbeat(link.partitionId, link.frameAge.getMaxNanos(), stalledGroups, stalledPairIds);
+            ownerHeartbeatListener.onOwnerHeartbeat(
+                    link.partitionId, link.frameAge.getMaxNanos(), stalledGroups, stalledPairIds);
         }
 
         private void onAccessUpdate(PartitionLink link, DirectBuffer buffer, int offset, int length) {
@@ -366,11 +342,13 @@ return subscriptions.addSubscription(pairId, cursor, listener);
         }
 
         private void onCatalogVersion(PartitionLink link, CatalogVersionDecoder announcement) {
-            announcements.recordAnnouncement(link.partitionId, link.address, announcement.version(), announcement.pairCount());
+            announcements.recordAnnouncement(
+                    link.partitionId, link.address, announcement.version(), announcement.pairCount());
         }
 
         private void onOwnerConfirmed(PartitionLink link, OwnerConfirmedDecoder response) {
-            announcements.recordAnnouncement(link.partitionId, link.address, response.catalogVersion(), response.pairCount());
+            announcements.recordAnnouncement(
+                    link.partitionId, link.address, response.catalogVersion(), response.pairCount());
             subscriptions.onOwnerConfirmed(link.partitionId, response);
         }
 

@@ -1,61 +1,18 @@
 package io.beacon.routing;
 
-import io.beacon.protocol.codec.OutcomeRowsDecoder;
-import io.beacon.protocol.codec.OutcomeRowDecoder;
-import io.beacon.routing.rows.OutcomeRowReader;
-import io.beacon.routing.rows.OpenFrames;
-import io.beacon.routing.rows.LegacyCommandBatches;
-import io.beacon.routing.rows.CommandRowWriter;
-import io.beacon.routing.rows.CommandRow;
-import io.beacon.cluster.Feature;
-import io.beacon.cluster.AccessLists;
-import io.beacon.cluster.Catalog;
-import io.beacon.cluster.CatalogAnnouncements;
-import io.beacon.cluster.KeyState;
-import io.beacon.cluster.Member;
-import io.beacon.cluster.OpenedAuctions;
-import io.beacon.cluster.Role;
-import io.beacon.protocol.EntryCodec;
-import io.beacon.protocol.EntryMark;
-import io.beacon.protocol.MessageBuffer;
-import io.beacon.protocol.Messages;
 import io.beacon.protocol.OutcomeCodec;
-import io.beacon.protocol.Records;
-import io.beacon.protocol.codec.AccessUpdateDecoder;
-import io.beacon.protocol.codec.CatalogVersionDecoder;
-import io.beacon.protocol.codec.CommandBatchEncoder;
-import io.beacon.protocol.codec.CommitStatusDecoder;
-import io.beacon.protocol.codec.CommitStatusRequestEncoder;
-import io.beacon.protocol.codec.ConfirmOwnerEncoder;
-import io.beacon.protocol.codec.ConsumerHelloEncoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.OutcomeRowDecoder;
 import io.beacon.protocol.codec.OwnerConfirmedDecoder;
-import io.beacon.protocol.codec.OwnerHeartbeatDecoder;
-import io.beacon.protocol.codec.PingEncoder;
-import io.beacon.protocol.codec.ReadGatewayOutcomesEncoder;
 import io.beacon.protocol.codec.RouteDecoder;
-import io.beacon.protocol.codec.SubscribeEncoder;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
-import io.beacon.protocol.codec.TakeoverReplayDecoder;
-import io.beacon.protocol.codec.UnsubscribeEncoder;
-import io.beacon.runtime.Address;
-import io.beacon.runtime.Connection;
-import io.beacon.runtime.ConnectionHandler;
-import io.beacon.runtime.Connector;
+import io.beacon.routing.rows.OutcomeRowReader;
 import io.beacon.runtime.Environment;
-import io.beacon.runtime.Link;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntHashSet;
-import org.jspecify.annotations.Nullable;
-
-import java.util.Collection;
-import java.util.function.LongSupplier;
 
 /** A consumer's subscriptions and owner confirmations, to which it passes the partitions' routes and responses. */
 final class SubscriptionTable {
@@ -84,7 +41,8 @@ final class SubscriptionTable {
         if (subscriptionsByPairId.containsKey(pairId)) {
             throw new IllegalStateException("pair already has a subscription: pairId=" + pairId);
         }
-        PairSubscription subscription = new PairSubscription(this, owners, requests, environment, pairId, cursor, listener);
+        PairSubscription subscription =
+                new PairSubscription(this, owners, requests, environment, pairId, cursor, listener);
         subscriptionsByPairId.put(pairId, subscription);
         if (routes.findRoute(pairId) != null) {
             subscription.scheduleRetry(0);
@@ -125,70 +83,70 @@ final class SubscriptionTable {
         }
     }
 
-        void onOwnerConfirmed(int partitionId, OwnerConfirmedDecoder response) {
-            getConfirmations(response.pairId())
-                    .onResponse(new OwnerConfirmations.Response(
-                            response.requestId(),
-                            response.lastSequence(),
-                            response.timestampNanos(),
-                            response.appliedSequence(),
-                            response.committedSequence(),
-                            environment.getMonotonicNanos()));
-            if (routes.recordConfirmation(response.pairId(), partitionId)) {
-                getConfirmations(response.pairId()).repeatRequest();
-                PairSubscription subscription = subscriptionsByPairId.get(response.pairId());
-                if (subscription != null) {
-                    subscription.onNewRoute();
-                }
-            }
-        }
-
-        void onRoute(PartitionLink sender, RouteDecoder route) {
-int partitionId = sender.partitionId;
-            boolean newer = routes.recordRoute(partitionId, route);
-            if (routes.hasClaim(route.pairId(), partitionId)) {
-                requests.sendConfirmOwner(sender.findConnection(), route.pairId(), CLAIM_REQUEST_ID);
-                return;
-            }
-            OwnerConfirmations confirmations = confirmationsByPairId.get(route.pairId());
-            if (confirmations != null && route.partitionId() == partitionId) {
-                confirmations.repeatRequest();
-            }
-            PairSubscription subscription = subscriptionsByPairId.get(route.pairId());
-            if (subscription == null) {
-                return;
-            }
-            if (newer) {
+    void onOwnerConfirmed(int partitionId, OwnerConfirmedDecoder response) {
+        getConfirmations(response.pairId())
+                .onResponse(new OwnerConfirmations.Response(
+                        response.requestId(),
+                        response.lastSequence(),
+                        response.timestampNanos(),
+                        response.appliedSequence(),
+                        response.committedSequence(),
+                        environment.getMonotonicNanos()));
+        if (routes.recordConfirmation(response.pairId(), partitionId)) {
+            getConfirmations(response.pairId()).repeatRequest();
+            PairSubscription subscription = subscriptionsByPairId.get(response.pairId());
+            if (subscription != null) {
                 subscription.onNewRoute();
-            } else if (route.partitionId() == partitionId) {
-                subscription.onOwnerActive(route.epoch());
             }
         }
+    }
 
-        void onRejection(SubscriptionRejectedDecoder rejection) {
-            boolean newer = routes.recordRejection(rejection);
-            PairSubscription subscription = subscriptionsByPairId.get(rejection.pairId());
-            if (subscription == null) {
-                return;
-            }
-            if (newer) {
-                subscription.onNewRoute();
-            } else {
-                subscription.onRejection(rejection);
-            }
+    void onRoute(PartitionLink sender, RouteDecoder route) {
+        int partitionId = sender.partitionId;
+        boolean newer = routes.recordRoute(partitionId, route);
+        if (routes.hasClaim(route.pairId(), partitionId)) {
+            requests.sendConfirmOwner(sender.findConnection(), route.pairId(), CLAIM_REQUEST_ID);
+            return;
         }
+        OwnerConfirmations confirmations = confirmationsByPairId.get(route.pairId());
+        if (confirmations != null && route.partitionId() == partitionId) {
+            confirmations.repeatRequest();
+        }
+        PairSubscription subscription = subscriptionsByPairId.get(route.pairId());
+        if (subscription == null) {
+            return;
+        }
+        if (newer) {
+            subscription.onNewRoute();
+        } else if (route.partitionId() == partitionId) {
+            subscription.onOwnerActive(route.epoch());
+        }
+    }
 
-        /** Returns those whose route names the partition. It is a copy, because a listener may open or close subscriptions. */
-        List<PairSubscription> listSubscriptions(int partitionId) {
-            List<PairSubscription> routed = new ArrayList<>();
-            for (PairSubscription subscription : subscriptionsByPairId.values()) {
-                RouteTable.Route route = routes.findRoute(subscription.getPairId());
-                if (route != null && route.partitionId() == partitionId) {
-                    routed.add(subscription);
-                }
-            }
-            return routed;
+    void onRejection(SubscriptionRejectedDecoder rejection) {
+        boolean newer = routes.recordRejection(rejection);
+        PairSubscription subscription = subscriptionsByPairId.get(rejection.pairId());
+        if (subscription == null) {
+            return;
         }
+        if (newer) {
+            subscription.onNewRoute();
+        } else {
+            subscription.onRejection(rejection);
+        }
+    }
+
+    /** Returns those whose route names the partition. It is a copy, because a listener may open or close subscriptions. */
+    List<PairSubscription> listSubscriptions(int partitionId) {
+        List<PairSubscription> routed = new ArrayList<>();
+        for (PairSubscription subscription : subscriptionsByPairId.values()) {
+            RouteTable.Route route = routes.findRoute(subscription.getPairId());
+            if (route != null && route.partitionId() == partitionId) {
+                routed.add(subscription);
+            }
+        }
+        return routed;
+    }
 
     private void onOutcomeRow(OutcomeRowDecoder row, DirectBuffer outcomes, int offset) {
         PairSubscription subscription = subscriptionsByPairId.get(row.pairId());

@@ -2,17 +2,14 @@ package io.beacon.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.protocol.codec.CommandRowsDecoder;
-import io.beacon.routing.rows.CommandRow;
-import io.beacon.routing.rows.CommandRowReader;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Member;
-import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CatalogVersionEncoder;
 import io.beacon.protocol.codec.CommandBatchDecoder;
+import io.beacon.protocol.codec.CommandRowsDecoder;
 import io.beacon.protocol.codec.CommitStatusEncoder;
 import io.beacon.protocol.codec.CommitStatusRequestDecoder;
 import io.beacon.protocol.codec.ConfirmOwnerDecoder;
@@ -26,6 +23,8 @@ import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedEncoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.routing.link.StreamAcceptor;
+import io.beacon.routing.rows.CommandRow;
+import io.beacon.routing.rows.CommandRowReader;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
@@ -164,7 +163,8 @@ final class ScriptedPartition {
                     onSubscribe(connection, Messages.wrapMessage(new SubscribeDecoder(), buffer, offset));
                 case ConfirmOwnerDecoder.TEMPLATE_ID ->
                     onConfirmOwner(connection, Messages.wrapMessage(new ConfirmOwnerDecoder(), buffer, offset));
-                case CommandRowsDecoder.TEMPLATE_ID, CommandBatchDecoder.TEMPLATE_ID -> new CommandRowReader().readFrame(buffer, offset, length, row -> onCommands(connection, row));
+                case CommandRowsDecoder.TEMPLATE_ID, CommandBatchDecoder.TEMPLATE_ID ->
+                    new CommandRowReader().readFrame(buffer, offset, length, row -> onCommands(connection, row));
                 case ReadSessionOutcomesDecoder.TEMPLATE_ID ->
                     onSessionRead(connection, Messages.wrapMessage(new ReadSessionOutcomesDecoder(), buffer, offset));
                 case ReadGatewayOutcomesDecoder.TEMPLATE_ID ->

@@ -1,7 +1,5 @@
 package io.beacon.partition;
 
-import io.beacon.routing.rows.CommandRowReader;
-import io.beacon.partition.publisher.ConsumerLinks;
 import io.beacon.cluster.AccessLists;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
@@ -15,10 +13,12 @@ import io.beacon.partition.lifecycle.PairTable;
 import io.beacon.partition.matcher.MatcherStage;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.partition.memory.FeedMemoryFile;
+import io.beacon.partition.publisher.ConsumerLinks;
 import io.beacon.partition.publisher.RouteAnnouncer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CompleteLoadRequestDecoder;
 import io.beacon.routing.link.StreamAcceptor;
+import io.beacon.routing.rows.CommandRowReader;
 import io.beacon.runtime.ConnectionKind;
 import io.beacon.runtime.Environment;
 import io.beacon.runtime.metrics.MetricSink;
@@ -101,7 +101,8 @@ public final class PartitionNode {
         environment.listen(
                 member.getInternalAddress(),
                 ConnectionKind.INTERNAL,
-                () -> new StreamAcceptor(environment, () -> new PeerHandler(context, pairs, pages, routes, links, commandRows)));
+                () -> new StreamAcceptor(
+                        environment, () -> new PeerHandler(context, pairs, pages, routes, links, commandRows)));
         environment.addPoller(this::runRound);
         environment.scheduleRepeating(PartitionContext.TICK_NANOS, this::onTick);
         onTick();

@@ -1,9 +1,5 @@
 package io.beacon.partition;
 
-import io.beacon.routing.rows.CommandRowReader;
-import io.beacon.routing.rows.CommandRow;
-import io.beacon.partition.publisher.ConsumerLinks;
-import io.beacon.partition.publisher.ConsumerLink;
 import io.beacon.cluster.GatewayIds;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.lifecycle.OwnedPair;
@@ -11,12 +7,12 @@ import io.beacon.partition.lifecycle.PageAccounting;
 import io.beacon.partition.lifecycle.PairLifecycle;
 import io.beacon.partition.lifecycle.PairTable;
 import io.beacon.partition.migration.TargetMigration;
+import io.beacon.partition.publisher.ConsumerLink;
+import io.beacon.partition.publisher.ConsumerLinks;
 import io.beacon.partition.publisher.RouteAnnouncer;
-import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.CatalogUpdateDecoder;
-import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.CommitStatusRequestDecoder;
 import io.beacon.protocol.codec.ConfirmOwnerDecoder;
 import io.beacon.protocol.codec.ConsumerHelloDecoder;
@@ -29,6 +25,8 @@ import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.protocol.codec.UnsubscribeDecoder;
 import io.beacon.routing.PartitionLinks;
+import io.beacon.routing.rows.CommandRow;
+import io.beacon.routing.rows.CommandRowReader;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import org.agrona.DirectBuffer;
@@ -58,7 +56,13 @@ final class PeerHandler implements ConnectionHandler {
     private int gatewayId = Records.NO_GATEWAY_ID;
 
     /** The handlers of a partition share commandRows. */
-    PeerHandler(PartitionContext context, PairTable pairs, PageAccounting pages, RouteAnnouncer routes, ConsumerLinks links, CommandRowReader commandRows) {
+    PeerHandler(
+            PartitionContext context,
+            PairTable pairs,
+            PageAccounting pages,
+            RouteAnnouncer routes,
+            ConsumerLinks links,
+            CommandRowReader commandRows) {
         this.context = context;
         this.pairs = pairs;
         this.pages = pages;

@@ -1,12 +1,10 @@
 package io.beacon.simulation;
 
-import io.beacon.routing.rows.CommandRowReader;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Epochs;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.Records;
-import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.EntryDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.EpochEntryDecoder;
@@ -14,6 +12,7 @@ import io.beacon.protocol.codec.JournalAppendDecoder;
 import io.beacon.protocol.codec.MigrationOfferDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.routing.rows.CommandRowReader;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,9 +1,5 @@
 package io.beacon.simulation;
 
-import io.beacon.protocol.codec.CommandRowsDecoder;
-import io.beacon.protocol.codec.OutcomeRowsDecoder;
-import io.beacon.routing.rows.CommandRowReader;
-import io.beacon.routing.rows.OutcomeRowReader;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.AbortMigrationDecoder;
 import io.beacon.protocol.codec.AccessUpdateDecoder;
@@ -11,6 +7,7 @@ import io.beacon.protocol.codec.CancelOrderDecoder;
 import io.beacon.protocol.codec.CheckpointListDecoder;
 import io.beacon.protocol.codec.CheckpointStoredDecoder;
 import io.beacon.protocol.codec.CommandBatchDecoder;
+import io.beacon.protocol.codec.CommandRowsDecoder;
 import io.beacon.protocol.codec.DisconnectDecoder;
 import io.beacon.protocol.codec.ExecutionReportDecoder;
 import io.beacon.protocol.codec.FollowPairDecoder;
@@ -43,6 +40,7 @@ import io.beacon.protocol.codec.MigrationProbeDecoder;
 import io.beacon.protocol.codec.MigrationProgressDecoder;
 import io.beacon.protocol.codec.NewOrderDecoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.OutcomeRowsDecoder;
 import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.ReadSessionOutcomesDecoder;
 import io.beacon.protocol.codec.RefusalDecoder;
@@ -55,6 +53,8 @@ import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscribeOutcomesDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
 import io.beacon.protocol.codec.TakeOverPairDecoder;
+import io.beacon.routing.rows.CommandRowReader;
+import io.beacon.routing.rows.OutcomeRowReader;
 import io.beacon.simulatedruntime.FrameObserver;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.List;
@@ -136,15 +136,17 @@ final class FrameLog implements FrameObserver {
         String host = sender.getHost().getName();
         MessageDecoderFlyweight decoder = decodersByTemplateId.get(templateId);
         if (templateId == CommandRowsDecoder.TEMPLATE_ID) {
-            commandRows.readFrame(buffer, offset, length, row -> LOG.info("from {}: [CommandRow] {}", host, row.toString()));
+            commandRows.readFrame(
+                    buffer, offset, length, row -> LOG.info("from {}: [CommandRow] {}", host, row.toString()));
         } else if (templateId == OutcomeRowsDecoder.TEMPLATE_ID) {
-            outcomeRows.readFrame(buffer, offset, length, (row, outcomes, outcomeOffset) -> LOG.info("from {}: [OutcomeRow] {}", host, row.toString()));
+            outcomeRows.readFrame(
+                    buffer,
+                    offset,
+                    length,
+                    (row, outcomes, outcomeOffset) -> LOG.info("from {}: [OutcomeRow] {}", host, row.toString()));
         } else if (decoder != null) {
             String text = Messages.wrapMessage(decoder, buffer, offset).toString();
-            LOG.info(
-                    "from {}: {} length={}",
-host, text.replaceFirst("\\(sbeTemplateId[^)]*\\):", " "),
-                    length);
+            LOG.info("from {}: {} length={}", host, text.replaceFirst("\\(sbeTemplateId[^)]*\\):", " "), length);
         }
     }
 }

@@ -1,10 +1,5 @@
 package io.beacon.simulation;
 
-import java.util.Set;
-import java.util.HashSet;
-import io.beacon.protocol.codec.OutcomeRowDecoder;
-import io.beacon.protocol.codec.OutcomeRowsDecoder;
-import io.beacon.routing.rows.OutcomeRowReader;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.EntryCodec;
 import io.beacon.protocol.Epochs;
@@ -20,17 +15,22 @@ import io.beacon.protocol.codec.LossEvidenceDecoder;
 import io.beacon.protocol.codec.MigrationDiscardDecoder;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeRowDecoder;
+import io.beacon.protocol.codec.OutcomeRowsDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.PartitionLoadDecoder;
 import io.beacon.protocol.codec.StreamOutcomesDecoder;
+import io.beacon.routing.rows.OutcomeRowReader;
 import io.beacon.simulatedruntime.FrameObserver;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
@@ -142,7 +142,13 @@ final class SafetyMonitor implements FrameObserver {
                         + Messages.wrapMessage(new LossEvidenceDecoder(), buffer, offset));
             case JournalAppendDecoder.TEMPLATE_ID -> checkAppend(sender, buffer, offset, length);
             case OutcomeBatchDecoder.TEMPLATE_ID -> checkOutcomeBatch(sender, receiver, buffer, offset, length);
-            case OutcomeRowsDecoder.TEMPLATE_ID -> outcomeRows.readFrame(buffer, offset, length, (row, outcomes, outcomeOffset) -> checkOutcomeRow(sender, receiver, row, outcomes, outcomeOffset));
+            case OutcomeRowsDecoder.TEMPLATE_ID ->
+                outcomeRows.readFrame(
+                        buffer,
+                        offset,
+                        length,
+                        (row, outcomes, outcomeOffset) ->
+                                checkOutcomeRow(sender, receiver, row, outcomes, outcomeOffset));
             case ExecutionReportDecoder.TEMPLATE_ID -> {
                 Messages.wrapMessage(report, buffer, offset);
                 checkOutcome(sender, report.pairId(), report.outcome());
@@ -182,7 +188,8 @@ final class SafetyMonitor implements FrameObserver {
         }
     }
 
-    private void checkOutcomeBatch(SimulatedProcess sender, SimulatedProcess receiver, DirectBuffer buffer, int offset, int length) {
+    private void checkOutcomeBatch(
+            SimulatedProcess sender, SimulatedProcess receiver, DirectBuffer buffer, int offset, int length) {
         int pairId = Messages.wrapMessage(batch, buffer, offset).pairId();
         boolean sentByOwner = sender.getHost().getName().startsWith(Role.PARTITION.getLabel());
         if (sentByOwner) {
@@ -202,9 +209,15 @@ final class SafetyMonitor implements FrameObserver {
     }
 
     private void checkOutcomeRow(
-            SimulatedProcess sender, SimulatedProcess receiver, OutcomeRowDecoder row, DirectBuffer outcomes, int offset) {
-        if (!answeredSubscriptions.contains(new SubscriptionKey(sender, receiver, row.pairId(), row.subscriptionId()))) {
-            throw new Violation("outcomes without an epoch: row=" + row + ", sender=" + sender.getHost().getName());
+            SimulatedProcess sender,
+            SimulatedProcess receiver,
+            OutcomeRowDecoder row,
+            DirectBuffer outcomes,
+            int offset) {
+        if (!answeredSubscriptions.contains(
+                new SubscriptionKey(sender, receiver, row.pairId(), row.subscriptionId()))) {
+            throw new Violation("outcomes without an epoch: row=" + row + ", sender="
+                    + sender.getHost().getName());
         }
         for (int index = 0; index < row.outcomeCount(); index++) {
             batchOutcome.wrap(outcomes, offset + index * Records.OUTCOME_LENGTH);

@@ -3,17 +3,17 @@ package io.beacon.simulation;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.protocol.Records;
-import io.beacon.protocol.codec.OutcomeDecoder;
-import io.beacon.protocol.codec.OutcomeRowsDecoder;
-import io.beacon.routing.rows.OutcomeRowReader;
 import io.beacon.cluster.Role;
 import io.beacon.partition.matcher.PairReplica;
 import io.beacon.protocol.Messages;
+import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
+import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.OutcomeRowsDecoder;
 import io.beacon.protocol.codec.OwnerHeartbeatDecoder;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.routing.rows.OutcomeRowReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -41,7 +41,9 @@ class IdleSubscriptionTest {
                 new OutcomeRowReader().readFrame(buffer, offset, length, (row, outcomes, firstOffset) -> {
                     int lastOffset = firstOffset + (row.outcomeCount() - 1) * Records.OUTCOME_LENGTH;
                     if (row.pairId() == ScriptedRun.PAIR_ID) {
-                        cursorsByHost.put(host, new OutcomeDecoder().wrap(outcomes, lastOffset).sequence());
+                        cursorsByHost.put(
+                                host,
+                                new OutcomeDecoder().wrap(outcomes, lastOffset).sequence());
                     }
                 });
             }

@@ -6,11 +6,9 @@ import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.beacon.protocol.Messages;
 import io.beacon.routing.rows.CommandRow;
 import io.beacon.routing.rows.CommandRowReader;
-import io.beacon.protocol.Messages;
-import io.beacon.protocol.codec.CommandBatchDecoder;
-import io.beacon.protocol.codec.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -177,8 +175,8 @@ class OrderBurstTest {
         queueObserver.ignoredCount = orderCount;
         run.world
                 .getNetwork()
-                .addSendObserver(
-                        (sender, receiver, buffer, offset, length) -> queueObserver.recordFrame(buffer, offset, length));
+                .addSendObserver((sender, receiver, buffer, offset, length) ->
+                        queueObserver.recordFrame(buffer, offset, length));
 
         run.sendOrders(orderCount);
         run.world.runFor(delayMillis * MILLISECOND);

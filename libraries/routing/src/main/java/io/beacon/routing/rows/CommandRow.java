@@ -23,6 +23,8 @@ public final class CommandRow {
 
     @Override
     public String toString() {
-        return "pairId=" + pairId + ", subscriptionId=" + subscriptionId + ", firstRecordNumber=" + firstRecordNumber + ", recordCount=" + recordCount + ", orderCount=" + orderCount + ", cancelCount=" + cancelCount + ", offeredCount=" + offeredCount;
+        return "pairId=" + pairId + ", subscriptionId=" + subscriptionId + ", firstRecordNumber=" + firstRecordNumber
+                + ", recordCount=" + recordCount + ", orderCount=" + orderCount + ", cancelCount=" + cancelCount
+                + ", offeredCount=" + offeredCount;
     }
 }

@@ -87,7 +87,9 @@ final class GatewayLossDetector {
     }
 
     void checkGateways() {
-        replica.forEachCancelOnDisconnectGateway(gatewayCheck);
+        if (hasAbsentGateways()) {
+            replica.forEachCancelOnDisconnectGateway(gatewayCheck);
+        }
     }
 
     Int2IntHashMap getDisconnectedMillis() {

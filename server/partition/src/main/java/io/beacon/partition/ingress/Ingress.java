@@ -1,12 +1,11 @@
 package io.beacon.partition.ingress;
 
-import io.beacon.routing.rows.CommandRow;
-import io.beacon.partition.publisher.ConsumerLink;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.LostStatuses;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.partition.matcher.PairReplica;
+import io.beacon.partition.publisher.ConsumerLink;
 import io.beacon.partition.publisher.Publisher;
 import io.beacon.partition.publisher.RouteAnnouncer;
 import io.beacon.partition.publisher.Subscription;
@@ -14,18 +13,16 @@ import io.beacon.partition.sequencer.ControlEntries;
 import io.beacon.partition.sequencer.Sequencer;
 import io.beacon.partition.sequencer.SettingsReconciler;
 import io.beacon.protocol.EntryMark;
-import io.beacon.protocol.codec.CommandBatchDecoder;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.StatusEntryDecoder;
 import io.beacon.protocol.codec.SubscribeDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.protocol.codec.TradingStatus;
-import io.beacon.runtime.Connection;
+import io.beacon.routing.rows.CommandRow;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -241,8 +238,7 @@ public final class Ingress {
         if (publisher.findSubscription(subscription.getConnection()) != subscription) {
             return true;
         }
-        if (subscription.getLastEntrySequence()
-                > publisher.getPublishedEntrySequence(replica.getAppliedSequence())) {
+        if (subscription.getLastEntrySequence() > publisher.getPublishedEntrySequence(replica.getAppliedSequence())) {
             return false;
         }
         publisher.rejectSubscription(subscription, SubscriptionRejection.COMMAND_GAP);

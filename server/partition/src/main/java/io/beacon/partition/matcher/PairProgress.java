@@ -4,13 +4,11 @@ import io.beacon.matching.PairState;
 import io.beacon.matching.SessionDeadline;
 import io.beacon.protocol.EntryMark;
 import io.beacon.protocol.codec.TradingStatus;
-import java.util.function.IntConsumer;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** What the event loop knows of a pair's state. The matcher fills one after each turn, so its values are consistent. */
 final class PairProgress {
-    final IntArrayList cancelOnDisconnectGatewayIds = new IntArrayList();
+    int[] cancelOnDisconnectGatewayIds = {};
     long appliedSequence;
     EntryMark lastEntry = EntryMark.NONE;
     long epoch;
@@ -39,8 +37,6 @@ final class PairProgress {
     @Nullable
     SessionDeadline nextSessionDeadline;
 
-    private final IntConsumer gatewayCollector = cancelOnDisconnectGatewayIds::addInt;
-
     void copyFromState(PairState state) {
         appliedSequence = state.getAppliedSequence();
         lastEntry = state.getLastEntryMark();
@@ -67,7 +63,6 @@ final class PairProgress {
         allowanceBytes = state.getAllowanceBytes();
         transferBytes = state.getTransferBytes();
         sizeBytes = state.getSizeBytes();
-        cancelOnDisconnectGatewayIds.clear();
-        state.forEachCancelOnDisconnectGateway(gatewayCollector);
+        cancelOnDisconnectGatewayIds = state.getCancelOnDisconnectGatewayIds();
     }
 }

@@ -1,7 +1,5 @@
 package io.beacon.partition.publisher;
 
-import io.beacon.routing.rows.OutcomeRowWriter;
-import io.beacon.protocol.codec.RefusedGrowth;
 import io.beacon.cluster.Feature;
 import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
@@ -12,8 +10,8 @@ import io.beacon.protocol.OutcomeCodec;
 import io.beacon.protocol.RecordQueue;
 import io.beacon.protocol.Records;
 import io.beacon.protocol.codec.OutcomeBatchEncoder;
-import io.beacon.protocol.codec.OutcomeDecoder;
-import io.beacon.protocol.codec.OutcomeType;
+import io.beacon.protocol.codec.RefusedGrowth;
+import io.beacon.routing.rows.OutcomeRowWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +129,9 @@ final class BatchWriter {
                     (int) Math.min(lastSequence - sequence + 1, maxFrameOutcomeCount - subscription.frameOutcomeCount);
             subscription.frame.appendOutcomes(outcomes.getBuffer(sequence), outcomes.getOffset(sequence), count);
             subscription.frameOutcomeCount += count;
-            subscription.frameHasResult = subscription.frameHasResult || OutcomeRowWriter.containsResult(outcomes.getBuffer(sequence), outcomes.getOffset(sequence), count);
+            subscription.frameHasResult = subscription.frameHasResult
+                    || OutcomeRowWriter.containsResult(
+                            outcomes.getBuffer(sequence), outcomes.getOffset(sequence), count);
             subscription.scannedCursor = sequence + count - 1;
             if (subscription.frameOutcomeCount == maxFrameOutcomeCount) {
                 sendBatch(subscription);
@@ -177,9 +177,9 @@ final class BatchWriter {
                 .entrySequence(entry.sequence())
                 .entryTimestampNanos(entry.timestampNanos())
                 .creditLimit(orderCreditLimit)
-.cancelCreditLimit(cancelCreditLimit)
-.refusedGrowth(refusedGrowth)
-.expectedDelayMicros(expectedDelayMicros)
+                .cancelCreditLimit(cancelCreditLimit)
+                .refusedGrowth(refusedGrowth)
+                .expectedDelayMicros(expectedDelayMicros)
                 .entryIncomplete((byte)
                         (subscription.gatewayId == Records.NO_GATEWAY_ID
                                         && isEntryIncomplete(entry, subscription.scannedCursor)

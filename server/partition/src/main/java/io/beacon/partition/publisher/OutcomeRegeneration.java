@@ -7,7 +7,6 @@ import io.beacon.protocol.codec.ReadGatewayOutcomesDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
 import io.beacon.replay.CheckpointReplay;
 import io.beacon.replay.JournalReplayer;
-import io.beacon.runtime.Connection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

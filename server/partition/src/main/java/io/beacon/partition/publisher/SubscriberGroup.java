@@ -18,16 +18,25 @@ final class SubscriberGroup {
     private final Consumer<Subscription> onBlocked;
     private final List<Subscription> members = new ArrayList<>();
     private final List<Subscription> feeds = new ArrayList<>();
-    private final Int2ObjectHashMap<Subscription> gatewaysById = new Int2ObjectHashMap<>();
+
+    /** The gateways of all groups of the pair. */
+    private final Int2ObjectHashMap<Subscription> gatewaysById;
+
     private final List<Subscription> selectedMembers = new ArrayList<>();
     private final GatewayRuns.Handler runHandler = this::appendToGateway;
     private long cursor;
     private boolean hasUnansweredMembers;
 
     /** onBlocked receives a subscription that has left the group because its connection's queue is full. */
-    SubscriberGroup(RecordQueue outcomes, BatchWriter writer, long cursor, Consumer<Subscription> onBlocked) {
+    SubscriberGroup(
+            RecordQueue outcomes,
+            BatchWriter writer,
+            Int2ObjectHashMap<Subscription> gatewaysById,
+            long cursor,
+            Consumer<Subscription> onBlocked) {
         this.outcomes = outcomes;
         this.writer = writer;
+        this.gatewaysById = gatewaysById;
         this.cursor = cursor;
         this.onBlocked = onBlocked;
     }
@@ -47,8 +56,6 @@ final class SubscriberGroup {
         hasUnansweredMembers |= !subscription.answered;
         if (subscription.isFeed()) {
             feeds.add(subscription);
-        } else {
-            gatewaysById.put(subscription.gatewayId, subscription);
         }
     }
 
@@ -57,7 +64,6 @@ final class SubscriberGroup {
         subscription.scannedCursor = cursor;
         members.remove(subscription);
         feeds.remove(subscription);
-        gatewaysById.remove(subscription.gatewayId);
     }
 
     void removeAllMembers(Consumer<Subscription> receiver) {
@@ -137,13 +143,13 @@ final class SubscriberGroup {
 
     private void appendToGateway(int gatewayId, long firstSequence, long lastSequence) {
         Subscription gateway = gatewaysById.get(gatewayId);
-        if (gateway != null && trySelect(gateway)) {
+        if (gateway != null && gateway.group == this && trySelect(gateway)) {
             writer.appendOutcomes(gateway, firstSequence, lastSequence);
         }
     }
 
     private void sendStageFrame(@Nullable Subscription member, PublisherStage.Frame frame) {
-        if (member != null && trySelect(member)) {
+        if (member != null && member.group == this && trySelect(member)) {
             writer.sendStageFrame(member, frame);
         }
     }

@@ -2,16 +2,14 @@ package io.beacon.partition.publisher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.beacon.partition.admission.PairAdmission;
-import io.beacon.cluster.Feature;
-import io.beacon.protocol.codec.OutcomeRowsDecoder;
-import io.beacon.routing.rows.OutcomeRowReader;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CoordinatorClient;
+import io.beacon.cluster.Feature;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.Role;
 import io.beacon.journal.client.JournalClientSettings;
 import io.beacon.partition.PartitionSettings;
+import io.beacon.partition.admission.PairAdmission;
 import io.beacon.partition.context.PartitionContext;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.OutcomeCodec;
@@ -22,9 +20,11 @@ import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.OutcomeBatchDecoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
 import io.beacon.protocol.codec.OutcomeEncoder;
+import io.beacon.protocol.codec.OutcomeRowsDecoder;
 import io.beacon.protocol.codec.OutcomeType;
 import io.beacon.protocol.codec.SubscriptionRejectedDecoder;
 import io.beacon.protocol.codec.SubscriptionRejection;
+import io.beacon.routing.rows.OutcomeRowReader;
 import io.beacon.runtime.Connection;
 import io.beacon.simulatedruntime.SimulatedWorld;
 import java.util.ArrayList;
@@ -48,7 +48,8 @@ class PublisherTest {
     @BeforeEach
     void createPublisher() {
         Member member = new Member(Role.PARTITION, 0, "partition-0", 9000, false);
-        Catalog catalog = new Catalog(0, List.of(member), List.of(), 0, List.of(), List.of()).withMinFeatureLevel(Feature.NEWEST_LEVEL);
+        Catalog catalog = new Catalog(0, List.of(member), List.of(), 0, List.of(), List.of())
+                .withMinFeatureLevel(Feature.NEWEST_LEVEL);
         world.startProcess(member.host(), environment -> {
             PartitionContext context = new PartitionContext(
                     environment,
@@ -57,8 +58,8 @@ class PublisherTest {
                     PartitionSettings.createDefault(),
                     JournalClientSettings.createDefault(),
                     new CoordinatorClient.Listener() {});
-            publisher =
-                    new Publisher(context, new PublisherResources(context, new RouteAnnouncer(1000)), 1, outcomes, 1, admission);
+            publisher = new Publisher(
+                    context, new PublisherResources(context, new RouteAnnouncer(1000)), 1, outcomes, 1, admission);
         });
         world.runFor(TimeUnit.MILLISECONDS.toNanos(10));
     }
