@@ -12,14 +12,12 @@ import io.beacon.protocol.codec.EpochEntryDecoder;
 import io.beacon.replay.EntrySource;
 import io.beacon.replay.LogReader;
 import io.beacon.runtime.Environment;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import org.agrona.DirectBuffer;
 
 /** Writes and reads the logs of one journal group. Create one per environment and group; it keeps its links open. */
 public final class JournalClient implements EntrySource {
@@ -206,31 +204,9 @@ public final class JournalClient implements EntrySource {
         writers.lossAccepted = true;
     }
 
-    /** Passes whether the log still holds entry, which was committed. It waits for the journal without a timeout. */
+    /** See {@link EntryVerifier#verifyEntry}. */
     public Environment.Cancellable verifyEntry(int pairId, EntryMark entry, Consumer<Boolean> onResult) {
-        List<LogReader> opened = new ArrayList<>();
-        Environment.Cancellable closeReaders = () -> opened.forEach(LogReader::close);
-        LogReader.Listener listener = new LogReader.Listener() {
-            @Override
-            public void onEntries(long firstSequence, DirectBuffer entries, int offset, int entryCount) {}
-
-            @Override
-            public void onPredecessorFound() {
-                closeReaders.cancel();
-                onResult.accept(true);
-            }
-
-            @Override
-            public void onEntryLost(EntryMark lostEntry) {
-                closeReaders.cancel();
-                onResult.accept(false);
-            }
-        };
-        // Consecutive readers start at different replicas, so one that lags causes no delay.
-        for (int index = 0; index < Catalog.JOURNAL_GROUP_SIZE; index++) {
-            opened.add(readers.openReader(pairId, entry.sequence() + 1, entry, 1, listener));
-        }
-        return closeReaders;
+        return new EntryVerifier(readers).verifyEntry(pairId, entry, onResult);
     }
 
     /** Returns the highest disk generation that a connected replica has reported in response to a read. */
