@@ -141,6 +141,15 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertname="BeaconPairUnreconciled"}', eval_time: 55s, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="BeaconPairUnreconciled", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 1}]}
+  # One sink falls behind. Another has stopped, which only its API reports.
+  - interval: 5s
+    input_series:
+      - {series: 'beacon_sink_lag_seconds{instance="sink-0"}', values: 1x11 1+2x480}
+      - {series: 'beacon_sink_lag_seconds{instance="sink-1"}', values: 1.5x492}
+      - {series: 'beacon_api_sink_lag_seconds{instance="api-0"}', values: 1x11 1+5x480}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="BeaconSinkLagging"}', eval_time: 55s, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="BeaconSinkLagging", alertstate="firing"})', eval_time: 35m, exp_samples: [{value: 2}]}
   # One pair has no owner, and the gateway stops after 10 min.
   - interval: 5s
     input_series:

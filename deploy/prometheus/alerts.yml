@@ -150,6 +150,14 @@ groups:
         annotations:
           summary: "A stream of {{ $labels.instance }} is more than 1 s behind its pair."
           runbook_url: docs/runbooks.md#failed-or-slow-member
+      - alert: BeaconSinkLagging
+        # The API reads the lag from the database, so it also reports a sink that has stopped.
+        expr: beacon_sink_lag_seconds > 10 or beacon_api_sink_lag_seconds > 10
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The PostgreSQL sink is stopped or over 10 s behind, so the REST API serves old orders and fills."
+          runbook_url: docs/postgres.md#supervision
       - alert: BeaconZoneLossNotSurvivable
         expr: max by (zone) (beacon_cluster_zone_survivable) == 0
         for: 2m

@@ -30,3 +30,6 @@ scrape_configs:
           - 127.0.0.1:11402 # partition-0
           - 127.0.0.1:11410 # partition-1
           - 127.0.0.1:11202 # partition-2, the spare
+          # The --monitoring-listen addresses of the sink and the API, if they run:
+          # - 127.0.0.1:8082 # sink
+          # - 127.0.0.1:8081 # api

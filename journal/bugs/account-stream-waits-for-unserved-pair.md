@@ -9,3 +9,4 @@
 - **Remaining:** The first 13 s, and a sink that runs but is behind (`shouldNotResumeNewPairsBeforeAStartedSinkHasCopiedThem`). An outcome stream does not name its end, so a sink cannot tell an idle pair from a late one.
   Three ways were considered and not built. The age of an outcome compares two clocks. A request for each pair's end makes each second's work follow the number of pairs.
   A full batch shows only a database that is slower than the feed.
+- **Second fix:** The heartbeat now has the time up to which the sink is [complete](../sink-lag.md), which covers both cases.

@@ -19,3 +19,5 @@
   it can recognize; before, the first missed reports, which it could not. `DropCopyStartTest.shouldNotSkipAFeedsPauseForARequestWithoutAnAge` failed before this.
 - **What no feed can fix:** A client that waits before it sends, because it first tries another feed or queues hundreds of connections, sends the same 12 bytes at the same
   time as a client that has just decided to subscribe. Only `ageMillis` can carry that wait.
+- **Later fix without an age:** Such a request now counts as old as its connection, up to 10 s, which covers its delay in the network. `DropCopyStartTest.shouldNotSkipOutcomesIfARequestWithoutAnAgeIsDelayed` failed before this.
+  A client that subscribes later on an open connection gets up to 10 s of earlier reports. The time before the connection reaches the feed's machine still needs `ageMillis`.

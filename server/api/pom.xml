@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.beacon</groupId>
+      <artifactId>beacon-monitoring</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.beacon</groupId>
       <artifactId>beacon-sink</artifactId>
     </dependency>
     <dependency>

@@ -507,6 +507,8 @@
     <field name="firstSequence" id="2" type="int64"/>
     <!-- Optional. The timestampNanos that the subscriber has for the outcome before firstSequence, or 0. -->
     <field name="previousTimestampNanos" id="3" type="int64"/>
+    <!-- Optional. With 1, a StreamEnd precedes the feed's response to each Heartbeat. -->
+    <field name="reportsEnd" id="4" type="uint8"/>
   </sbe:message>
 
   <!-- Feed to subscriber: consecutive outcomes, with the partition and epoch that emitted them. -->
@@ -555,6 +557,14 @@
     <field name="pairId" id="1" type="int32"/>
     <field name="sequence" id="2" type="int64"/>
     <field name="timestampNanos" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Feed to subscriber: the pair had no outcome after lastSequence ageMillis before the feed read the Heartbeat whose
+       response follows. A feed that cannot tell omits it. -->
+  <sbe:message name="StreamEnd" id="38">
+    <field name="pairId" id="1" type="int32"/>
+    <field name="lastSequence" id="2" type="int64"/>
+    <field name="ageMillis" id="3" type="int32"/>
   </sbe:message>
 
   <!-- Never sent. SBE generates codecs only for the types that a message uses. -->

@@ -30,6 +30,9 @@ final class FailoverLink {
         /** The server has responded to a heartbeat. */
         default void onHeartbeat() {}
 
+        /** The link has sent a heartbeat, or discarded it between connections. */
+        default void onHeartbeatSent() {}
+
         /** While this is false, the link only times the heartbeat that it has already sent. */
         default boolean allowsHeartbeat() {
             return true;
@@ -318,6 +321,7 @@ final class FailoverLink {
         roundTrips.recordRequest();
         context.message.beginMessage(context.heartbeat);
         sendMessage();
+        owner.onHeartbeatSent();
     }
 
     private void awaitAnswer() {

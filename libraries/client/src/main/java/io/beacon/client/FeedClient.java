@@ -14,6 +14,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +38,6 @@ public final class FeedClient implements AutoCloseable {
     private final NettyEnvironment environment;
     private final ClientContext context;
     private final KeyChecker keyChecker;
-    private volatile long unservedUntilNanos = System.nanoTime();
 
     /** Uses {@link ClientTls#createDefault}. */
     public FeedClient(List<Address> feeds, String apiKey) {
@@ -77,7 +77,20 @@ public final class FeedClient implements AutoCloseable {
      */
     public CompletableFuture<Void> subscribeToOutcomes(
             int pairId, long firstSequence, long previousTimestampNanos, Consumer<Report> listener) {
-        return subscribe(pairId, firstSequence, previousTimestampNanos, false, listener);
+        return subscribe(pairId, firstSequence, previousTimestampNanos, false, listener, null);
+    }
+
+    /**
+     * As {@link #subscribeToOutcomes(int, long, long, Consumer)}. About once a second, completionListener gets a System.nanoTime() such that
+     * listener has every outcome from before it. A feed of release 0.5.0 causes no such call.
+     */
+    public CompletableFuture<Void> subscribeToOutcomes(
+            int pairId,
+            long firstSequence,
+            long previousTimestampNanos,
+            Consumer<Report> listener,
+            LongConsumer completionListener) {
+        return subscribe(pairId, firstSequence, previousTimestampNanos, false, listener, completionListener);
     }
 
     /** As {@link #subscribeToOutcomes}, for the acks and order reports of the key's account. firstSequence 0 starts now. */
@@ -88,7 +101,7 @@ public final class FeedClient implements AutoCloseable {
     /** As {@link #subscribeToOutcomes(int, long, long, Consumer)}, for the acks and order reports of the key's account. */
     public CompletableFuture<Void> subscribeToDropCopy(
             int pairId, long firstSequence, long previousTimestampNanos, Consumer<Report> listener) {
-        return subscribe(pairId, firstSequence, previousTimestampNanos, true, listener);
+        return subscribe(pairId, firstSequence, previousTimestampNanos, true, listener, null);
     }
 
     /**
@@ -109,11 +122,6 @@ public final class FeedClient implements AutoCloseable {
         return new PositionWatch(environment::execute, context, feeds, apiKey, pairId, sequence, timestampNanos);
     }
 
-    /** Returns whether no feed has served some subscription for about 10 s. The result stays true for up to 20 s after a feed returns. */
-    public boolean hasUnservedSubscription() {
-        return unservedUntilNanos - System.nanoTime() > 0;
-    }
-
     /** Reads all pairs of the cluster. The future fails with ClientException if the key is refused or the client closes. */
     @SuppressWarnings("FutureReturnValueIgnored") // The dependent actions cannot fail.
     public CompletableFuture<List<Pair>> listPairs() {
@@ -128,7 +136,12 @@ public final class FeedClient implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The dependent actions cannot fail.
     private CompletableFuture<Void> subscribe(
-            int pairId, long firstSequence, long previousTimestampNanos, boolean dropCopy, Consumer<Report> listener) {
+            int pairId,
+            long firstSequence,
+            long previousTimestampNanos,
+            boolean dropCopy,
+            Consumer<Report> listener,
+            @Nullable LongConsumer completionListener) {
         CompletableFuture<Void> subscription = new CompletableFuture<>();
         Report earlier = firstSequence == 0 ? lastReportsByPairId.get(pairId) : null;
         Consumer<Report> filter = report -> {
@@ -149,7 +162,10 @@ public final class FeedClient implements AutoCloseable {
                 pairId,
                 firstSequence,
                 dropCopy,
-                new Events(pairId, filter, subscription, this::recordUnservedSubscription));
+                new Events(pairId, filter, subscription, completionListener));
+        if (completionListener != null) {
+            subscriber.enableConfirmations();
+        }
         subscriber.setPreviousTimestampNanos(previousTimestampNanos);
         environment.execute(subscriber::start);
         subscription.whenComplete((unused, failure) -> environment.execute(subscriber::close));
@@ -163,11 +179,6 @@ public final class FeedClient implements AutoCloseable {
         return subscription;
     }
 
-    /** A subscriber that stays unserved repeats its report within two of its timeouts. */
-    private void recordUnservedSubscription() {
-        unservedUntilNanos = System.nanoTime() + 2 * OutcomeSubscriber.UNSERVED_TIMEOUT_NANOS;
-    }
-
     @Override
     public void close() {
         environment.close();
@@ -177,7 +188,7 @@ public final class FeedClient implements AutoCloseable {
             int subscribedPairId,
             Consumer<Report> listener,
             CompletableFuture<Void> subscription,
-            Runnable recordUnserved)
+            @Nullable LongConsumer completionListener)
             implements OutcomeSubscriber.Listener {
         @Override
         public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
@@ -191,9 +202,15 @@ public final class FeedClient implements AutoCloseable {
         }
 
         @Override
+        public void onComplete(long monotonicNanos) {
+            if (completionListener != null && !subscription.isDone()) {
+                completionListener.accept(monotonicNanos);
+            }
+        }
+
+        @Override
         public void onUnserved(String cause) {
             LOG.warn("no feed of the client's list serves pairId={}, retrying: {}", subscribedPairId, cause);
-            recordUnserved.run();
         }
 
         @Override

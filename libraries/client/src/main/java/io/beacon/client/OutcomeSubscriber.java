@@ -5,6 +5,7 @@ import io.beacon.protocol.codec.DisconnectReason;
 import io.beacon.protocol.codec.DropCopyPositionDecoder;
 import io.beacon.protocol.codec.FeedLoginEncoder;
 import io.beacon.protocol.codec.OutcomeDecoder;
+import io.beacon.protocol.codec.StreamEndDecoder;
 import io.beacon.protocol.codec.StreamOutcomesDecoder;
 import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
 import io.beacon.protocol.codec.SubscribeOutcomesEncoder;
@@ -12,6 +13,7 @@ import io.beacon.runtime.Address;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one pair's outcome stream from any sequence, without gaps or duplicates, and continues on the next feed after a
@@ -24,6 +26,15 @@ public final class OutcomeSubscriber {
 
         /** A drop copy has delivered every report up to the outcome with this sequence. timestampNanos is 0 if unknown. */
         default void onPosition(long sequence, long timestampNanos) {}
+
+        /** After {@link #enableConfirmations}: a feed has accepted the subscription. It is repeated about once a second. */
+        default void onServed() {}
+
+        /** After {@link #enableConfirmations}, except in a drop copy: every outcome from before monotonicNanos has been delivered. */
+        default void onComplete(long monotonicNanos) {}
+
+        /** A feed has refused or ended the subscription. The subscriber continues on the next feed. */
+        default void onRefused(DisconnectReason reason, String text) {}
 
         /** The connection has ended. The subscriber continues by itself. */
         default void onConnectionLost(String cause) {}
@@ -64,6 +75,7 @@ public final class OutcomeSubscriber {
     /** Whether the current feed has responded to a heartbeat, and has not refused the subscription. An idle pair has no other evidence. */
     private boolean served;
 
+    private @Nullable StreamEndProbe endProbe;
     private boolean failing;
     private long firstFailureNanos;
     private long lastFailureNanos;
@@ -110,6 +122,11 @@ public final class OutcomeSubscriber {
     /** Identifies the history of firstSequence by the timestampNanos of the outcome before it. Call it before start. */
     public void setPreviousTimestampNanos(long timestampNanos) {
         previousTimestampNanos = timestampNanos;
+    }
+
+    /** Makes the subscriber call onServed and onComplete. Call it before start. */
+    public void enableConfirmations() {
+        endProbe = new StreamEndProbe(listener::onComplete);
     }
 
     public void start() {
@@ -181,18 +198,34 @@ public final class OutcomeSubscriber {
             context.message.beginMessage(new FeedLoginEncoder()).apiKey(apiKey);
             link.sendMessage();
             awaitingHeartbeat = false;
+            if (endProbe != null) {
+                endProbe.onConnected();
+            }
             if (nextSequence == 0) {
                 link.measureRoundTrip();
                 awaitingHeartbeat = true;
-            } else if (dropCopy) {
+                return;
+            }
+            if (dropCopy) {
                 sendDropCopyRequest();
             } else {
                 context.message
                         .beginMessage(new SubscribeOutcomesEncoder())
                         .pairId(pairId)
                         .firstSequence(nextSequence)
-                        .previousTimestampNanos(previousTimestampNanos);
+                        .previousTimestampNanos(previousTimestampNanos)
+                        .reportsEnd((short) (endProbe == null ? 0 : 1));
                 link.sendMessage();
+            }
+            if (endProbe != null) {
+                link.measureRoundTrip();
+            }
+        }
+
+        @Override
+        public void onHeartbeatSent() {
+            if (endProbe != null) {
+                endProbe.onHeartbeatSent(context.environment.getMonotonicNanos());
             }
         }
 
@@ -205,9 +238,14 @@ public final class OutcomeSubscriber {
         @Override
         public void onHeartbeat() {
             served = true;
+            if (endProbe != null) {
+                endProbe.onHeartbeatAnswered();
+            }
             if (awaitingHeartbeat) {
                 awaitingHeartbeat = false;
                 sendDropCopyRequest();
+            } else if (endProbe != null) {
+                listener.onServed();
             }
         }
 
@@ -221,13 +259,21 @@ public final class OutcomeSubscriber {
                 nextSequence = position.nextSequence();
                 previousTimestampNanos = position.previousTimestampNanos();
                 listener.onPosition(nextSequence - 1, previousTimestampNanos);
+            } else if (endProbe != null && templateId == StreamEndDecoder.TEMPLATE_ID) {
+                StreamEndDecoder end = Messages.wrapMessage(new StreamEndDecoder(), buffer, offset);
+                endProbe.onStreamEnd(end.lastSequence(), TimeUnit.MILLISECONDS.toNanos(end.ageMillis()));
+            }
+            if (endProbe != null && !link.isClosed()) {
+                endProbe.onDelivered(nextSequence - 1);
             }
         }
 
         @Override
         public void onDisconnectMessage(DisconnectReason reason, boolean retryable, String text) {
             served = false;
-            if (!retryable) {
+            if (retryable) {
+                listener.onRefused(reason, text);
+            } else {
                 close();
                 listener.onTerminated(reason, text);
             }

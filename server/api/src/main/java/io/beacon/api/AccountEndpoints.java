@@ -27,7 +27,7 @@ final class AccountEndpoints {
     ObjectNode listOpenOrders(int accountId, Parameters parameters) {
         return readPage(
                 ORDERS + " AND status = 'OPEN'",
-                "SELECT max(order_id) FROM beacon.orders WHERE pair_id = ?",
+                PairRows.Table.ORDERS,
                 accountId,
                 parameters,
                 (row, items) -> Rows.writeOrder(row, items.addObject()));
@@ -36,7 +36,7 @@ final class AccountEndpoints {
     ObjectNode listFills(int accountId, Parameters parameters) {
         return readPage(
                 "(SELECT *, trade_sequence AS row_key FROM beacon.fills) items WHERE account_id = ?",
-                TradeEndpoints.SELECT_MAX_TRADE_KEY,
+                PairRows.Table.TRADES,
                 accountId,
                 parameters,
                 (row, items) -> Rows.writeFill(row, items.addObject()));
@@ -63,16 +63,17 @@ final class AccountEndpoints {
         }
         query.append("ORDER BY sequence DESC LIMIT 1");
         ObjectNode response = JsonNodeFactory.instance.objectNode();
-        ObjectNode sequences =
+        ObjectNode snapshot =
                 database.readRows(query, pair, accountId, row -> Rows.writeOrder(row, response.putObject("data")));
         if (!response.has("data")) {
             throw new ApiException(
                     404,
                     "unknown_order",
-                    "the account has no such order up to sequence " + sequences.get(pair.symbol())
+                    "the account has no such order up to sequence "
+                            + snapshot.get("sequences").get(pair.symbol())
                             + ", or it was a requote that ended without a fill, or a replace has renamed it");
         }
-        return response.set("sequences", sequences);
+        return response.setAll(snapshot);
     }
 
     /** The reservation is limited to the total, because orders from before the funds check reserve nothing until they are cancelled. */
@@ -92,22 +93,19 @@ final class AccountEndpoints {
                 .append("ORDER BY pair_id");
         ObjectNode response = JsonNodeFactory.instance.objectNode();
         ArrayNode allowances = response.putArray("data");
-        return response.set(
-                "sequences",
+        return response.setAll(
                 database.readRows(query, pair, accountId, row -> Rows.writeAllowance(row, allowances.addObject())));
     }
 
     private ObjectNode readPage(
-            String source, String selectMaxKey, int accountId, Parameters parameters, Page.RowWriter writer) {
+            String source, PairRows.Table table, int accountId, Parameters parameters, Page.RowWriter writer) {
         Pair pair = findPair(parameters);
         Query query = new Query()
                 .append(SELECT_WITH_SYMBOL)
                 .append(source, accountId)
                 .appendIfPresent("AND pair_id = ?", pair == null ? null : pair.pairId());
-        Page page = new Page(
-                query, pair == null ? null : new Query().append(selectMaxKey, pair.pairId()), false, parameters);
-        return page.getResponse()
-                .set("sequences", database.readRows(page.getQuery(), pair, accountId, row -> page.addRow(row, writer)));
+        Page page = new Page(query, pair == null ? null : new PairRows(pair.pairId(), table), false, parameters);
+        return page.getResponse().setAll(database.readRows(page, pair, accountId, row -> page.addRow(row, writer)));
     }
 
     private @Nullable Pair findPair(Parameters parameters) {

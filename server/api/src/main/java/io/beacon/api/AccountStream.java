@@ -15,6 +15,7 @@ import io.beacon.websocketprotocol.JsonInput;
 import io.beacon.websocketprotocol.JsonOutput;
 import io.beacon.websocketprotocol.Labels;
 import io.beacon.websocketprotocol.MessageException;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,11 +43,19 @@ public final class AccountStream implements Session.Listener {
     private final StreamServices services;
     private final Map<Integer, OutcomeSubscriber> subscribersByPairId = new HashMap<>();
     private final Set<Address> usedFeeds = new HashSet<>();
+
+    /** The pairs whose drop copy no feed has accepted yet. */
+    private final Set<PairListener> unservedPairs = new HashSet<>();
+
+    /** login_accepted and the later messages, until a feed has accepted the drop copy of each pair. Null from then on. */
+    private @Nullable List<byte[]> heldMessages = new ArrayList<>();
+
+    private boolean pairsListed;
     private @Nullable Session session;
     private @Nullable String apiKey;
     private long queuedBytes;
     private boolean paused;
-    private boolean sinkRunning = true;
+    private boolean sinkCurrent = true;
     private boolean closed;
 
     AccountStream(StreamServices services) {
@@ -143,6 +152,19 @@ public final class AccountStream implements Session.Listener {
         sendMessage(output.endObject());
         login.positions.forEach(this::subscribeToPair);
         refreshPairs();
+        services.environment.schedule(LOGIN_TIMEOUT_NANOS, () -> {
+            if (heldMessages != null) {
+                unservedPairs.stream().findAny().ifPresent(PairListener::disconnectUnserved);
+            }
+        });
+    }
+
+    private void releaseMessagesIfServed() {
+        List<byte[]> messages = heldMessages;
+        if (messages != null && pairsListed && unservedPairs.isEmpty() && !closed) {
+            heldMessages = null;
+            messages.forEach(this::sendText);
+        }
     }
 
     /** A pair without a cursor was first used after the first login, so all of its reports are due. */
@@ -162,16 +184,18 @@ public final class AccountStream implements Session.Listener {
                 () -> services.listPositions(services.access.authenticateKey(key), knownPairIds, true),
                 positions -> {
                     positions.forEach(this::subscribeToPair);
+                    pairsListed = true;
+                    releaseMessagesIfServed();
                     services.checkSink(this::finishRefresh);
                 },
                 this::disconnect);
     }
 
     /** Only the sink's tables name a new pair of the account. The other pairs need no sink, so the stream continues. */
-    private void finishRefresh(boolean currentSinkRunning) {
-        if (currentSinkRunning != sinkRunning) {
-            sinkRunning = currentSinkRunning;
-            sendMessage(services.output.beginMessage(sinkRunning ? "new_pairs_resumed" : "new_pairs_delayed"));
+    private void finishRefresh(boolean current) {
+        if (current != sinkCurrent) {
+            sinkCurrent = current;
+            sendMessage(services.output.beginMessage(sinkCurrent ? "new_pairs_resumed" : "new_pairs_delayed"));
         }
         if (queuedBytes == 0) {
             sendMessage(services.output.beginMessage("heartbeat"));
@@ -186,6 +210,8 @@ public final class AccountStream implements Session.Listener {
         int pairId = position.pair().getPairId();
         List<Address> feeds = services.prepareFeedAddresses();
         usedFeeds.addAll(feeds);
+        var listener = new PairListener(position.pair(), feeds.size());
+        unservedPairs.add(listener);
         var subscriber = new OutcomeSubscriber(
                 services.context,
                 feeds,
@@ -193,7 +219,8 @@ public final class AccountStream implements Session.Listener {
                 pairId,
                 position.sequence() + 1,
                 true,
-                new PairListener(position.pair()));
+                listener);
+        subscriber.enableConfirmations();
         subscriber.setPreviousTimestampNanos(position.timestampNanos());
         subscribersByPairId.put(pairId, subscriber);
         subscriber.start();
@@ -201,15 +228,23 @@ public final class AccountStream implements Session.Listener {
 
     private void sendMessage(JsonOutput message) {
         byte[] bytes = message.copyMessage();
-        int length = bytes.length;
         if (!closed) {
-            queuedBytes += length;
-            Objects.requireNonNull(session)
-                    .sendText(
-                            new String(bytes, UTF_8),
-                            Callback.from(
-                                    () -> services.environment.execute(() -> onSent(length)), this::onWebSocketError));
+            queuedBytes += bytes.length;
+            if (heldMessages == null) {
+                sendText(bytes);
+            } else {
+                heldMessages.add(bytes);
+            }
         }
+    }
+
+    private void sendText(byte[] bytes) {
+        int length = bytes.length;
+        Objects.requireNonNull(session)
+                .sendText(
+                        new String(bytes, UTF_8),
+                        Callback.from(
+                                () -> services.environment.execute(() -> onSent(length)), this::onWebSocketError));
     }
 
     private void onSent(int length) {
@@ -238,13 +273,46 @@ public final class AccountStream implements Session.Listener {
 
     private final class PairListener implements OutcomeSubscriber.Listener {
         private final DecimalPair pair;
+        private final int feedCount;
+        private int refusalCount;
 
-        PairListener(DecimalPair pair) {
+        /** Why a feed that stores the pair has last refused it, since one has served it. */
+        private @Nullable String refusalText;
+
+        PairListener(DecimalPair pair, int feedCount) {
             this.pair = pair;
+            this.feedCount = feedCount;
+        }
+
+        @Override
+        public void onServed() {
+            refusalText = null;
+            if (unservedPairs.remove(this)) {
+                releaseMessagesIfServed();
+            }
+        }
+
+        /** A stream that waited for one pair would keep the connections of the others from streams that can be complete. */
+        @Override
+        public void onRefused(DisconnectReason reason, String text) {
+            if (reason != DisconnectReason.UNKNOWN_PAIR) {
+                refusalText = text;
+            }
+            if (unservedPairs.contains(this) && ++refusalCount > feedCount && refusalText != null) {
+                disconnectUnserved();
+            }
+        }
+
+        void disconnectUnserved() {
+            disconnect(ApiException.createUnavailable(
+                    refusalText == null
+                            ? "no feed serves " + pair.getSymbol()
+                            : "the feeds refuse the drop copy of " + pair.getSymbol() + ": " + refusalText));
         }
 
         @Override
         public void onOutcome(int pairId, int partitionId, long epoch, OutcomeDecoder outcome) {
+            onServed();
             sendMessage(services.encoder.writeReport(pair, partitionId, epoch, outcome.buffer(), outcome.offset()));
             if (queuedBytes > MAX_QUEUED_BYTES) {
                 paused = true;
@@ -265,7 +333,7 @@ public final class AccountStream implements Session.Listener {
 
         @Override
         public void onUnserved(String cause) {
-            disconnect(ApiException.createUnavailable("no feed serves " + pair.getSymbol()));
+            disconnectUnserved();
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.beacon.api;
 
+import io.beacon.monitoring.NodeMonitor;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.security.ServerTls;
 import io.beacon.sink.Database;
@@ -39,10 +40,17 @@ public final class ApiServer {
 
     /** Passes the server's origin to startListener, and then blocks. */
     public static void serveRequests(
-            Database database, FeedAccessMonitor monitor, Settings settings, Consumer<String> startListener)
+            Database database,
+            FeedAccessMonitor monitor,
+            Settings settings,
+            NodeMonitor nodeMonitor,
+            Consumer<String> startListener)
             throws Exception {
         Server server = new Server();
-        ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+        ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
+        ApiMetrics metrics = new ApiMetrics();
+        nodeMonitor.addProbe(metrics);
+        server.setRequestLog(metrics);
         try (FeedConnections feeds = new FeedConnections(monitor)) {
             PairDirectory pairs = new PairDirectory(() -> feeds.getClient().listPairs(), System::nanoTime);
             AccessControl access = new AccessControl(feeds::getClient, settings);
@@ -59,6 +67,9 @@ public final class ApiServer {
                 server.addConnector(createConnector(server, settings));
                 server.addBean(new NetworkConnectionLimit(MAX_CONNECTION_COUNT, server));
                 server.start();
+                nodeMonitor.addEnvironment("account-streams", services.environment);
+                var unusedCheck = timer.scheduleWithFixedDelay(
+                        () -> metrics.checkDependencies(history, pairs), 0, 1, TimeUnit.SECONDS);
                 startListener.accept((settings.tls() == null ? "http://" : "https://") + settings.address());
                 server.join();
             }

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -24,6 +25,11 @@ import org.slf4j.LoggerFactory;
 final class HistoryDatabase implements AutoCloseable {
     interface RowHandler {
         void handleRow(ResultSet row) throws SQLException;
+    }
+
+    /** Runs queries in one snapshot. */
+    interface RowSource {
+        void readRows(Connection connection, RowHandler handler) throws SQLException;
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(HistoryDatabase.class);
@@ -49,14 +55,18 @@ final class HistoryDatabase implements AutoCloseable {
         pool.setValidationTimeout(250);
     }
 
-    /** Runs query, and returns the sequence of pair in the same snapshot. If pair is null, it returns that of each pair that accountId has used. */
-    ObjectNode readRows(Query query, @Nullable Pair pair, int accountId, RowHandler handler) {
+    /**
+     * Runs query, and returns the fields that say how current its snapshot is. They have the sequence of pair, or if that is null, of each pair
+     * that accountId has used.
+     */
+    ObjectNode readRows(RowSource query, @Nullable Pair pair, int accountId, RowHandler handler) {
         return ApiException.awaitFeedResponse(startRead(query, pair, accountId, handler));
     }
 
     /** As {@link #readRows}, but it blocks only for the database. The rows are valid once the result has completed. */
-    CompletableFuture<ObjectNode> startRead(Query query, @Nullable Pair pair, int accountId, RowHandler handler) {
-        ObjectNode sequences = JsonNodeFactory.instance.objectNode();
+    CompletableFuture<ObjectNode> startRead(RowSource query, @Nullable Pair pair, int accountId, RowHandler handler) {
+        ObjectNode fields = JsonNodeFactory.instance.objectNode();
+        ObjectNode sequences = fields.putObject("sequences");
         List<StoredPosition> storedPositions = new ArrayList<>();
         Query positions =
                 new Query().append("SELECT pair_id, symbol, last_sequence, last_timestamp_nanos FROM beacon.pairs");
@@ -77,18 +87,20 @@ final class HistoryDatabase implements AutoCloseable {
                 throw ApiException.createUnavailable("the database has another pair with pairId=" + pair.pairId());
             }
             query.readRows(connection, handler);
-
+            SinkHeartbeat.readLagMillis(connection)
+                    .ifPresentOrElse(
+                            lagMillis -> fields.put("lagMillis", lagMillis), () -> fields.putNull("lagMillis"));
         } catch (SQLException e) {
             throw convertFailure(e);
         }
-        return verifier.get().verifyPositions(storedPositions).thenApply(unused -> sequences);
+        return verifier.get().verifyPositions(storedPositions).thenApply(unused -> fields);
     }
 
     /** Blocks. */
-    boolean isSinkRunning() {
+    OptionalLong readLagMillis() {
         try (Connection connection = pool.getConnection()) {
             beginTransaction(connection);
-            return SinkHeartbeat.isEveryShardRunning(connection);
+            return SinkHeartbeat.readLagMillis(connection);
         } catch (SQLException e) {
             throw convertFailure(e);
         }

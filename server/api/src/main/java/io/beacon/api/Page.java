@@ -3,6 +3,7 @@ package io.beacon.api;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -17,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pages a list by the key (time, pair_id, row_key), so that new rows shift no later page. An owner with a slower clock can add rows
  * before the cursor. In the list of one pair from a time, the cursor therefore has the highest row_key that existed, and the next page
- * starts with such late rows. A list without a time range is paged by row_key alone if an index has that order.
+ * starts with such late rows. Any other list of one pair is paged by row_key alone.
  */
-final class Page {
+final class Page implements HistoryDatabase.RowSource {
     interface RowWriter {
         void writeRow(ResultSet row, ArrayNode items) throws SQLException;
     }
@@ -27,12 +28,17 @@ final class Page {
     private static final Pattern CURSOR =
             Pattern.compile("(?<position>([0-9]{1,17})-([0-9]{1,9})-([0-9]{1,18}))(?:-(?<maxRowKey>[0-9]{1,18}))?");
 
-    /** A cursor without it, such as one of release 0.4.0, continues in the order of time. */
+    /** A cursor without it, such as one of an earlier release, continues in the order of time. */
     private static final String ROW_KEY_ORDER_SUFFIX = "-0";
 
     private final ObjectNode response = JsonNodeFactory.instance.objectNode();
     private final ArrayNode items = response.putArray("data");
-    private final Query query = new Query();
+    private final Query rows;
+    private final @Nullable PairRows pairRows;
+    private final boolean hasRowKeyIndex;
+    private final @Nullable OffsetDateTime since;
+    private final @Nullable OffsetDateTime until;
+    private final @Nullable Matcher cursor;
     private final int limit;
     private final boolean includesLateRows;
     private final boolean orderedByRowKey;
@@ -43,51 +49,73 @@ final class Page {
      * Rows are oldest first with the parameter since, and otherwise newest first.
      *
      * @param rows must end in a WHERE clause
-     * @param maxRowKey selects the highest row_key of the list's pair, or is null for a list of several pairs
-     * @param hasRowKeyIndex whether rows are those of one pair, and an index has exactly them in the order of row_key
+     * @param pairRows is null for a list of several pairs
+     * @param hasRowKeyIndex whether an index has exactly rows in the order of row_key
      */
-    Page(Query rows, @Nullable Query maxRowKey, boolean hasRowKeyIndex, Parameters parameters) {
+    Page(Query rows, @Nullable PairRows pairRows, boolean hasRowKeyIndex, Parameters parameters) {
         limit = parameters.getLimit();
         response.putNull("cursor");
-        OffsetDateTime since = parameters.findTime("since");
-        OffsetDateTime until = parameters.findTime("until");
-        rows.appendIfPresent("AND time >= ?", since).appendIfPresent("AND time < ?", until);
-        String cursor = parameters.findText("cursor");
-        orderedByRowKey = hasRowKeyIndex
-                && since == null
-                && until == null
-                && (cursor == null || cursor.endsWith(ROW_KEY_ORDER_SUFFIX));
-        includesLateRows = since != null && maxRowKey != null;
-        query.append("SELECT *, (")
-                .appendQuery(includesLateRows ? Objects.requireNonNull(maxRowKey) : new Query().append("0"))
+        since = parameters.findTime("since");
+        until = parameters.findTime("until");
+        this.rows = rows.appendIfPresent("AND time >= ?", since).appendIfPresent("AND time < ?", until);
+        this.pairRows = pairRows;
+        this.hasRowKeyIndex = hasRowKeyIndex && until == null;
+        String cursorText = parameters.findText("cursor");
+        cursor = cursorText == null ? null : CURSOR.matcher(cursorText);
+        if (cursor != null) {
+            if (!cursor.matches()) {
+                throw ApiException.createInvalidField("cursor must be that of an earlier response");
+            }
+            lastPosition = cursor.group("position");
+        }
+        orderedByRowKey =
+                pairRows != null && since == null && (cursorText == null || cursorText.endsWith(ROW_KEY_ORDER_SUFFIX));
+        includesLateRows = pairRows != null && since != null;
+    }
+
+    @Override
+    public void readRows(Connection connection, HistoryDatabase.RowHandler handler) throws SQLException {
+        (orderedByRowKey ? createKeyOrderQuery(connection) : createTimeOrderQuery()).readRows(connection, handler);
+    }
+
+    private Query createKeyOrderQuery(Connection connection) throws SQLException {
+        long endKey = cursor == null ? Long.MAX_VALUE : Long.parseLong(cursor.group(4));
+        Query query = new Query()
+                .append("SELECT *, NULL::bigint AS late_row_key FROM (")
+                .appendQuery(rows);
+        if (hasRowKeyIndex) {
+            query.append("AND row_key < ? ORDER BY row_key", endKey);
+        } else {
+            // An order by the bare key would make the planner scan the pair's rows for those of the list.
+            query.appendQuery(Objects.requireNonNull(pairRows)
+                            .findLastRowConditions(connection, rows, endKey, until, limit + 1))
+                    .append("ORDER BY row_key + 0");
+        }
+        return query.append("DESC LIMIT ?) page ORDER BY row_key DESC", limit + 1);
+    }
+
+    private Query createTimeOrderQuery() {
+        Query query = new Query()
+                .append("SELECT *, (")
+                .appendQuery(
+                        includesLateRows ? Objects.requireNonNull(pairRows).selectMaxKey() : new Query().append("0"))
                 .append(") AS max_row_key FROM (");
         Query nextRows = new Query().appendQuery(rows);
         if (cursor != null) {
-            Matcher parts = CURSOR.matcher(cursor);
-            if (!parts.matches()) {
-                throw ApiException.createInvalidField("cursor must be that of an earlier response");
-            }
-            lastPosition = parts.group("position");
-            if (orderedByRowKey) {
-                nextRows.append("AND row_key < ?", Long.parseLong(parts.group(4)));
-            } else {
-                appendComparison(nextRows, since == null ? "<" : ">", parts);
-            }
-            if (includesLateRows && parts.group("maxRowKey") != null) {
+            appendComparison(nextRows, since == null ? "<" : ">", cursor);
+            if (includesLateRows && cursor.group("maxRowKey") != null) {
                 // An order by the bare key would make the planner scan every later row for a late one.
                 query.append("SELECT *, row_key AS late_row_key FROM (");
-                appendComparison(query.appendQuery(rows), "<", parts)
+                appendComparison(query.appendQuery(rows), "<", cursor)
                         .append(
                                 "AND row_key > ? ORDER BY row_key + 0 LIMIT ?",
-                                Long.parseLong(parts.group("maxRowKey")),
+                                Long.parseLong(cursor.group("maxRowKey")),
                                 limit + 1)
                         .append(") late_rows UNION ALL");
             }
         }
-        String order = orderedByRowKey
-                ? "row_key DESC"
-                : "time %1$s, pair_id %1$s, row_key %1$s".formatted(since == null ? "DESC" : "ASC");
-        query.append("SELECT *, NULL::bigint AS late_row_key FROM (")
+        String order = "time %1$s, pair_id %1$s, row_key %1$s".formatted(since == null ? "DESC" : "ASC");
+        return query.append("SELECT *, NULL::bigint AS late_row_key FROM (")
                 .appendQuery(nextRows)
                 .append("ORDER BY " + order + " LIMIT ?) next_rows) page", limit + 1)
                 .append("ORDER BY late_row_key NULLS LAST, " + order + " LIMIT ?", limit + 1);
@@ -104,10 +132,6 @@ final class Page {
                 time,
                 Integer.parseInt(cursor.group(3)),
                 Long.parseLong(cursor.group(4)));
-    }
-
-    Query getQuery() {
-        return query;
     }
 
     void addRow(ResultSet row, RowWriter writer) throws SQLException {

@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An SQL statement with its arguments. */
-final class Query {
+final class Query implements HistoryDatabase.RowSource {
     private final StringBuilder sql = new StringBuilder();
     private final List<Object> arguments = new ArrayList<>();
 
@@ -27,7 +27,8 @@ final class Query {
         return value == null ? this : append(fragment, value);
     }
 
-    void readRows(Connection connection, HistoryDatabase.RowHandler handler) throws SQLException {
+    @Override
+    public void readRows(Connection connection, HistoryDatabase.RowHandler handler) throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql.toString())) {
             for (int index = 0; index < arguments.size(); index++) {
                 statement.setObject(index + 1, arguments.get(index));

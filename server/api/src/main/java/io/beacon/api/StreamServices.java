@@ -9,6 +9,7 @@ import io.beacon.runtime.Address;
 import io.beacon.runtime.NettyEnvironment;
 import io.beacon.runtime.NetworkSecurity;
 import io.beacon.sink.FeedAccess;
+import io.beacon.sink.SinkHeartbeat;
 import io.beacon.websocket.ReportEncoder;
 import io.beacon.websocketprotocol.JsonInput;
 import io.beacon.websocketprotocol.JsonOutput;
@@ -41,7 +42,7 @@ final class StreamServices implements AutoCloseable {
     private final PairDirectory pairs;
     private final HistoryDatabase database;
     private final List<Consumer<Boolean>> sinkResultHandlers = new ArrayList<>();
-    private @Nullable Boolean recentSinkRunning;
+    private @Nullable Boolean recentSinkCurrent;
 
     StreamServices(FeedConnections feeds, AccessControl access, PairDirectory pairs, HistoryDatabase database) {
         this.feeds = feeds;
@@ -57,27 +58,27 @@ final class StreamServices implements AutoCloseable {
         return current.addresses();
     }
 
-    /** Passes resultHandler whether the sink runs. All streams share a check of its heartbeats for SINK_CHECK_INTERVAL_NANOS. */
+    /** Passes resultHandler whether the sink is current. All streams share a check of its heartbeats for SINK_CHECK_INTERVAL_NANOS. */
     void checkSink(Consumer<Boolean> resultHandler) {
-        if (recentSinkRunning != null) {
-            resultHandler.accept(recentSinkRunning);
+        if (recentSinkCurrent != null) {
+            resultHandler.accept(recentSinkCurrent);
             return;
         }
         sinkResultHandlers.add(resultHandler);
         if (sinkResultHandlers.size() == 1) {
             runBlocking(
-                    () -> CompletableFuture.completedFuture(database.isSinkRunning()),
+                    () -> CompletableFuture.completedFuture(SinkHeartbeat.isCurrent(database.readLagMillis())),
                     this::recordSinkCheck,
                     failure -> recordSinkCheck(false));
         }
     }
 
-    private void recordSinkCheck(boolean running) {
-        recentSinkRunning = running;
-        environment.schedule(SINK_CHECK_INTERVAL_NANOS, () -> recentSinkRunning = null);
+    private void recordSinkCheck(boolean current) {
+        recentSinkCurrent = current;
+        environment.schedule(SINK_CHECK_INTERVAL_NANOS, () -> recentSinkCurrent = null);
         List<Consumer<Boolean>> handlers = List.copyOf(sinkResultHandlers);
         sinkResultHandlers.clear();
-        handlers.forEach(handler -> handler.accept(running));
+        handlers.forEach(handler -> handler.accept(current));
     }
 
     /**
@@ -119,7 +120,7 @@ final class StreamServices implements AutoCloseable {
                         accountId,
                         row -> rows.add(new Row(row.getString(1), row.getLong(2), row.getLong(3))))
                 .thenApplyAsync(
-                        sequences -> rows.stream()
+                        unused -> rows.stream()
                                 .map(row -> createPosition(row.symbol, row.sequence, row.timestampNanos))
                                 .toList(),
                         workers);

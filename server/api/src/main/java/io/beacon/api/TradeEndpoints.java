@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The public responses that come from the database. */
 final class TradeEndpoints {
-    static final String SELECT_MAX_TRADE_KEY = "SELECT max(sequence) FROM beacon.trades WHERE pair_id = ?";
-
     private static final Map<String, Integer> MINUTES_BY_TIMEFRAME =
             Map.of("1m", 1, "5m", 5, "15m", 15, "30m", 30, "1h", 60, "4h", 240, "1d", 1440);
 
@@ -32,17 +30,14 @@ final class TradeEndpoints {
                 SELECT * FROM (
                     SELECT pair_id, sequence AS row_key, sequence AS trade_sequence, time, taker_side AS side, price, quantity FROM beacon.trades
                 ) trades WHERE pair_id = ?""", pair.pairId());
-        Page page = new Page(query, new Query().append(SELECT_MAX_TRADE_KEY, pair.pairId()), true, parameters);
+        Page page = new Page(query, new PairRows(pair.pairId(), PairRows.Table.TRADES), true, parameters);
         return page.getResponse()
-                .set(
-                        "sequences",
-                        database.readRows(
-                                page.getQuery(),
-                                pair,
-                                0,
-                                row -> page.addRow(
-                                        row,
-                                        (trade, items) -> Rows.writeTrade(trade, pair.symbol(), items.addObject()))));
+                .setAll(database.readRows(
+                        page,
+                        pair,
+                        0,
+                        row -> page.addRow(
+                                row, (trade, items) -> Rows.writeTrade(trade, pair.symbol(), items.addObject()))));
     }
 
     ObjectNode listCandles(Parameters parameters) {
@@ -69,8 +64,7 @@ final class TradeEndpoints {
                 .append("GROUP BY 1 ORDER BY 1 " + direction + " LIMIT ?) candles ORDER BY time", limit);
         ObjectNode response = JsonNodeFactory.instance.objectNode();
         ArrayNode candles = response.putArray("data");
-        return response.set(
-                "sequences", database.readRows(query, pair, 0, row -> Rows.writeCandle(row, candles.addArray())));
+        return response.setAll(database.readRows(query, pair, 0, row -> Rows.writeCandle(row, candles.addArray())));
     }
 
     private static @Nullable OffsetDateTime roundUp(@Nullable OffsetDateTime time, int minutes) {

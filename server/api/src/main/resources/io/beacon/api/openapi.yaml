@@ -75,6 +75,7 @@ paths:
                 properties:
                   data: {type: array, items: {$ref: '#/components/schemas/Trade'}}
                   sequences: {$ref: '#/components/schemas/Sequences'}
+                  lagMillis: {$ref: '#/components/schemas/LagMillis'}
                   cursor: {$ref: '#/components/schemas/Cursor'}
         default: {$ref: '#/components/responses/Error'}
   /v1/candles:
@@ -97,6 +98,7 @@ paths:
                 properties:
                   data: {type: array, items: {$ref: '#/components/schemas/Candle'}}
                   sequences: {$ref: '#/components/schemas/Sequences'}
+                  lagMillis: {$ref: '#/components/schemas/LagMillis'}
         default: {$ref: '#/components/responses/Error'}
   /v1/orders:
     get:
@@ -119,6 +121,7 @@ paths:
                 properties:
                   data: {type: array, items: {$ref: '#/components/schemas/Order'}}
                   sequences: {$ref: '#/components/schemas/Sequences'}
+                  lagMillis: {$ref: '#/components/schemas/LagMillis'}
                   cursor: {$ref: '#/components/schemas/Cursor'}
         default: {$ref: '#/components/responses/Error'}
   /v1/order:
@@ -140,6 +143,7 @@ paths:
                 properties:
                   data: {$ref: '#/components/schemas/Order'}
                   sequences: {$ref: '#/components/schemas/Sequences'}
+                  lagMillis: {$ref: '#/components/schemas/LagMillis'}
         default: {$ref: '#/components/responses/Error'}
   /v1/fills:
     get:
@@ -162,6 +166,7 @@ paths:
                 properties:
                   data: {type: array, items: {$ref: '#/components/schemas/Fill'}}
                   sequences: {$ref: '#/components/schemas/Sequences'}
+                  lagMillis: {$ref: '#/components/schemas/LagMillis'}
                   cursor: {$ref: '#/components/schemas/Cursor'}
         default: {$ref: '#/components/responses/Error'}
   /v1/allowances:
@@ -181,6 +186,7 @@ paths:
                 properties:
                   data: {type: array, items: {$ref: '#/components/schemas/Allowance'}}
                   sequences: {$ref: '#/components/schemas/Sequences'}
+                  lagMillis: {$ref: '#/components/schemas/LagMillis'}
         default: {$ref: '#/components/responses/Error'}
 components:
   securitySchemes:
@@ -215,6 +221,10 @@ components:
       description: For each symbol, the outcome sequence up to which the response is current
       type: object
       additionalProperties: {type: integer, format: int64}
+    LagMillis:
+      description: The response includes every command that was older than this. Null until a sink has caught up for the first time
+      type: [integer, 'null']
+      format: int64
     Cursor: {type: [string, 'null'], description: Null on the last page}
     Level: {type: array, items: {type: string}, minItems: 2, maxItems: 2, description: Price and amount}
     Candle:

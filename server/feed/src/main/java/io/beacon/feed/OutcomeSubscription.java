@@ -181,6 +181,18 @@ final class OutcomeSubscription {
         return readable ? sendBlock() : 0;
     }
 
+    /** Names the stream's end, if that is the pair's and the subscriber's position is of the same history. */
+    void reportEnd() {
+        if (stream != null
+                && stream.isServable()
+                && stream.isCurrent()
+                && !stream.isLagging()
+                && !needsSequenceCheck
+                && !previous.needsComparison()) {
+            subscriber.sendStreamEnd(pairId, stream.getLastSequence(), stream.getStalenessNanos());
+        }
+    }
+
     void onSecond() {
         reportPosition();
         if (stream == null) {

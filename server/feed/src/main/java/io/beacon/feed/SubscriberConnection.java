@@ -18,6 +18,7 @@ import io.beacon.protocol.codec.HeartbeatEncoder;
 import io.beacon.protocol.codec.KeyStatusEncoder;
 import io.beacon.protocol.codec.ListPairsDecoder;
 import io.beacon.protocol.codec.MessageHeaderDecoder;
+import io.beacon.protocol.codec.StreamEndEncoder;
 import io.beacon.protocol.codec.StreamOutcomesEncoder;
 import io.beacon.protocol.codec.SubscribeDropCopyDecoder;
 import io.beacon.protocol.codec.SubscribeOutcomesDecoder;
@@ -44,6 +45,9 @@ final class SubscriberConnection implements ConnectionHandler {
     private static final int LOGIN_TIMEOUT_SECONDS = 5;
     private static final int SILENCE_TIMEOUT_SECONDS = 30;
 
+    /** The longest delay of a drop copy's request that its start covers without ageMillis. */
+    private static final long MAX_REQUEST_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     final SubscriptionSet subscriptions;
 
     private final SubscriberServer server;
@@ -63,6 +67,10 @@ final class SubscriberConnection implements ConnectionHandler {
     /** A client measures ageMillis after it has received this heartbeat, so no delay of its request makes the start late. */
     private OptionalLong lastHeartbeatNanos = OptionalLong.empty();
 
+    /** The earliest time at which the connection can have reached the feed's machine. */
+    private long openNanos;
+
+    private boolean reportsEnds;
     private int ageSeconds;
     private int silentSeconds;
 
@@ -75,6 +83,7 @@ final class SubscriberConnection implements ConnectionHandler {
     @Override
     public void onOpen(Connection connection) {
         openConnection = connection;
+        openNanos = server.stalls.getEarliestArrivalNanos();
         connection.limitSocketQueue();
         if (!server.tryAddConnection(this)) {
             disconnectAtLimit();
@@ -98,6 +107,9 @@ final class SubscriberConnection implements ConnectionHandler {
             disconnectSlowConsumer();
         } else if (header.templateId() == HeartbeatDecoder.TEMPLATE_ID) {
             lastHeartbeatNanos = OptionalLong.of(server.environment.getMonotonicNanos());
+            if (reportsEnds) {
+                subscriptions.reportEnds();
+            }
             message.beginMessage(new HeartbeatEncoder());
             connection.send(message.getBuffer(), message.getLength());
         } else if (header.templateId() == FeedLoginDecoder.TEMPLATE_ID && identity == null) {
@@ -107,8 +119,11 @@ final class SubscriberConnection implements ConnectionHandler {
                 && identity != null
                 && !isDropCopy()) {
             SubscribeOutcomesDecoder request = Messages.wrapMessage(new SubscribeOutcomesDecoder(), buffer, offset);
-            long timestampNanos =
-                    header.blockLength() < SubscribeOutcomesDecoder.BLOCK_LENGTH ? 0 : request.previousTimestampNanos();
+            long timestampNanos = header.blockLength() < SubscribeOutcomesDecoder.reportsEndEncodingOffset()
+                    ? 0
+                    : request.previousTimestampNanos();
+            reportsEnds |= header.blockLength() > SubscribeOutcomesDecoder.reportsEndEncodingOffset()
+                    && request.reportsEnd() == 1;
             addSubscription(request.pairId(), request.firstSequence(), 0, timestampNanos, false);
         } else if (header.templateId() == SubscribeDropCopyDecoder.TEMPLATE_ID
                 && header.blockLength() >= SubscribeDropCopyDecoder.ageMillisEncodingOffset()
@@ -314,11 +329,11 @@ final class SubscriberConnection implements ConnectionHandler {
                 new OutcomeSubscription(server, this, pairId, firstSequence, previousTimestampNanos, start, watchOnly));
     }
 
-    /** Returns the monotonic time from which a drop copy from sequence 0 starts. */
+    /** Returns the monotonic time from which a drop copy from sequence 0 starts. A request without an age can be as old as its connection. */
     private long computeRequestNanos(int ageMillis) {
         long arrivalNanos = server.stalls.getEarliestArrivalNanos();
         return ageMillis <= 0
-                ? arrivalNanos
+                ? Math.max(openNanos, arrivalNanos - MAX_REQUEST_DELAY_NANOS)
                 : lastHeartbeatNanos.orElse(arrivalNanos) - TimeUnit.MILLISECONDS.toNanos(ageMillis);
     }
 
@@ -345,6 +360,14 @@ final class SubscriberConnection implements ConnectionHandler {
         }
         silentSeconds = 0;
         return length;
+    }
+
+    void sendStreamEnd(int pairId, long lastSequence, long ageNanos) {
+        message.beginMessage(new StreamEndEncoder())
+                .pairId(pairId)
+                .lastSequence(lastSequence)
+                .ageMillis((int) TimeUnit.NANOSECONDS.toMillis(ageNanos) + 1);
+        getConnection().send(message.getBuffer(), message.getLength());
     }
 
     void disconnect(DisconnectReason reason, boolean retryable, String text) {

@@ -50,6 +50,10 @@ final class SubscriptionSet {
         subscriptionsByPairId.values().forEach(OutcomeSubscription::activate);
     }
 
+    void reportEnds() {
+        subscriptionsByPairId.values().forEach(OutcomeSubscription::reportEnd);
+    }
+
     /** Returns whether the set must stay in the server's activeSets. */
     boolean updateActivity() {
         active = !sendQueue.isEmpty();

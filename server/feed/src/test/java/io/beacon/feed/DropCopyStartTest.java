@@ -13,7 +13,6 @@ import io.beacon.protocol.codec.SubscribeDropCopyEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.ConnectionKind;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.simulatedruntime.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyStartTest {
     private final FeedFixture fixture = new FeedFixture(1);
@@ -94,9 +92,6 @@ class DropCopyStartTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a request without ageMillis does not tell how long it was delayed",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotSkipOutcomesIfARequestWithoutAnAgeIsDelayed() {
         fixture.startFeed();
         fixture.addEntries(100);

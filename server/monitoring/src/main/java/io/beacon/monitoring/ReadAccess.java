@@ -4,6 +4,7 @@ import io.beacon.runtime.Address;
 import io.beacon.runtime.network.FreePorts;
 import io.beacon.runtime.security.ClusterIdentity;
 import io.beacon.runtime.security.ClusterSecrets;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may read metrics and the console's data: anyone on a loopback port, else the monitoring token's holder. */
@@ -11,13 +12,16 @@ public final class ReadAccess {
     public static final String TOKEN_LABEL = "beacon-monitoring-1";
 
     private final Address serverAddress;
-    private final ClusterSecrets secrets;
-    private final String clusterId;
+    private final Predicate<String> authorizationCheck;
 
     public ReadAccess(Address serverAddress, ClusterSecrets secrets, String clusterId) {
-        this.clusterId = clusterId;
+        this(serverAddress, authorization -> secrets.acceptsBearerToken(authorization, TOKEN_LABEL, clusterId));
+    }
+
+    /** authorizationCheck decides about the value of an Authorization header. */
+    public ReadAccess(Address serverAddress, Predicate<String> authorizationCheck) {
         this.serverAddress = serverAddress;
-        this.secrets = secrets;
+        this.authorizationCheck = authorizationCheck;
     }
 
     /** Returns the monitoring token of a tool that holds clusterSecret. It reveals neither the secret nor the admin token. */
@@ -28,7 +32,7 @@ public final class ReadAccess {
     /** The parameters are the request's Host and Authorization headers. */
     public boolean isAllowed(@Nullable String host, @Nullable String authorization) {
         if (authorization != null) {
-            return secrets.acceptsBearerToken(authorization, TOKEN_LABEL, clusterId);
+            return authorizationCheck.test(authorization);
         }
         // Another name in the Host header means a proxy, or a web page whose name resolves to loopback.
         String hostName = host == null ? "" : host.replaceFirst(":\\d+$", "");

@@ -29,7 +29,7 @@ public final class PostgresSink {
             }
         }
 
-        private IntPredicate createPairIdFilter(int workerIndex) {
+        IntPredicate createPairIdFilter(int workerIndex) {
             return pairId -> pairId % shardCount == shardIndex && pairId / shardCount % connectionCount == workerIndex;
         }
     }
@@ -41,7 +41,7 @@ public final class PostgresSink {
     private PostgresSink() {}
 
     /** Ends only with an exception. It fails at once if the database is unreachable at the start, and retries later outages. */
-    public static void copyOutcomes(Database database, FeedAccessMonitor feeds, Settings settings)
+    public static void copyOutcomes(Database database, FeedAccessMonitor feeds, Settings settings, SinkMetrics metrics)
             throws InterruptedException {
         try {
             database.migrateSchema();
@@ -51,7 +51,7 @@ public final class PostgresSink {
         while (true) {
             FeedAccess access = feeds.getAccess();
             try {
-                copyUntilAccessChanges(database, feeds, access, settings);
+                copyUntilAccessChanges(database, feeds, access, settings, metrics);
             } catch (CompletionException e) {
                 // The feeds refuse the key of a rotated secret at once.
                 feeds.refreshAccess();
@@ -63,21 +63,16 @@ public final class PostgresSink {
     }
 
     private static void copyUntilAccessChanges(
-            Database database, FeedAccessMonitor feeds, FeedAccess access, Settings settings)
+            Database database, FeedAccessMonitor feeds, FeedAccess access, Settings settings, SinkMetrics metrics)
             throws InterruptedException {
         CompletableFuture<Void> termination = new CompletableFuture<>();
         try (FeedClient client = access.createClient()) {
             List<SinkWorker> workers = new ArrayList<>();
             for (int index = 0; index < settings.connectionCount(); index++) {
-                workers.add(new SinkWorker(
-                        database,
-                        access::createClient,
-                        settings.createPairIdFilter(index),
-                        new SinkHeartbeat(settings, index),
-                        settings.keepsUnfilledOrders(),
-                        termination));
+                workers.add(new SinkWorker(database, access::createClient, settings, index, metrics, termination));
                 new Thread(workers.get(index)::runWithRetries, "sink-" + index).start();
             }
+            long requestNanos = System.nanoTime();
             CompletableFuture<List<Pair>> pairs = client.listPairs();
             while (feeds.getAccess().equals(access)) {
                 CompletableFuture.anyOf(termination, pairs)
@@ -87,9 +82,11 @@ public final class PostgresSink {
                     LOG.warn("no feed lists the pairs, retrying: feeds={}", access);
                     continue;
                 }
-                List<Pair> listedPairs = pairs.join();
-                workers.forEach(worker -> worker.setPairs(listedPairs));
+                for (SinkWorker worker : workers) {
+                    worker.setPairs(pairs.join(), requestNanos);
+                }
                 Thread.sleep(PAIR_LIST_INTERVAL_MILLIS);
+                requestNanos = System.nanoTime();
                 pairs = client.listPairs();
             }
         } finally {

@@ -14,11 +14,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,22 +28,25 @@ import org.slf4j.LoggerFactory;
 
 /** Copies some pairs over one database connection. After a failure, whose commit may have succeeded, it restarts from the stored cursors. */
 final class SinkWorker {
+    /** The worker's pairs, which include every one that existed at requestNanos. */
+    private record Listing(List<Pair> pairs, long requestNanos) {}
+
     private static final Logger LOG = LoggerFactory.getLogger(SinkWorker.class);
     private static final long RETRY_DELAY_MILLIS = 1000;
     private static final long MIN_BATCH_INTERVAL_MILLIS = 50;
     private static final long CURSOR_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final Database database;
     private final Supplier<FeedClient> feedClientFactory;
     private final IntPredicate pairIdFilter;
     private final SinkHeartbeat heartbeat;
+    private final int index;
+    private final SinkMetrics metrics;
     private final boolean keepsUnfilledOrders;
     private final CompletableFuture<Void> termination;
     /** Null until a feed has listed the pairs. */
-    private volatile @Nullable List<Pair> pairs;
-
-    /** A heartbeat follows each list of pairs, so a sink that reaches no feed writes none. */
-    private final AtomicBoolean heartbeatDue = new AtomicBoolean();
+    private volatile @Nullable Listing listing;
 
     private boolean lockTimedOut;
 
@@ -49,23 +54,26 @@ final class SinkWorker {
     SinkWorker(
             Database database,
             Supplier<FeedClient> feedClientFactory,
-            IntPredicate pairIdFilter,
-            SinkHeartbeat heartbeat,
-            boolean keepsUnfilledOrders,
+            PostgresSink.Settings settings,
+            int index,
+            SinkMetrics metrics,
             CompletableFuture<Void> termination) {
         this.database = database;
         this.feedClientFactory = feedClientFactory;
-        this.pairIdFilter = pairIdFilter;
-        this.heartbeat = heartbeat;
-        this.keepsUnfilledOrders = keepsUnfilledOrders;
+        this.index = index;
+        this.metrics = metrics;
+        pairIdFilter = settings.createPairIdFilter(index);
+        heartbeat = new SinkHeartbeat(settings, index);
+        keepsUnfilledOrders = settings.keepsUnfilledOrders();
         this.termination = termination;
     }
 
-    void setPairs(List<Pair> allPairs) {
-        pairs = allPairs.stream()
-                .filter(pair -> pairIdFilter.test(pair.pairId()))
-                .toList();
-        heartbeatDue.set(true);
+    void setPairs(List<Pair> allPairs, long requestNanos) {
+        listing = new Listing(
+                allPairs.stream()
+                        .filter(pair -> pairIdFilter.test(pair.pairId()))
+                        .toList(),
+                requestNanos);
     }
 
     void runWithRetries() {
@@ -78,6 +86,7 @@ final class SinkWorker {
                         throw new IllegalStateException("the database refused a statement: " + e.getMessage(), e);
                     }
                     LOG.warn("retrying after a database failure: sqlState={}: {}", e.getSQLState(), e.getMessage());
+                    metrics.failureCount.increment();
                     lockTimedOut = Database.LOCK_TIMEOUT_STATE.equals(e.getSQLState());
                     Thread.sleep(RETRY_DELAY_MILLIS);
                 }
@@ -96,37 +105,67 @@ final class SinkWorker {
             }
             Map<Integer, Long> storedSequencesByPairId = new HashMap<>();
             BitSet watchedPairIds = new BitSet();
+            Map<Integer, Long> completeNanosByPairId = new ConcurrentHashMap<>();
+            OptionalLong storedCompleteNanos = OptionalLong.empty();
             long lastCheckNanos = System.nanoTime();
+            long lastHeartbeatNanos = lastCheckNanos;
             while (!termination.isDone()) {
                 long startNanos = System.nanoTime();
-                List<Pair> listedPairs = pairs;
-                List<Pair> newPairs = Objects.requireNonNullElse(listedPairs, List.<Pair>of()).stream()
-                        .filter(pair -> !storedSequencesByPairId.containsKey(pair.pairId()))
-                        .toList();
-                if (!newPairs.isEmpty()
-                        || (listedPairs != null && startNanos - lastCheckNanos > CURSOR_CHECK_INTERVAL_NANOS)) {
-                    lastCheckNanos = startNanos;
-                    Database.beginTransaction(connection);
-                    for (Pair pair : newPairs) {
-                        Cursor cursor = loadCursor(connection, pair);
-                        storedSequencesByPairId.put(pair.pairId(), cursor.sequence());
-                        subscribeToPair(client, buffer, pair, cursor);
+                Listing current = listing;
+                OptionalLong completeNanos = OptionalLong.empty();
+                if (current != null) {
+                    List<Pair> newPairs = current.pairs.stream()
+                            .filter(pair -> !storedSequencesByPairId.containsKey(pair.pairId()))
+                            .toList();
+                    if (!newPairs.isEmpty() || startNanos - lastCheckNanos > CURSOR_CHECK_INTERVAL_NANOS) {
+                        lastCheckNanos = startNanos;
+                        Database.beginTransaction(connection);
+                        for (Pair pair : newPairs) {
+                            Cursor cursor = loadCursor(connection, pair);
+                            storedSequencesByPairId.put(pair.pairId(), cursor.sequence());
+                            subscribeToPair(
+                                    client,
+                                    buffer,
+                                    pair,
+                                    cursor,
+                                    nanos -> completeNanosByPairId.put(pair.pairId(), nanos));
+                        }
+                        verifyCursors(connection, client, storedSequencesByPairId, watchedPairIds);
+                        connection.commit();
                     }
-                    verifyCursors(connection, client, storedSequencesByPairId, watchedPairIds);
-                    connection.commit();
+                    if (startNanos - lastHeartbeatNanos > HEARTBEAT_INTERVAL_NANOS) {
+                        lastHeartbeatNanos = startNanos;
+                        completeNanos = findCompleteNanos(current, completeNanosByPairId);
+                    }
                 }
+                // The batch is taken after completeNanos, so it has the last outcomes from before that time.
                 Batch batch = buffer.takeBatch();
                 BatchWriter.writeBatch(connection, batch);
-                if (heartbeatDue.getAndSet(false) && !client.hasUnservedSubscription()) {
-                    heartbeat.writeRow(connection);
+                for (Batch.CursorChange change : batch.cursorsByPairId.values()) {
+                    storedSequencesByPairId.put(change.pairId(), change.cursor().sequence());
+                    metrics.outcomeCount.add(change.cursor().sequence() - change.storedSequence());
                 }
-                batch.cursorsByPairId
-                        .values()
-                        .forEach(change -> storedSequencesByPairId.put(
-                                change.pairId(), change.cursor().sequence()));
+                if (completeNanos.isPresent() && !completeNanos.equals(storedCompleteNanos)) {
+                    heartbeat.writeRow(connection, completeNanos.getAsLong());
+                    metrics.recordCompletion(index, completeNanos.getAsLong());
+                    storedCompleteNanos = completeNanos;
+                }
                 Thread.sleep(Math.max(0, MIN_BATCH_INTERVAL_MILLIS - (System.nanoTime() - startNanos) / 1_000_000));
             }
         }
+    }
+
+    /** Returns a time before which every outcome of every pair has been received, unless a pair has not reached its end yet. */
+    private static OptionalLong findCompleteNanos(Listing listing, Map<Integer, Long> completeNanosByPairId) {
+        long earliestNanos = listing.requestNanos;
+        for (Pair pair : listing.pairs) {
+            Long nanos = completeNanosByPairId.get(pair.pairId());
+            if (nanos == null) {
+                return OptionalLong.empty();
+            }
+            earliestNanos += Math.min(0, nanos - earliestNanos);
+        }
+        return OptionalLong.of(earliestNanos);
     }
 
     /**
@@ -159,10 +198,15 @@ final class SinkWorker {
         }
     }
 
-    private void subscribeToPair(FeedClient client, BatchBuffer buffer, Pair pair, Cursor cursor) {
+    private void subscribeToPair(
+            FeedClient client, BatchBuffer buffer, Pair pair, Cursor cursor, LongConsumer completionListener) {
         terminateOnFailure(
                 client.subscribeToOutcomes(
-                        pair.pairId(), cursor.sequence() + 1, cursor.timestampNanos(), buffer.createListener(cursor)),
+                        pair.pairId(),
+                        cursor.sequence() + 1,
+                        cursor.timestampNanos(),
+                        buffer.createListener(cursor),
+                        completionListener),
                 pair.symbol());
     }
 

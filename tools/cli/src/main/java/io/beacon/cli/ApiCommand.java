@@ -1,6 +1,7 @@
 package io.beacon.cli;
 
 import io.beacon.api.ApiServer;
+import io.beacon.monitoring.NodeMonitor;
 import io.beacon.runtime.Address;
 import io.beacon.runtime.network.FreePorts;
 import io.beacon.runtime.security.ServerTls;
@@ -22,6 +23,9 @@ final class ApiCommand implements Callable<Integer> {
 
     @Mixin
     DatabaseOption database = new DatabaseOption();
+
+    @Mixin
+    MonitoringOption monitoring = new MonitoringOption();
 
     @Option(
             names = "--listen",
@@ -50,6 +54,7 @@ final class ApiCommand implements Callable<Integer> {
     int maxRequestsPerSecond = 100;
 
     @Override
+    @SuppressWarnings("try") // The monitoring server only needs to be closed.
     public Integer call() throws Exception {
         if ((certificateFile == null) != (keyFile == null)) {
             throw new IllegalArgumentException("--certificate-file and --key-file need each other");
@@ -64,11 +69,14 @@ final class ApiCommand implements Callable<Integer> {
                     + " needs --certificate-file and --key-file, or --behind-proxy");
         }
         Database source = database.createDatabase(ApiServer.DATABASE_PROPERTIES);
-        try (FeedAccessMonitor monitor = feeds.startMonitor()) {
+        NodeMonitor nodeMonitor = new NodeMonitor();
+        try (FeedAccessMonitor monitor = feeds.startMonitor();
+                var unused = monitoring.startServer(nodeMonitor, tls)) {
             ApiServer.serveRequests(
                     source,
                     monitor,
                     new ApiServer.Settings(address, tls, behindProxy, maxRequestsPerSecond),
+                    nodeMonitor,
                     origin -> System.out.println("Serving " + origin + "/v1/openapi.yaml"));
         }
         return 0;

@@ -1,20 +1,34 @@
 package io.beacon.cli;
 
+import io.beacon.monitoring.NodeMonitor;
 import io.beacon.sink.Database;
 import io.beacon.sink.FeedAccessMonitor;
 import io.beacon.sink.PostgresSink;
+import io.beacon.sink.SinkHeartbeat;
+import io.beacon.sink.SinkMetrics;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Map;
+import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(name = "sink", description = "Copy trades, orders and transfers into a database.")
 final class SinkCommand {
+    @Spec
+    @SuppressWarnings("NullAway.Init") // Injected by picocli.
+    CommandSpec spec;
+
     @Command(name = "postgres", description = "Copy into PostgreSQL, exactly once, until the process is stopped.")
+    @SuppressWarnings("try") // The monitoring server only needs to be closed.
     void runPostgresSink(
             @Mixin FeedOptions feeds,
             @Mixin DatabaseOption database,
+            @Mixin MonitoringOption monitoring,
             @Option(
                             names = "--shard-count",
                             paramLabel = "N",
@@ -40,8 +54,33 @@ final class SinkCommand {
             throws IOException, InterruptedException {
         var settings = new PostgresSink.Settings(shardIndex, shardCount, connectionCount, keepsUnfilledOrders);
         Database target = database.createDatabase(Map.of());
-        try (FeedAccessMonitor monitor = feeds.startMonitor()) {
-            PostgresSink.copyOutcomes(target, monitor, settings);
+        SinkMetrics metrics = new SinkMetrics(settings);
+        NodeMonitor nodeMonitor = new NodeMonitor();
+        nodeMonitor.addProbe(metrics);
+        try (FeedAccessMonitor monitor = feeds.startMonitor();
+                var unused = monitoring.startServer(nodeMonitor, null)) {
+            PostgresSink.copyOutcomes(target, monitor, settings, metrics);
         }
+    }
+
+    @Command(
+            name = "status",
+            description = "Print how far the database is behind. Exit with 1 if a sink is stopped or lags.")
+    int printStatus(@Mixin DatabaseOption database) {
+        OptionalLong lagMillis;
+        try (Connection connection =
+                database.createDatabase(Map.of("socketTimeout", "10")).openConnection()) {
+            lagMillis = SinkHeartbeat.readLagMillis(connection);
+        } catch (SQLException e) {
+            throw new IllegalStateException("cannot read the sink's tables: " + e.getMessage(), e);
+        }
+        boolean current = SinkHeartbeat.isCurrent(lagMillis);
+        spec.commandLine()
+                .getOut()
+                .println((current ? "Current: " : "Stopped or behind: ")
+                        + (lagMillis.isPresent()
+                                ? "the database has every outcome that is older than " + lagMillis.getAsLong() + " ms."
+                                : "no complete set of shards has caught up yet."));
+        return current ? 0 : 1;
     }
 }

@@ -86,7 +86,9 @@ class MonitoringIT {
             assertThat(metrics).contains("beacon_node_info{member=\"" + member.getName() + "\"");
             exportedNames.addAll(findNames("# TYPE (beacon_\\w+)", metrics));
         }
-        assertThat(findNames("(beacon_\\w+)", Files.readString(Path.of("../../deploy/prometheus/alerts.yml"))))
+        // ReaderOperationIT has the metrics of the sink and the API.
+        assertThat(findNames(
+                        "(beacon_(?!sink_|api_)\\w+)", Files.readString(Path.of("../../deploy/prometheus/alerts.yml"))))
                 .isNotEmpty()
                 .isSubsetOf(exportedNames);
         // These two exist only during a migration.

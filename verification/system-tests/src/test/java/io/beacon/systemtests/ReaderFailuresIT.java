@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.beacon.client.BeaconClient;
+import io.beacon.client.Order;
 import io.beacon.cluster.ClusterFile;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.YamlFiles;
 import io.beacon.coordinator.admin.AdminClient;
+import io.beacon.protocol.codec.Side;
 import io.beacon.runtime.network.FreePorts;
-import io.beacon.simulatedruntime.BrokenPromiseException;
 import io.beacon.sink.Database;
 import io.beacon.sink.SinkHeartbeat;
 import io.beacon.systemtests.ApiClient.AccountStream;
@@ -33,7 +35,6 @@ import java.util.concurrent.TimeoutException;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sink and the API after failures of the database and the feeds. */
 class ReaderFailuresIT extends ReaderFixture {
@@ -164,27 +165,55 @@ class ReaderFailuresIT extends ReaderFixture {
                 .map(trade -> trade.required("id").textValue())
                 .containsExactlyElementsOf(tradeIds);
 
-        // With until, the order and the cursor are those of release 0.4.0.
-        JsonNode firstPage = api.getJson("trades?symbol=NEWEST&limit=2&until=4102444800000", null);
-        String cursor = firstPage.required("cursor").textValue();
+        // A cursor of an earlier release can be one of the order by time.
+        JsonNode firstPage = api.getJson("trades?symbol=NEWEST&limit=4", null);
+        String cursor = firstPage.required("cursor").textValue().replaceFirst("-0$", "");
         assertThat(api.getJson("trades?symbol=NEWEST&cursor=" + cursor, null).required("data"))
                 .map(trade -> trade.required("id").textValue())
-                .containsExactlyElementsOf(tradeIds.subList(0, 3));
+                .containsExactly(tradeIds.get(4), tradeIds.get(0), tradeIds.get(1), tradeIds.get(2));
     }
 
     @Test
-    @ExpectedToFail(value = "an account's pages are ordered by time", withExceptions = BrokenPromiseException.class)
     void shouldListTheLastFillFirstIfItHasAnEarlierTime() throws Exception {
         startSink();
         ApiClient api = startApi();
         String key = createReadOnlyKey(lastAccountId + 1);
-        executeTrades("FILLED", 2);
+        executeTrades("FILLED", 7);
 
-        List<String> tradeIds = backdateLastTrades("FILLED", 2, 1);
+        List<String> tradeIds = backdateLastTrades("FILLED", 7, 3);
 
-        waitUntil(() -> api.sendRequest("fills", key).statusCode() == 200);
-        JsonNode page = api.getJson("fills?symbol=FILLED&limit=1", key);
-        checkPromise(page.requiredAt("/data/0/id").textValue().equals(tradeIds.get(0)), "page=" + page);
+        for (int limit = 1; limit <= 7; limit++) {
+            for (String path : List.of("fills?", "fills?until=4102444800000&", "trades?until=4102444800000&")) {
+                assertThat(listIds(api, path + "symbol=FILLED&limit=" + limit, key))
+                        .as("path=%s, limit=%d", path, limit)
+                        .isEqualTo(tradeIds);
+            }
+        }
+    }
+
+    @Test
+    void shouldListTheLastOpenOrderFirstIfItHasAnEarlierTime() throws Exception {
+        startSink();
+        ApiClient api = startApi();
+        try (BeaconClient client = connectClient()) {
+            for (int clientOrderId = 1; clientOrderId <= 5; clientOrderId++) {
+                placeOrder(client, "FILLED", Order.createLimitOrder(clientOrderId, Side.BUY, 1, 1));
+            }
+        }
+        String orders = "SELECT order_id FROM beacon.orders WHERE account_id = " + lastAccountId + " ORDER BY 1 DESC";
+        waitUntil(() -> database.queryRows(orders).size() == 5);
+
+        executeSql("UPDATE beacon.orders SET created_time = created_time - interval '1 hour' WHERE order_id IN ("
+                + orders + " LIMIT 2)");
+
+        assertThat(listIds(api, "orders?symbol=FILLED&limit=2", createReadOnlyKey(lastAccountId)))
+                .isEqualTo(database.queryRows(orders));
+    }
+
+    private static List<String> listIds(ApiClient api, String path, String key) throws Exception {
+        return api.readAllPages(path, key).stream()
+                .map(item -> item.required("id").textValue())
+                .toList();
     }
 
     @Test
@@ -244,9 +273,6 @@ class ReaderFailuresIT extends ReaderFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a sink does not know whether it has reached the end of a pair's stream",
-            withExceptions = BrokenPromiseException.class)
     void shouldNotResumeNewPairsBeforeAStartedSinkHasCopiedThem() throws Exception {
         startSink();
         killProcesses();
@@ -256,11 +282,15 @@ class ReaderFailuresIT extends ReaderFixture {
 
             startSink();
 
-            for (int messageCount = 0; messageCount < 60; messageCount++) {
+            for (int messageCount = 0; messageCount < 20; messageCount++) {
                 checkPromise(
                         !stream.readMessage().required("type").asText().equals("new_pairs_resumed"),
                         "new_pairs_resumed precedes the account's fill");
             }
+
+            runCommand("cluster start");
+
+            readUntilAnyType(stream, "new_pairs_resumed");
         } finally {
             runCommand("cluster start");
         }
@@ -290,7 +320,7 @@ class ReaderFailuresIT extends ReaderFixture {
 
     private boolean isSinkRunning() throws SQLException {
         try (Connection connection = new Database(database.url, Map.of()).openConnection()) {
-            return SinkHeartbeat.isEveryShardRunning(connection);
+            return SinkHeartbeat.isCurrent(SinkHeartbeat.readLagMillis(connection));
         }
     }
 
@@ -304,11 +334,13 @@ class ReaderFailuresIT extends ReaderFixture {
                     (2, 1, 2, 0, 'infinity'), (2, 1, 2, 1, now() - interval '4 s')
                 """);
         try (Connection connection = new Database(database.url, Map.of()).openConnection()) {
-            assertThat(SinkHeartbeat.isEveryShardRunning(connection)).isFalse();
+            assertThat(SinkHeartbeat.isCurrent(SinkHeartbeat.readLagMillis(connection)))
+                    .isFalse();
 
             executeSql("UPDATE beacon.sink_heartbeats SET time = 'infinity'");
 
-            assertThat(SinkHeartbeat.isEveryShardRunning(connection)).isTrue();
+            assertThat(SinkHeartbeat.isCurrent(SinkHeartbeat.readLagMillis(connection)))
+                    .isTrue();
         }
     }
 
@@ -426,7 +458,11 @@ class ReaderFailuresIT extends ReaderFixture {
                 + "' ORDER BY sequence DESC";
         executeSql("""
                 UPDATE beacon.trades SET time = time - interval '1 hour', timestamp_nanos = timestamp_nanos - 3600000000000
-                WHERE (pair_id, sequence) IN (SELECT pair_id, sequence FROM %s LIMIT %d)
+                WHERE (pair_id, sequence) IN (SELECT pair_id, sequence FROM %s LIMIT %d);
+                DELETE FROM beacon.candles;
+                INSERT INTO beacon.candles
+                SELECT pair_id, duration, date_bin(duration, time, 'epoch'), min(sequence), max(sequence), 1, 1, 1, 1, sum(quantity)
+                FROM beacon.trades, unnest('{1 minute, 1 hour}'::interval[]) duration GROUP BY 1, 2, 3
                 """.formatted(trades, backdatedCount));
         return database.queryRows("SELECT sequence FROM " + trades);
     }

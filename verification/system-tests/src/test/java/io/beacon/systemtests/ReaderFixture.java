@@ -54,9 +54,13 @@ abstract class ReaderFixture {
                 {gateways: 1, partitions: 1, spares: 0, journals: 3, feeds: 2, coordinators: 1, zookeepers: 1, feed_copy_count: 1,
                  pairs: [{symbol: FIRST}, {symbol: SECOND}, {symbol: LOST}, {symbol: LOCKED}, {symbol: PAGED}, {symbol: ROTATED},
                          {symbol: STAGED}, {symbol: NEWEST}, {symbol: FILLED}, {symbol: UNCOPIED}, {symbol: UNSERVED}],
-                 settings: {partition: {warm_up_millis: 0}}}
-                """, clusterDirectory);
+                 settings: {partition: {warm_up_millis: 0}, feed: {max_subscriber_count: %d}}}
+                """.formatted(getMaxSubscriberCount()), clusterDirectory);
         cluster.start();
+    }
+
+    int getMaxSubscriberCount() {
+        return 8192;
     }
 
     @AfterEach
@@ -85,7 +89,7 @@ abstract class ReaderFixture {
     }
 
     /** Repeats a refused order. */
-    private static void placeOrder(BeaconClient client, String symbol, Order order) throws Exception {
+    static void placeOrder(BeaconClient client, String symbol, Order order) throws Exception {
         waitUntil(() -> client.placeOrder(client.getPair(symbol), order)
                 .thenApply(Report::isAccepted)
                 .exceptionally(refusal -> false)

@@ -2,17 +2,157 @@ package io.beacon.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.beacon.client.BeaconClient;
+import io.beacon.client.Order;
+import io.beacon.protocol.codec.Side;
+import io.beacon.runtime.ClientTls;
 import io.beacon.runtime.network.FreePorts;
 import io.beacon.sink.Database;
+import io.beacon.systemtests.ApiClient.AccountStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.agrona.CloseHelper;
 import org.junit.jupiter.api.Test;
 
 /** The sink and the API as an operator deploys and supervises them. */
 class ReaderOperationIT extends ReaderFixture {
+    /** Drop copies get half of a feed's connections. */
+    private static final int MAX_DROP_COPY_COUNT = 40;
+
+    private final HttpClient httpClient = ClientTls.createHttpClient(null, Duration.ofSeconds(30));
+
+    @Override
+    int getMaxSubscriberCount() {
+        return 2 * MAX_DROP_COPY_COUNT;
+    }
+
+    @Test
+    void shouldRefuseTheLoginOfAStreamThatAFeedHasNoConnectionsFor() throws Exception {
+        startSink();
+        List<String> symbols = List.of("LOST", "PAGED", "UNSERVED"); // One feed stores all three.
+        try (BeaconClient client = connectClient()) {
+            for (String symbol : symbols) {
+                placeOrder(client, symbol, Order.createLimitOrder(1, Side.BUY, 1, 1));
+            }
+        }
+        waitUntil(() -> database.queryRows("SELECT 1 FROM beacon.account_pairs WHERE account_id = " + lastAccountId)
+                        .size()
+                == symbols.size());
+        ApiClient api = startApi();
+        ObjectNode login = ApiClient.createLogin(createReadOnlyKey(lastAccountId));
+        ObjectNode replayLogin = login.deepCopy();
+        replayLogin.putObject("cursors");
+        List<AccountStream> streams = new ArrayList<>();
+        try {
+            while (streams.size() < MAX_DROP_COPY_COUNT / symbols.size()) {
+                streams.add(api.openStream(replayLogin));
+                AccountStream stream = streams.get(streams.size() - 1);
+                assertThat(stream.readMessage().required("type").asText()).isEqualTo("login_accepted");
+                for (int index = 0; index < symbols.size(); index++) {
+                    stream.readUntilType("accepted");
+                }
+            }
+
+            for (ObjectNode refusedLogin : List.of(login, replayLogin)) {
+                try (AccountStream stream = api.openStream(refusedLogin)) {
+                    assertThat(stream.readMessage().toString())
+                            .contains("disconnect", "\"retryable\":true", "maximum number of connections");
+                }
+            }
+        } finally {
+            CloseHelper.closeAll(streams);
+        }
+    }
+
+    @Test
+    void shouldShowABlockedAndAStoppedSinkToTheOperatorAndInResponses() throws Exception {
+        String sinkAddress = "127.0.0.1:" + FreePorts.findRange(1);
+        String apiAddress = "127.0.0.1:" + FreePorts.findRange(1);
+        Process sink = startSink("--monitoring-listen=" + sinkAddress);
+        ApiClient api = startApi("--monitoring-listen=" + apiAddress);
+        Callable<Long> readLagMillis = () ->
+                api.getJson("trades?symbol=NEWEST", null).required("lagMillis").asLong(Long.MAX_VALUE);
+        executeTrades("NEWEST", 1);
+        waitUntil(() -> readPath(sinkAddress, "/ready").startsWith("200")
+                && readPath(apiAddress, "/ready").startsWith("200")
+                && readLagMillis.call() < 3000
+                && runSinkStatus().exitCode() == 0);
+        String metrics = readPath(sinkAddress, "/metrics") + readPath(apiAddress, "/metrics");
+        for (String file : List.of("docs/postgres.md", "deploy/prometheus/alerts.yml")) {
+            assertThat(Pattern.compile("beacon_(sink|api)_\\w+")
+                            .matcher(Files.readString(Path.of("../..", file)))
+                            .results())
+                    .isNotEmpty()
+                    .allSatisfy(name -> assertThat(metrics).contains("\n" + name.group()));
+        }
+
+        try (Connection connection = new Database(database.url, Map.of()).openConnection();
+                Statement statement = connection.createStatement()) {
+            statement.execute("LOCK TABLE beacon.trades IN SHARE MODE");
+            executeTrades("NEWEST", 1);
+            long tradeNanos = System.nanoTime();
+            waitUntil(() -> readPath(sinkAddress, "/ready").startsWith("503 the sink is behind"));
+
+            long minLagMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - tradeNanos);
+            assertThat(readLagMillis.call()).isGreaterThanOrEqualTo(minLagMillis);
+            assertThat(readMetric(sinkAddress, "beacon_sink_lag_seconds")).isGreaterThanOrEqualTo(minLagMillis / 1e3);
+            assertThat(readPath(sinkAddress, "/health")).startsWith("200");
+        }
+        waitUntil(() -> readLagMillis.call() < 3000);
+        assertThat(countTrades("NEWEST")).isEqualTo(2);
+
+        sink.destroyForcibly().waitFor();
+
+        waitUntil(() -> readMetric(apiAddress, "beacon_api_sink_lag_seconds") > 3);
+        assertThat(readLagMillis.call()).isGreaterThan(3000);
+        assertThat(runSinkStatus().exitCode()).isEqualTo(1);
+        assertThat(runSinkStatus().output()).startsWith("Stopped or behind");
+        database.killServer();
+        try {
+            waitUntil(() -> readPath(apiAddress, "/ready").startsWith("503 the database is unavailable"));
+            assertThat(readPath(apiAddress, "/health")).startsWith("200");
+        } finally {
+            database.startServer();
+        }
+    }
+
+    private TestCommands.CommandResult runSinkStatus() {
+        return TestCommands.runCommand("sink", "status", "--url=" + database.url);
+    }
+
+    /** Returns the status and the body. */
+    private String readPath(String address, String path) throws Exception {
+        var response = httpClient.send(
+                HttpRequest.newBuilder(URI.create("http://" + address + path)).build(),
+                HttpResponse.BodyHandlers.ofString());
+        return response.statusCode() + " " + response.body();
+    }
+
+    private double readMetric(String address, String name) throws Exception {
+        return readPath(address, "/metrics")
+                .lines()
+                .filter(line -> line.startsWith(name + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                .findFirst()
+                .orElseThrow();
+    }
+
     @Test
     void shouldCopyAndServeThroughATransactionPooler() throws Exception {
         int port = FreePorts.findRange(1);
