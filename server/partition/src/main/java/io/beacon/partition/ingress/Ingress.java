@@ -166,7 +166,7 @@ public final class Ingress {
         if (access != null) {
             access.checkCommands(row.records, row.recordOffset, row.recordCount);
         }
-        sequencer.enqueueEntries(row.records, row.recordOffset, row.recordCount);
+        sequencer.enqueueCommands(row.records, row.recordOffset, row.recordCount);
         subscription.recordCommands(row.recordCount, replica.getEntries().getNextSequence() - 1);
     }
 

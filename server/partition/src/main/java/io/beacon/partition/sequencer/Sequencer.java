@@ -37,6 +37,10 @@ public final class Sequencer {
     private long forwardStepNanos;
 
     private long forwardStepSequence;
+
+    /** The commands at the end of the queue that have no timestamp yet. */
+    private int unstampedCount;
+
     private long commandCount;
     private long commitWaitStartNanos;
     /** The last entry of the one append whose commit is being timed, or 0. */
@@ -95,6 +99,26 @@ public final class Sequencer {
         }
     }
 
+    /**
+     * Copies a gateway's commands to the queue. Those of one round share a timestamp, which is taken after the last one has arrived,
+     * so no deadline starts early.
+     */
+    public void enqueueCommands(DirectBuffer buffer, int offset, int recordCount) {
+        if (unstampedCount == 0) {
+            synchronizeClock();
+        }
+        entries.appendRecords(buffer, offset, recordCount);
+        unstampedCount += recordCount;
+    }
+
+    /** Must precede every other change of the queue or the clock. */
+    private void stampCommands() {
+        if (unstampedCount > 0) {
+            stampLastEntries(unstampedCount, clock.getTimestampNanos());
+            unstampedCount = 0;
+        }
+    }
+
     /** Journals a step of the clock, and the expiry of a deadline that has passed unless a timeout is on its way. */
     public void checkDeadlines() {
         long timestampNanos = synchronizeClock();
@@ -114,6 +138,7 @@ public final class Sequencer {
 
     /** Returns the current timestamp. */
     private long synchronizeClock() {
+        stampCommands();
         long stepNanos = clock.measureStepNanos();
         clock.applyStep(stepNanos);
         long timestampNanos = clock.getTimestampNanos();
@@ -132,9 +157,12 @@ public final class Sequencer {
     }
 
     private void copyEntries(DirectBuffer buffer, int offset, int entryCount, long timestampNanos) {
-        long sequence = entries.getNextSequence();
         entries.appendRecords(buffer, offset, entryCount);
-        for (; sequence < entries.getNextSequence(); sequence++) {
+        stampLastEntries(entryCount, timestampNanos);
+    }
+
+    private void stampLastEntries(int entryCount, long timestampNanos) {
+        for (long sequence = entries.getNextSequence() - entryCount; sequence < entries.getNextSequence(); sequence++) {
             entries.getBuffer(sequence)
                     .putLong(
                             entries.getOffset(sequence) + PairReplica.TIMESTAMP_OFFSET,
@@ -145,6 +173,7 @@ public final class Sequencer {
     }
 
     public void sequenceEntries() {
+        stampCommands();
         long count = getSequenceableCount();
         if (count > 0) {
             appendThrough(getLastSequence() + count);
@@ -163,6 +192,7 @@ public final class Sequencer {
 
     /** Drops the waiting entries, which their gateways resend to the next owner, and appends seal. Its timestamp omits the steps that the log lacks. */
     public void appendSeal(DirectBuffer seal) {
+        stampCommands();
         EntryDecoder dropped = new EntryDecoder();
         for (long sequence = writer.getNextSequence(); sequence < entries.getNextSequence(); sequence++) {
             dropped.wrap(entries.getBuffer(sequence), entries.getOffset(sequence));
