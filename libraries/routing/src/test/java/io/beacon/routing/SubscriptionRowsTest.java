@@ -68,7 +68,10 @@ class SubscriptionRowsTest implements ConnectionHandler {
             assertThat(partitionId).isEqualTo(PARTITION_ID);
             assertThat(epoch).isEqualTo(EPOCH);
             for (int index = 0; index < outcomeCount; index++) {
-                sequences.add(new OutcomeDecoder().wrap(buffer, offset + index * OUTCOME_LENGTH).sequence() - CURSOR);
+                sequences.add(new OutcomeDecoder()
+                                .wrap(buffer, offset + index * OUTCOME_LENGTH)
+                                .sequence()
+                        - CURSOR);
             }
         }
 
@@ -90,7 +93,8 @@ class SubscriptionRowsTest implements ConnectionHandler {
         Member member = new Member(Role.PARTITION, PARTITION_ID, "partition", 9000, false);
         Catalog catalog = Catalog.EMPTY.withMembers(List.of(member)).withMinFeatureLevel(Feature.NEWEST_LEVEL);
         owner = world.startProcess(
-                member.host(), environment -> environment.listen(member.getInternalAddress(), ConnectionKind.INTERNAL, () -> this));
+                member.host(),
+                environment -> environment.listen(member.getInternalAddress(), ConnectionKind.INTERNAL, () -> this));
         gateway = world.startProcess("gateway", environment -> {
             PartitionLinks links = new PartitionLinks(environment, catalog, 1);
             first.subscription = links.subscribe(1, CURSOR, first);
@@ -114,9 +118,10 @@ class SubscriptionRowsTest implements ConnectionHandler {
             first.subscription.close();
         });
 
-        assertThat(receivedFrames).containsExactly(
-                "[pair 1: 2 from 1, demand 0 of 2, pair 2: 1 from 1, demand 5 of 9, pair 1: 0 from 3, demand 0 of 4]",
-                "Unsubscribe");
+        assertThat(receivedFrames)
+                .containsExactly(
+                        "[pair 1: 2 from 1, demand 0 of 2, pair 2: 1 from 1, demand 5 of 9, pair 1: 0 from 3, demand 0 of 4]",
+                        "Unsubscribe");
     }
 
     @Test
@@ -126,7 +131,8 @@ class SubscriptionRowsTest implements ConnectionHandler {
             second.sendCommands(700, 0, 700);
         });
 
-        assertThat(receivedFrames).containsExactly("[pair 1: 500 from 1, demand 0 of 500]", "[pair 2: 700 from 1, demand 0 of 700]");
+        assertThat(receivedFrames)
+                .containsExactly("[pair 1: 500 from 1, demand 0 of 500]", "[pair 2: 700 from 1, demand 0 of 700]");
     }
 
     @Test
@@ -170,7 +176,11 @@ class SubscriptionRowsTest implements ConnectionHandler {
     public void onOpen(Connection connection) {
         writer = new OutcomeRowWriter(connection, openFrames, MAX_FRAME_OUTCOME_COUNT);
         for (int pairId = 1; pairId <= 2; pairId++) {
-            message.beginMessage(new RouteEncoder()).pairId(pairId).partitionId(PARTITION_ID).epoch(EPOCH).historyGeneration(0);
+            message.beginMessage(new RouteEncoder())
+                    .pairId(pairId)
+                    .partitionId(PARTITION_ID)
+                    .epoch(EPOCH)
+                    .historyGeneration(0);
             writer.send(message.getBuffer(), message.getLength());
         }
     }

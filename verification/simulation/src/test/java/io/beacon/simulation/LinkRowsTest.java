@@ -86,7 +86,7 @@ class LinkRowsTest {
             if (sender.getHost().getName().startsWith(Role.GATEWAY.getLabel())
                     || receiver.getHost().getName().startsWith(Role.GATEWAY.getLabel())) {
                 int templateId = Messages.getTemplateId(buffer, offset);
-frameCountsByTemplateId.put(templateId, frameCountsByTemplateId.get(templateId) + 1);
+                frameCountsByTemplateId.put(templateId, frameCountsByTemplateId.get(templateId) + 1);
             }
         });
     }
