@@ -379,6 +379,27 @@
     <field name="incarnation" id="2" type="int64"/>
   </sbe:message>
 
+  <!-- Member to coordinator: the time for which its process could not run. StallSummary defines the fields. -->
+  <sbe:message name="StallReport" id="188">
+    <field name="role" id="1" type="uint8"/>
+    <field name="memberIndex" id="2" type="int32"/>
+    <field name="shortFraction" id="3" type="float"/>
+    <field name="shortPeakFraction" id="4" type="float"/>
+    <field name="longFraction" id="5" type="float"/>
+    <field name="longPeakFraction" id="6" type="float"/>
+    <field name="burstFraction" id="7" type="float"/>
+    <field name="longestStallNanos" id="8" type="int64"/>
+  </sbe:message>
+
+  <!-- Member to coordinator: its longest wait of about the last 100 ms, for each peer that it has waited for. -->
+  <sbe:message name="DelayReport" id="189">
+    <field name="peerRole" id="1" type="uint8"/>
+    <group name="peers" id="2">
+      <field name="peerIndex" id="3" type="int32"/>
+      <field name="delayNanos" id="4" type="int64"/>
+    </group>
+  </sbe:message>
+
   <!-- Leader to each node, periodically, and from that node to each coordinator. -->
   <sbe:message name="RelayedLeaderHeartbeat" id="193">
     <!-- The cluster's current catalog. It is 0 from a node, and while the leader's may lack a restore's suspension of logins. -->
@@ -482,7 +503,7 @@
     <!-- Whether pairs lists every copy, as in a connection's first report. Otherwise it lists the copies that have changed
          since the previous report on this connection, and a released copy has no role. -->
     <field name="complete" id="121" type="BooleanType"/>
-    <!-- The part of its machine's CPU time that the host withheld in the last second. -->
+    <!-- Always 0. StallReport includes the steal time. -->
     <field name="stealPercent" id="140" type="uint8"/>
     <group name="pairs" id="5">
       <field name="pairId" id="6" type="int32"/>

@@ -7,60 +7,110 @@ import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.CoordinatorAddressDecoder;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ProbeResponseEncoder;
+import io.beacon.protocol.codec.StallReportEncoder;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.ConnectionHandler;
 import io.beacon.runtime.Environment;
 import org.agrona.DirectBuffer;
 
 /**
- * Answers the coordinators' probes of a partition's process. It needs an environment that does nothing else, so that a
- * response shows that the process runs however long a round of the partition's event loop takes. After a pause of the process, it
- * responds without a request, so that the probes start before the gateways notice a delay.
+ * Reports the stalls of a member's process to the coordinators, and answers their probes. It needs an environment that does
+ * nothing else, so that neither a stall nor a response depends on the member's load. A stall is the lateness of a timer.
  */
 public final class ProbeResponder implements ConnectionHandler {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(8);
-    /** A late tick runs just after a pause, so a whole tick would hide most of the next one. */
-    private static final long SHORT_TICK_NANOS = MILLISECONDS.toNanos(2);
+    /** A tick hides the start of a stall, so ticks are short for {@link #SHORT_TICK_DURATION_NANOS} after a late one. */
+    private static final long SHORT_TICK_NANOS = MILLISECONDS.toNanos(1);
 
+    private static final long SHORT_TICK_DURATION_NANOS = MILLISECONDS.toNanos(50);
     private static final long MIN_LATE_NANOS = MILLISECONDS.toNanos(1);
-    private static final long MIN_PAUSE_NANOS = MILLISECONDS.toNanos(4);
+    /** A shorter wait for a core is usual on a busy machine. */
+    private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(3);
+
+    private static final long REPORT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    /** A stall is reported at once if the short window's fraction then exceeds the reported one by this much. */
+    private static final double REPORT_FRACTION_STEP = 0.04;
+
+private static final long MAX_QUEUED_BYTES = 1 << 10;
 
     private final Environment environment;
     private final MessageBuffer response = new MessageBuffer();
+    private final MessageBuffer report = new MessageBuffer();
+    private final StallReportEncoder reportEncoder = new StallReportEncoder();
+    private final boolean probed;
     private final CoordinatorLinks links;
-    private final Runnable tickTask = this::onTick;
-    private long deadlineNanos;
-    private long lastLateNanos;
+    private final StallMeter meter;
+    private final Runnable tickTask = () -> tickDue = true;
+    private boolean tickDue = true;
+    private long tickNanos;
+ private long deadlineNanos;
+    private long shortTickEndNanos;
+    private long nextSampleNanos;
+    private double reportedFraction;
 
-    public ProbeResponder(Environment environment, int partitionId, long incarnation) {
+    /** incarnation identifies the process of a partition. The coordinators probe no other role. */
+    public ProbeResponder(Environment environment, Member member, long incarnation) {
         this.environment = environment;
+        probed = member.role() == Role.PARTITION;
         response.beginMessage(new ProbeResponseEncoder())
-                .partitionId(partitionId)
+                .partitionId(member.index())
                 .incarnation(incarnation);
+        report.beginMessage(reportEncoder).role(member.role().getCode()).memberIndex(member.index());
         links = new CoordinatorLinks(environment, () -> this);
+        meter = new StallMeter(environment.getMonotonicNanos());
     }
 
     public void start(Catalog catalog) {
         links.addCoordinators(catalog);
+        var unused = environment.sampleStealFraction(); // Starts the first interval.
         deadlineNanos = environment.getMonotonicNanos();
-        lastLateNanos = deadlineNanos - TICK_NANOS;
-        onTick();
+        shortTickEndNanos = deadlineNanos;
+        nextSampleNanos = deadlineNanos + REPORT_INTERVAL_NANOS;
+        // A member's output leaves at the end of a round, so a tick is measured there.
+        environment.addPoller(() -> {
+            if (tickDue) {
+                tickDue = false;
+                runTick();
+            }
+            return false;
+        });
     }
 
-    private void onTick() {
+    private void runTick() {
         long nowNanos = environment.getMonotonicNanos();
-        if (nowNanos - deadlineNanos >= MIN_PAUSE_NANOS) {
-            links.broadcastFrame(response.getBuffer(), response.getLength(), response.getLength());
+        long lateNanos = nowNanos - deadlineNanos;
+        if (lateNanos >= MIN_LATE_NANOS) {
+            shortTickEndNanos = nowNanos + SHORT_TICK_DURATION_NANOS;
         }
-        lastLateNanos = nowNanos - deadlineNanos >= MIN_LATE_NANOS ? nowNanos : lastLateNanos;
-        long delayNanos = nowNanos - lastLateNanos < TICK_NANOS ? SHORT_TICK_NANOS : TICK_NANOS;
-        deadlineNanos = nowNanos + delayNanos;
-        environment.schedule(delayNanos, tickTask);
+        if (lateNanos >= MIN_STALL_NANOS) {
+            // On average, the stall began in the middle of the tick.
+ meter.recordStall(nowNanos, lateNanos + tickNanos / 2);
+        }
+        if (nowNanos - nextSampleNanos >= 0) {
+            nextSampleNanos = nowNanos + REPORT_INTERVAL_NANOS;
+            meter.recordStealFraction(nowNanos, environment.sampleStealFraction());
+            broadcastReport(nowNanos);
+        } else if (meter.getShortFraction()
+                >= reportedFraction + REPORT_FRACTION_STEP) {
+            broadcastReport(nowNanos);
+        }
+        tickNanos = nowNanos - shortTickEndNanos < 0 ? SHORT_TICK_NANOS : TICK_NANOS;
+        deadlineNanos = environment.getMonotonicNanos() + tickNanos;
+ environment.schedule(tickNanos, tickTask);
+    }
+
+    private void broadcastReport(long nowNanos) {
+        StallSummary summary = meter.takeSummary(nowNanos);
+        reportedFraction = summary.shortWindow().fraction();
+        summary.encodeReport(reportEncoder);
+        links.broadcastFrame(report.getBuffer(), report.getLength(), MAX_QUEUED_BYTES);
     }
 
     @Override
     public void onOpen(Connection connection) {
-        connection.send(response.getBuffer(), response.getLength());
+        if (probed) {
+            connection.send(response.getBuffer(), response.getLength());
+        }
     }
 
     @Override

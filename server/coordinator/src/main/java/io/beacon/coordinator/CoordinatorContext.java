@@ -1,5 +1,6 @@
 package io.beacon.coordinator;
 
+import io.beacon.coordinator.policy.Evacuations;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
@@ -49,6 +50,7 @@ public final class CoordinatorContext {
     public final JournalLosses losses;
     public final MigrationLog migrations;
     public final MoveBudget moveBudget;
+ public final Evacuations evacuations;
     public final TrafficLog traffic;
     public final FeedSets feedSets = new FeedSets();
     public final Instructions instructions = new Instructions();
@@ -85,7 +87,7 @@ public final class CoordinatorContext {
         leaderHeartbeats = new PeerLiveness(clock);
         leaderHeartbeats.recordResponse(); // A leader needs one timeout to connect.
         relayedLeaderHeartbeats = new PeerLiveness(clock);
-        view = new ClusterView(fileCatalog, settings.policy(), clock);
+        view = new ClusterView(fileCatalog, settings, clock);
         copies = new CatalogCopies(view);
         failures = new FailureDetector(view, clock, settings);
 
@@ -95,7 +97,8 @@ public final class CoordinatorContext {
         loadReports = new LoadReports(view, clock, losses);
         migrations = new MigrationLog(view, clock, settings.migrationHistoryCount());
         moveBudget = new MoveBudget(clock::getNanos, view.partitions::size);
-        traffic = new TrafficLog(this);
+        evacuations = new Evacuations(moveBudget);
+ traffic = new TrafficLog(this);
         Map<Integer, JournalClient> journals = new HashMap<>();
         journalSource = group -> journals.computeIfAbsent(
                 group,

@@ -12,7 +12,7 @@ class FailureDetectorTest {
     private final ScriptedCluster cluster = new ScriptedCluster(1);
     private final RunClock clock = new RunClock(
             cluster.world.startProcess("coordinator-0", environment -> {}).getEnvironment(), Long.MAX_VALUE);
-    private final ClusterView view = new ClusterView(cluster.fileCatalog, cluster.settings.policy(), clock);
+    private final ClusterView view = new ClusterView(cluster.fileCatalog, cluster.settings, clock);
     private final FailureDetector detector = new FailureDetector(view, clock, cluster.settings);
 
     @Test

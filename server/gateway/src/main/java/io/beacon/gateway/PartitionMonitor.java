@@ -1,5 +1,6 @@
 package io.beacon.gateway;
 
+import io.beacon.protocol.codec.DelayReportEncoder;
 import static io.beacon.cluster.PeerStatuses.MIN_STALL_NANOS;
 import static io.beacon.runtime.PeerLiveness.SLOW_FACTOR;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -40,6 +41,12 @@ final class PartitionMonitor {
     /** A partition that sends, but neither responds nor returns results for this long, receives nothing. */
     private static final long ONE_WAY_CUT_NANOS = MILLISECONDS.toNanos(600);
 
+    private static final long DELAY_REPORT_INTERVAL_MILLIS = 50;
+    private static final double DELAY_DECAY_NANOS = 100e6;
+
+/** A partition for which no command has waited for this long is omitted from the report. */
+    private static final long MAX_DELAY_AGE_MILLIS = 250;
+
     private final class Peer {
         final int partitionId;
         final PeerLiveness pings = new PeerLiveness(clock);
@@ -49,8 +56,24 @@ final class PartitionMonitor {
         /** The recent peak of resultDelayNanos, which drops at each batch of results. */
         long peakDelayNanos;
 
+        /** The longest recent resultDelayNanos, which decays exponentially. */
+ long recentDelayNanos;
+        long waitedNanos = RunClock.NEVER;
+
         Peer(int partitionId) {
             this.partitionId = partitionId;
+        }
+
+        boolean hasRecentDelay() {
+            return !clock.hasElapsed(waitedNanos, MAX_DELAY_AGE_MILLIS);
+        }
+
+        void updateRecentDelay() {
+            if (resultDelayNanos > 0) {
+                double decayFactor = StrictMath.exp((waitedNanos - clock.getNanos()) / DELAY_DECAY_NANOS);
+                recentDelayNanos = Math.max(resultDelayNanos, (long) (decayFactor * recentDelayNanos));
+                waitedNanos = clock.getNanos();
+            }
         }
 
         /** A ping may wait behind a backlog of outcomes. */
@@ -73,6 +96,7 @@ final class PartitionMonitor {
     private final Runnable tickTask = this::onTick;
     private boolean tickScheduled;
     private int reportedPairCount;
+ private long delayReportNanos = RunClock.NEVER;
     private @Nullable Peer referencePeer;
     private long referenceResponseNanos;
 
@@ -141,11 +165,25 @@ final class PartitionMonitor {
         peers.forEach(peer -> peer.resultDelayNanos = 0);
         recordResultDelay(router.getRegistryChannel());
         router.listOutstandingChannels().forEach(this::recordResultDelay);
+        peers.forEach(Peer::updateRecentDelay);
+        if (!waitingChannels.isEmpty() && clock.hasElapsed(delayReportNanos, DELAY_REPORT_INTERVAL_MILLIS)) {
+            reportDelays();
+        }
         boolean changed = !peers.isEmpty() && updateStatuses();
         reportWaitingPairs(changed);
         if (changed) {
             statuses.broadcastReport(pipe::sendReport);
         }
+    }
+
+    private void reportDelays() {
+        delayReportNanos = clock.getNanos();
+        List<Peer> measuredPeers = peers.stream().filter(Peer::hasRecentDelay).toList();
+        DelayReportEncoder.PeersEncoder rows = message.beginMessage(new DelayReportEncoder())
+                .peerRole(Role.PARTITION.getCode())
+                .peersCount(measuredPeers.size());
+        measuredPeers.forEach(peer -> rows.next().peerIndex(peer.partitionId).delayNanos(peer.recentDelayNanos));
+        pipe.sendReport(message.getBuffer(), message.getLength());
     }
 
     /** The list precedes each new status, and is sent again when it has grown by a quarter. */

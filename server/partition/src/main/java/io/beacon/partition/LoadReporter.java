@@ -15,7 +15,7 @@ import java.util.Map;
 
 /** Sends the coordinators this partition's load, and the changes of its pairs. */
 final class LoadReporter {
-    private static final long STEAL_SAMPLE_INTERVAL_NANOS = 1_000_000_000;
+    
 
     private final PartitionContext context;
     private final LoadRows rows;
@@ -29,8 +29,7 @@ final class LoadReporter {
     private long matcherBusyNanos;
     private long reportedBusyNanos;
     private long confirmedDiskGeneration;
-    private long stealSampleNanos;
-    private short stealPercent;
+    
 
     LoadReporter(PartitionContext context, PairTable pairs, PageAccounting pages, MatcherStage matcher) {
         this.context = context;
@@ -39,7 +38,7 @@ final class LoadReporter {
         this.matcher = matcher;
         backlog = new BacklogMonitor(context.getNanos(), pairs::getBacklogCount);
         demand = new DemandMonitor(context.getNanos(), pairs::getOfferedCommandCount);
-        sampleStealTime();
+        
     }
 
     /** Call in each round. */
@@ -64,9 +63,7 @@ final class LoadReporter {
     void broadcastLoad() {
         List<OwnedPair> ownersWithDisconnectedGateways = rows.updateRows();
         updateBusyNanos();
-        if (context.getNanos() - stealSampleNanos >= STEAL_SAMPLE_INTERVAL_NANOS) {
-            sampleStealTime();
-        }
+        
         sentVersionsByConnection.keySet().removeIf(connection -> !connection.isOpen());
         context.forEachCoordinator(this::sendReport);
         ownersWithDisconnectedGateways.forEach(this::broadcastDisconnectedGateways);
@@ -84,7 +81,7 @@ final class LoadReporter {
                 .ownerAvailableBytes(pages.getOwnerAvailableBytes())
                 .confirmedDiskGeneration(confirmedDiskGeneration)
                 .complete(sentVersion == null ? BooleanType.TRUE : BooleanType.FALSE)
-                .stealPercent(stealPercent);
+                .stealPercent((short) 0);
         rows.appendRows(encoder, sentVersion == null ? 0 : sentVersion);
         int groupCount = context.getCatalog().getJournalGroupCount();
         PartitionLoadEncoder.JournalGroupsEncoder groups = encoder.journalGroupsCount(groupCount);
@@ -100,10 +97,7 @@ final class LoadReporter {
                 DisconnectedGateways.encodePayload(owned.getMigration().getDisconnectedMillis()));
     }
 
-    private void sampleStealTime() {
-        stealSampleNanos = context.getNanos();
-        stealPercent = (short) Math.round(100 * context.getEnvironment().sampleStealFraction());
-    }
+
 
     /** Adds the work of the busier thread since the last report, because that thread limits the partition. */
     private void updateBusyNanos() {

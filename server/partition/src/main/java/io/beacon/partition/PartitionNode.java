@@ -110,7 +110,7 @@ public final class PartitionNode {
 
     /** Call on a second environment of this process. */
     public void startProbeResponder(Environment environment, Catalog fileCatalog) {
-        new ProbeResponder(environment, member.index(), context.getIncarnation()).start(fileCatalog);
+        new ProbeResponder(environment, member, context.getIncarnation()).start(fileCatalog);
     }
 
     public int getHostedPairCount() {

@@ -1,5 +1,7 @@
 package io.beacon.simulation;
 
+import io.beacon.protocol.codec.TakeOverPairDecoder;
+import io.beacon.protocol.Messages;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -74,11 +76,18 @@ class OverloadRecoveryTest {
     }
 
     @Test
-    void shouldTakeOnlyABudgetOfPairsFromAThrottledPartitionAndTheBusiestFirst() {
+    void shouldTakeEachPairFromAThrottledPartitionOnceAndTheBusiestFirst() {
         startTrading(PAIR_COUNT);
         int busiestPairId = PAIR_COUNT - 2;
         sendPeriodically(List.of(busiestPairId));
         run.world.runFor(2 * SECOND);
+
+        List<Integer> orderedPairIds = new ArrayList<>();
+        run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
+            if (Messages.getTemplateId(buffer, offset) == TakeOverPairDecoder.TEMPLATE_ID) {
+                orderedPairIds.add(Messages.wrapMessage(new TakeOverPairDecoder(), buffer, offset).pairId());
+            }
+        });
 
         run.cluster.getProcess(run.source).setRoundDelayNanos(15 * MILLISECOND);
         for (int pairId = 1; pairId <= PAIR_COUNT; pairId += 3) {
@@ -86,7 +95,9 @@ class OverloadRecoveryTest {
         }
         run.world.runFor(3 * SECOND);
 
-        assertThat(listTakenOverPairIds()).contains(busiestPairId).hasSizeLessThanOrEqualTo(MAX_OVERLOAD_MOVE_COUNT);
+        assertThat(orderedPairIds).startsWith(busiestPairId).doesNotHaveDuplicates().allMatch(pairId -> pairId % 3 == 1);
+        assertThat(run.cluster.callAdmin(AdminService::getStatus).pairs())
+                .noneMatch(pair -> pair.ownerPartitionId() == run.source.index());
     }
 
     private void verifyRecoveryFromOverload(List<Member> partitions, int slowdownFactor) {

@@ -206,7 +206,7 @@ class OwnerFailureTest {
     }
 
     @Test
-    void shouldReturnToASlowHomeAtGrowingIntervals() {
+    void shouldNotReturnToAHomeThatStaysSlow() {
         Catalog catalog = ClusterPlan.createFixed().catalog();
         // A pair with this little demand returns only from a spare.
         List<Member> members = catalog.members().stream()
@@ -226,9 +226,8 @@ class OwnerFailureTest {
             run.world.runFor(SECOND);
         }
 
-        assertThat(Epochs.getTerm(getPair().epoch()) - term)
-                .as("takeovers after 0, 10 and 30 s")
-                .isEqualTo(3);
+        assertThat(Epochs.getTerm(getPair().epoch())).isEqualTo(term + 1);
+        assertThat(run.cluster.findOwner(PAIR_ID)).isNotEqualTo(run.source);
     }
 
     @Test

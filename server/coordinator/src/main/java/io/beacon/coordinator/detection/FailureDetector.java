@@ -61,7 +61,7 @@ public final class FailureDetector {
     public void recordHeartbeat(NodeView node, @Nullable String notReadyReason) {
         long nowNanos = clock.getNanos();
         if (node instanceof PartitionView partition) {
-            if (!isReady(partition) || partition.verdict != Verdict.HEALTHY) {
+            if (!isReady(partition) || partition.verdict != Verdict.HEALTHY || partition.health.isSlow()) {
                 partition.readyNanos = nowNanos;
             }
             long gapNanos = node.heartbeats.getSilenceNanos();

@@ -1,5 +1,6 @@
 package io.beacon.coordinator.detection;
 
+import io.beacon.coordinator.health.HealthMatrix;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.coordinator.ControlState;
@@ -46,23 +47,20 @@ public final class OwnerFaults {
                     "its commits stalled for " + owner.getJournalWaitNanos() / 1_000_000 + " ms",
                     cut != CommitStalls.Cut.CONFIRMED);
         }
-        if (isReplaceable(owner.partition, owner.pair) && hasWaitingCommands(owner.pair)) {
+        if (isReplaceable(owner.partition, owner.pair) && isActive(owner.pair)) {
             return new Fault("the gateways get no response, so it is slow, stopped or isolated", true);
         }
-        if (!isSlow(owner) || !hasWaitingCommands(owner.pair)) {
-            return null;
-        }
-        // A takeover that replaces a migration uses that migration's move.
-        boolean charged = context.migrations.findActiveRecord(owner.pair.getId()) != null;
-        return new Fault("it is slow", !charged && !owner.partition.process.isStarved());
+        return isStarved(owner) && isActive(owner.pair) ? new Fault("it is slow", true) : null;
     }
 
-    private boolean hasWaitingCommands(PairView pair) {
-        return context.view.nodes.stream()
-                .anyMatch(node -> node.waitingPairIds.contains(pair.getId()) && context.failures.isRunning(node));
+    /** The owner reports no command that it has not read, so the gateways name the pairs on which one waits. */
+    private boolean isActive(PairView pair) {
+        return pair.isTrading(context.clock.getNanos())
+                || context.view.nodes.stream()
+                        .anyMatch(node -> node.waitingPairIds.contains(pair.getId()) && context.failures.isRunning(node));
     }
 
-    /** Returns whether a ready partition can serve the pair and has the memory, so that no last resort is needed. */
+/** Returns whether a ready partition can serve the pair and has the memory, so that no last resort is needed. */
     public boolean hasReadyHost(PairView pair) {
         return context.view.partitions.stream()
                 .anyMatch(partition -> context.failures.isReady(partition)
@@ -119,23 +117,33 @@ public final class OwnerFaults {
         }
         return switch (owner.verdict) {
             case PAUSED -> isHealthy(successor, pair) && isWorthTakeover(pair.findCopy(successor), owner);
-            case SLOW ->
+            case STARVED ->
                 isHealthy(successor, pair)
                         && pair.describeMissingMemory(successor) == null
-                        && isFaster(successor, owner);
+                        && isFaster(successor, owner)
+ && !isReservedSpare(successor, pair);
             case CUT_OFF_FROM_GATEWAYS -> true;
             default -> !owner.reachesJournal(pair.definition.journalGroup()) || isHealthy(successor, pair);
         };
     }
 
-    /** An idle partition has no late results, so only pings show whether it is slow too. */
+    /** Only pings show whether an idle partition is behind the same slow link. */
     private static boolean isFaster(PartitionView successor, PartitionView owner) {
-        return 2 * successor.pingResponses.getMeanResponseTimeNanos() <= owner.process.getLastPauseNanos();
+        return !successor.health.isSlow()
+                && (owner.health.getFinding() != HealthMatrix.Finding.SLOW_LINK
+                        || 2 * successor.pingResponses.getMeanResponseTimeNanos() <= owner.process.getLinkDelayNanos());
+    }
+
+    private static boolean isReservedSpare(PartitionView successor, PairView pair) {
+        return successor.member.spare()
+                && !pair.surge.getState().isHot()
+                && successor.index.active.stream()
+                        .anyMatch(copy -> copy.isLatestOwner() && copy.pair.surge.getState().isHot());
     }
 
     /** Each step of a migration waits for the slow owner, and so would its snapshot. Only an operator's recent one, or one that is catching up, comes first. */
-    private boolean isSlow(PairCopy owner) {
-        return owner.partition.verdict == Verdict.SLOW
+    private boolean isStarved(PairCopy owner) {
+ return owner.partition.verdict == Verdict.STARVED
                 && control.policyEnabled
                 && !hasRequiredMigration(owner.pair)
                 && context.view.partitions.stream().anyMatch(other -> canSucceed(other, owner.partition, owner.pair));

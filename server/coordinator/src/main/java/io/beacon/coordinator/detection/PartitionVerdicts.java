@@ -26,23 +26,17 @@ import org.slf4j.LoggerFactory;
 public final class PartitionVerdicts {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionVerdicts.class);
     static final long OVERDUE_NANOS = 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS;
-    private static final long MIN_PAUSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);
+    
 
-    /** A partition that is slow this soon after another one shares its cause, which no takeover would remove. */
-    private static final long SHARED_SLOWNESS_MILLIS = 3_000;
-
-    private final Environment environment;
+private final Environment environment;
     private final CoordinatorContext context;
     private final RunClock clock;
-    private final AdaptiveTimeout pauseTimeout;
+    
     private final Runnable onChange;
     private boolean tickScheduled;
-    /** The only partition that has been slow since {@link #SHARED_SLOWNESS_MILLIS} without any, or null. */
-    private @Nullable PartitionView slowPartition;
+    
 
-    private long slowNanos = RunClock.NEVER;
-
-    private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
+private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
 
     /** onChange runs when a probe has new evidence between two rounds. */
     public PartitionVerdicts(Environment environment, CoordinatorContext context, Runnable onChange) {
@@ -50,16 +44,17 @@ public final class PartitionVerdicts {
         this.environment = environment;
         this.context = context;
         clock = context.clock;
-        pauseTimeout = new AdaptiveTimeout(
-                clock,
-                PeerLiveness.SLOW_FACTOR,
-                MIN_PAUSE_TIMEOUT_NANOS,
-                MILLISECONDS.toNanos(context.settings.heartbeatTimeoutMillis()));
-    }
+        }
 
-    /** Call before each round of decisions. */
+/** Call before each round of decisions. */
     public void updateVerdicts() {
-        ZoneSilences.updateSilences(context.view, pauseTimeout.getNanos());
+        ZoneSilences.updateSilences(
+                context.view,
+                context.view.partitions.stream()
+                        .mapToLong(partition -> partition.process.getPauseTimeoutNanos())
+                        .max()
+                        .orElse(0));
+        HealthMonitor.updateHealth(context.view, context.failures, clock.getNanos());
         List<NodeView> gateways = context.view.nodes.stream()
                 .filter(node -> node.member.role() == Role.GATEWAY && context.failures.isRunning(node))
                 .toList();
@@ -82,7 +77,8 @@ public final class PartitionVerdicts {
             Column column = matrix.columns().get(index);
             partition.delayed = column.isDelayed();
             partition.stalled = column.isStalled();
-            if (column.isLate()) {
+            partition.late = column.isLate();
+ if (column.isLate()) {
                 partition.lateNanos = clock.getNanos();
             }
             if (column.isRunning() && column.isUnreachable()) {
@@ -106,14 +102,12 @@ public final class PartitionVerdicts {
                 .orElse(0);
         boolean changed = false;
         for (PartitionView partition : context.view.partitions) {
-            if (context.failures.isRunning(partition) && (partition.delayed || partition.process.isMeasuringPause())) {
+            if (context.failures.isRunning(partition) && (partition.delayed || partition.process.isMeasuringDelay())) {
                 Execution previous = classifyExecution(partition);
-                pauseTimeout.recordDelay(partition.process.advanceTick(
-                        context.view.respondersByIncarnation.get(partition.incarnation),
-                        partition.stalled,
-                        computeMinStallNanos(partition),
-                        roundTripNanos));
-                changed |= classifyExecution(partition) != previous;
+                partition.process.advanceTick(
+                        context.view.respondersByIncarnation.get(partition.incarnation), partition.stalled, roundTripNanos);
+
+changed |= classifyExecution(partition) != previous;
                 tickScheduled = true;
             } else {
                 partition.process.stopMeasuring();
@@ -130,11 +124,7 @@ public final class PartitionVerdicts {
         return changed;
     }
 
-    private static long computeMinStallNanos(PartitionView partition) {
-        return Math.max(
-                partition.stalled ? PeerStatuses.MIN_STALL_NANOS : 0,
-                partition.heartbeats.getSilenceNanos() - CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS);
-    }
+
 
     public boolean hasUnresponsivePartition() {
         return matrix.columns().stream().anyMatch(Column::isUnresponsive);
@@ -189,11 +179,11 @@ public final class PartitionVerdicts {
         if (candidate == Verdict.CUT_OFF_FROM_GATEWAYS && !hasContinuouslyReachablePartition()) {
             return;
         }
-        Verdict verdict = candidate == Verdict.SLOW && !recordSlowness(partition) ? Verdict.HEALTHY : candidate;
-        if (verdict != partition.verdict) {
-            LOG.info("new verdict: partitionId={}, verdict={}", partition.getId(), verdict);
-            partition.verdict = verdict;
-            partition.verdictNanos = clock.getNanos();
+        if (candidate != partition.verdict) {
+            LOG.info("new verdict: partitionId={}, verdict={}", partition.getId(), candidate);
+            partition.verdict = candidate;
+
+partition.verdictNanos = clock.getNanos();
         }
     }
 
@@ -203,15 +193,7 @@ public final class PartitionVerdicts {
                         && clock.hasElapsed(partition.unreachableNanos, context.settings.reconnectGraceMillis()));
     }
 
-    /** Returns false if a partition of another zone, or any other in a cluster without zones, shares it. */
-    private boolean recordSlowness(PartitionView partition) {
-        boolean alone = partition == slowPartition
-                || (slowPartition != null && slowPartition.sharesZoneWith(partition))
-                || clock.hasElapsed(slowNanos, SHARED_SLOWNESS_MILLIS);
-        slowPartition = alone ? partition : null;
-        slowNanos = clock.getNanos();
-        return alone;
-    }
+
 
     /** The links of a node that has just started open at different times. */
     private boolean hadTimeToConnect(NodeView node) {
@@ -246,16 +228,10 @@ public final class PartitionVerdicts {
                 : Heartbeats.TIMED_OUT;
     }
 
-    private Execution classifyExecution(PartitionView partition) {
-        if (partition.process.isPaused(pauseTimeout.getNanos())) {
+    private static Execution classifyExecution(PartitionView partition) {
+        if (partition.process.isPaused(partition.pauseTimeoutNanos)) {
             return Execution.PAUSED;
         }
-        if (!partition.process.isThrottled(2)) {
-            return Execution.RUNNING;
-        }
-        // Where pauses are common, two of them follow each other by chance.
-        boolean pausesShared = context.view.partitions.stream()
-                .anyMatch(other -> other != partition && other.process.hasPausedWithin(SHARED_SLOWNESS_MILLIS));
-        return !pausesShared || partition.process.isThrottled(3) ? Execution.THROTTLED : Execution.RUNNING;
+        return partition.health.isStarved() ? Execution.THROTTLED : Execution.RUNNING;
     }
 }

@@ -2,112 +2,101 @@ package io.beacon.coordinator.detection;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.beacon.coordinator.health.HealthMatrix;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.codec.PingEncoder;
+import io.beacon.runtime.AdaptiveTimeout;
 import io.beacon.runtime.Connection;
+import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures the pauses of one partition's process, by pinging its ProbeResponder while the partition is suspected. Waits are
- * counted in ticks. The coordinator reads its sockets between two ticks, so its own delay is never counted as a pause.
+ * Pings one partition's ProbeResponder while the partition is suspected, to measure what that cannot report: a stall that has not
+ * ended, and a slow link. Waits are counted in ticks. The coordinator reads its sockets between two ticks, so its own delay never counts.
  */
 public final class ProcessProbe {
     static final long TICK_NANOS = MILLISECONDS.toNanos(2);
 
     private static final long MIN_PAUSE_NANOS = 2 * TICK_NANOS;
-    private static final int STARVED_PAUSE_COUNT = 12;
+    private static final long MIN_PAUSE_TIMEOUT_NANOS = MILLISECONDS.toNanos(10);
+    /** A process that stalls answers the probe after a late one promptly. Behind a slow link, all are late. */
+    private static final int MIN_LATE_PROBE_COUNT = 3;
 
     private final RunClock clock;
+    private final long maxPauseNanos;
+    private final AdaptiveTimeout pauseTimeout;
     private final MessageBuffer ping = new MessageBuffer();
-
     /** The connection of the last ping. */
     private @Nullable Connection connection;
 
     private long responseNanos = RunClock.NEVER;
     private boolean pingOutstanding;
-
-    /** False from a failure until the next ping, because the duration of a failure predicts no pause. */
+    /** False from a failure until the next ping. */
     private boolean measuring;
 
     private long waitNanos;
-
-    /** How long the partition had stalled before the first ping. */
-    private long unprobedNanos;
-
     private long stallNanos;
-    private long lastPauseNanos;
-    private long pauseEndNanos = RunClock.NEVER;
-    private long runningNanos;
+    private int lateProbeCount;
+    private long minLateWaitNanos;
 
-    /** The consecutive pauses after each of which the process ran for less time than it had paused. */
-    private int pauseCount;
-
-    public ProcessProbe(RunClock clock) {
+    /** A pause of maxPauseNanos or more is a failure. */
+    public ProcessProbe(RunClock clock, long maxPauseNanos) {
         this.clock = clock;
+        this.maxPauseNanos = maxPauseNanos;
+        pauseTimeout = new AdaptiveTimeout(clock, PeerLiveness.SLOW_FACTOR, MIN_PAUSE_TIMEOUT_NANOS, maxPauseNanos);
         ping.beginMessage(new PingEncoder());
     }
 
-    /** Returns true for a response without a request, which reports a pause and starts a measurement. */
-    public boolean recordResponse() {
-        boolean pauseReported = !pingOutstanding && pauseCount == 0 && waitNanos < MIN_PAUSE_NANOS;
-        if (pauseReported) {
-            pauseCount = 1;
-            pauseEndNanos = clock.getNanos();
-            lastPauseNanos = 2 * MIN_PAUSE_NANOS;
-            runningNanos = 0;
-        }
+    public void recordResponse() {
         responseNanos = clock.getNanos();
         pingOutstanding = false;
-        return pauseReported;
+    }
+
+    /** Records a pause that has ended. The duration of a failure predicts no pause. */
+    public void recordPause(long pauseNanos) {
+        if (pauseNanos < maxPauseNanos) {
+            pauseTimeout.recordDelay(pauseNanos);
+        }
     }
 
     /**
-     * Advances by one tick, and returns the duration of a pause that has ended, or 0.
+     * Advances by one tick.
      *
      * @param stalled whether the gateways get no response from the partition
-     * @param priorStallNanos the lower bound of a stall that has just been noticed
      * @param roundTripNanos the part of a wait that the network explains
      */
-    long advanceTick(@Nullable Connection responder, boolean stalled, long priorStallNanos, long roundTripNanos) {
+    void advanceTick(@Nullable Connection responder, boolean stalled, long roundTripNanos) {
         stallNanos = stalled ? stallNanos + TICK_NANOS : 0;
         if (measuring && pingOutstanding) {
             waitNanos += TICK_NANOS;
-            return 0;
+            return;
         }
-        // A long round may have preceded a short pause, so the measured part bounds the other one.
-        long pauseNanos =
-                measuring && waitNanos >= MIN_PAUSE_NANOS ? waitNanos + Math.min(unprobedNanos, waitNanos) : 0;
-        if (pauseNanos > 0) {
-            pauseCount = Math.min(pauseCount + 1, STARVED_PAUSE_COUNT);
-            lastPauseNanos = pauseNanos;
-            pauseEndNanos = clock.getNanos();
-            runningNanos = 0;
-        } else {
-            runningNanos += TICK_NANOS;
-            pauseCount = runningNanos > lastPauseNanos ? 0 : pauseCount;
+        if (waitNanos >= MIN_PAUSE_NANOS) {
+            recordPause(waitNanos);
         }
+        minLateWaitNanos = lateProbeCount == 0 ? waitNanos : Math.min(minLateWaitNanos, waitNanos);
+        lateProbeCount =
+                waitNanos < HealthMatrix.MIN_LINK_DELAY_NANOS ? 0 : Math.min(lateProbeCount + 1, MIN_LATE_PROBE_COUNT);
         if (responder != null && (!pingOutstanding || responder != connection)) {
             responder.send(ping.getBuffer(), ping.getLength());
         }
         connection = responder;
-        unprobedNanos = measuring ? 0 : priorStallNanos;
         measuring = true;
         pingOutstanding = true;
         waitNanos = -roundTripNanos / TICK_NANOS * TICK_NANOS;
-        return pauseNanos;
     }
 
-    /** Returns whether a pause, or a series of pauses, is in progress. Its measurement outlasts the suspicion. */
-    boolean isMeasuringPause() {
-        return pauseCount > 0 || (measuring && waitNanos > 0);
+    /** Returns whether a probe, or a series of probes, is late. Its measurement outlasts the suspicion. */
+    boolean isMeasuringDelay() {
+        return lateProbeCount > 0 || (measuring && waitNanos > 0);
     }
 
     void stopMeasuring() {
         measuring = false;
         waitNanos = 0;
         stallNanos = 0;
-        pauseCount = 0;
+        lateProbeCount = 0;
     }
 
     /** Returns whether neither the gateways nor this probe have had a response for timeoutNanos. */
@@ -115,23 +104,14 @@ public final class ProcessProbe {
         return measuring && pingOutstanding && Math.min(waitNanos, stallNanos) >= timeoutNanos;
     }
 
-    /** Returns whether the process is paused for most of the time, in at least minPauseCount pauses. */
-    boolean isThrottled(int minPauseCount) {
-        boolean pausedAgain = measuring && waitNanos >= Math.max(MIN_PAUSE_NANOS, runningNanos);
-        return pauseCount + (pausedAgain ? 1 : 0) >= minPauseCount;
+    /** Returns the shortest wait of a series of late probes, or 0 without one. */
+    long getLinkDelayNanos() {
+        return lateProbeCount == MIN_LATE_PROBE_COUNT ? minLateWaitNanos : 0;
     }
 
-    /** Returns whether the series of pauses is too long for chance on a contended machine. */
-    public boolean isStarved() {
-        return pauseCount >= STARVED_PAUSE_COUNT;
-    }
-
-    boolean hasPausedWithin(long durationMillis) {
-        return !clock.hasElapsed(pauseEndNanos, durationMillis);
-    }
-
-    long getLastPauseNanos() {
-        return lastPauseNanos;
+    /** Returns a multiple of the partition's longest recent pause. */
+    long getPauseTimeoutNanos() {
+        return pauseTimeout.getNanos();
     }
 
     long getSilenceNanos() {

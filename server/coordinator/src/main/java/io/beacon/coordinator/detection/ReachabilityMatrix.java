@@ -14,7 +14,7 @@ record ReachabilityMatrix(List<Column> columns) {
         DISCONNECTED
     }
 
-    /** What the {@link ProcessProbe} shows. */
+    /** What the {@link ProcessProbe} and the partition's own stall reports show. */
     enum Execution {
         /** The process gets CPU time, so its own work causes any delay. */
         RUNNING,
@@ -106,7 +106,7 @@ record ReachabilityMatrix(List<Column> columns) {
         if (column.isStalled() && column.execution() == Execution.PAUSED) {
             return Verdict.PAUSED;
         }
-        return column.isLate() && column.execution() == Execution.THROTTLED ? Verdict.SLOW : Verdict.HEALTHY;
+        return column.isLate() && column.execution() == Execution.THROTTLED ? Verdict.STARVED : Verdict.HEALTHY;
     }
 
     private boolean hasReachablePartition() {

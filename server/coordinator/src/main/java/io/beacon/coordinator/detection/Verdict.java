@@ -3,8 +3,8 @@ package io.beacon.coordinator.detection;
 /** What the {@link ReachabilityMatrix} shows about one partition. */
 public enum Verdict {
     HEALTHY(0),
-    /** Its results are late, and its process is paused for most of the time. No other partition shares that. */
-    SLOW(0),
+    /** Its results are late, and it stalls for most of the time or has a slow link, unlike most other partitions. */
+    STARVED(0),
     /** Its process has been paused for longer than usual. It may continue, so only a pair with a current copy leaves it. */
     PAUSED(0),
     /** It runs, but most gateways cannot reach it. They first get time to report that a pause has ended. */

@@ -1,5 +1,6 @@
 package io.beacon.coordinator.migration;
 
+import io.beacon.coordinator.health.MemberHealth;
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.MigrationRecord;
@@ -40,7 +41,7 @@ public final class PlacementInputs {
     private static final int MAX_LARGEST_PAIR_COUNT = 16;
 
     final QuarantineDrain quarantineDrain;
-    final StarvationDrain starvationDrain;
+    
 
     private final CoordinatorContext context;
     private final ControlState control;
@@ -61,7 +62,7 @@ public final class PlacementInputs {
         this.recoveringPairs = recoveringPairs;
         this.findSuccessor = findSuccessor;
         quarantineDrain = new QuarantineDrain(context, control);
-        starvationDrain = new StarvationDrain(context, control);
+        
     }
 
     /** A takeover's order is repeated, so its partition need not know the pair yet. */
@@ -123,6 +124,9 @@ public final class PlacementInputs {
     List<PairLoad> listMigrationCandidates(PlacementPlan plan) {
         return listPairs(plan, partition -> {
             boolean draining = isDraining(partition);
+            if (!draining && partition.health.getState() == MemberHealth.State.DELAYING) {
+                return partition.index.streamTradingOwners(context.clock.getNanos());
+            }
             boolean overloaded = partition.overload.getThroughput().overloaded();
             return Stream.concat(
                     partition.index.active.stream()
@@ -135,8 +139,7 @@ public final class PlacementInputs {
     private boolean hasOwnTrigger(PairCopy owner) {
         return owner.outOfMemory
                 || owner.pair.surge.getState().isHot()
-                || (owner.pair.surge.hasMeasuredBaseline()
-                        && owner.partition.getId() != placements.getHomePartitionId(owner.pair));
+                || ((owner.pair.surge.hasMeasuredBaseline() || context.evacuations.isReturning(owner.pair.getId())) && owner.partition.getId() != placements.getHomePartitionId(owner.pair));
     }
 
     private List<PairLoad> listPairs(PlacementPlan plan, Function<PartitionView, Stream<PairCopy>> selectCopies) {
@@ -151,7 +154,7 @@ public final class PlacementInputs {
     boolean isDraining(PartitionView partition) {
         return control.isDraining(partition.member)
                 || quarantineDrain.isDraining(partition)
-                || starvationDrain.isDraining(partition);
+                ;
     }
 
     private PartitionLoad createPartitionLoad(PartitionView partition, boolean ready) {
@@ -162,8 +165,7 @@ public final class PlacementInputs {
                 partition.member.host(),
                 partition.zone,
                 partition.member.spare(),
-                isDraining(partition),
-                ready ? nowNanos - partition.readyNanos : -1,
+                isDraining(partition), partition.health.getState(), ready ? nowNanos - partition.readyNanos : -1,
                 partition.getRemainingSuspicionNanos(nowNanos),
                 partition.pingResponses.getMeanResponseTimeNanos(),
                 partition.availableBytes - unloadedBytes,

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.MigrationRecord;
-import io.beacon.coordinator.policy.Backoff;
+import io.beacon.coordinator.health.Backoff;
 import io.beacon.coordinator.policy.PairLoad;
 import io.beacon.coordinator.policy.StandbyPlan;
 import io.beacon.coordinator.takeover.OwnershipReconciler;

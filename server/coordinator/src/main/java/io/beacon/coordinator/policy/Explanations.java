@@ -29,7 +29,7 @@ final class Explanations {
             case RETURN ->
                 "The pair is away from its home partition, and has been cool for " + pair.stateNanos() / 1_000_000_000
                         + " s.";
-            case DRAIN -> "The pair's partition is draining.";
+            case DRAIN -> source.isEvacuating() ? "The pair's partition is slow." : "The pair's partition is draining.";
             default -> throw new IllegalArgumentException("the policy does not decide trigger=" + trigger);
         };
     }

@@ -29,6 +29,7 @@ public final class MigrationPolicy {
     private static final int SLOW_TARGET_PERIOD_COUNT = 5;
 
     final MoveBudget budget;
+ final Evacuations evacuations;
     final Explanations explanations = new Explanations();
 
     private final PolicySettings settings;
@@ -41,7 +42,8 @@ public final class MigrationPolicy {
 
     private final Map<Integer, PairHistory> histories = new HashMap<>();
 
-    public MigrationPolicy(PolicySettings settings, MoveBudget budget, JournalStatuses journalStatuses) {
+    public MigrationPolicy(PolicySettings settings, MoveBudget budget, Evacuations evacuations, JournalStatuses journalStatuses) {
+ this.evacuations = evacuations;
         this.journalStatuses = journalStatuses;
         this.budget = budget;
         this.settings = settings;
@@ -65,6 +67,9 @@ public final class MigrationPolicy {
         PairHistory history = getHistory(migration.pairId());
         if (migration.isCompleted()) {
             history.recordCompletion(migration, nowNanos);
+            if (migration.trigger() != Trigger.DRAIN) {
+                evacuations.endReturn(migration.pairId());
+            }
             unconfirmedNanosByTargetId.remove(migration.targetPartitionId());
             confirmedTargetIds.add(migration.targetPartitionId());
         } else {

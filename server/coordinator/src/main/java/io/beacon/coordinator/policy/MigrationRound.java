@@ -1,5 +1,6 @@
 package io.beacon.coordinator.policy;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -50,6 +51,7 @@ final class MigrationRound {
         this.nowNanos = nowNanos;
         remainingCount = settings.maxConcurrentMigrationCount()
                 - plan.partitions.values().stream()
+.filter(partition -> !partition.isEvacuating())
                         .mapToLong(partition -> partition.leavingCount)
                         .sum();
     }
@@ -63,6 +65,10 @@ final class MigrationRound {
         for (PairLoad pair : candidates) {
             // The moves so far may have removed the trigger.
             Trigger trigger = findTrigger(pair, automatic);
+            if (trigger != null && getSource(pair).isEvacuating()) {
+                evacuatePair(pair);
+                continue;
+            }
             if (trigger == null || !isMovable(pair) || countAvailableMoves(pair, trigger) == 0) {
                 continue;
             }
@@ -76,13 +82,37 @@ final class MigrationRound {
         return decisions;
     }
 
+    /** A handoff to a standby copies nothing, so all of them start at once. A snapshot needs the slow source's time. */
+    private void evacuatePair(PairLoad pair) {
+        PlannedPartition source = getSource(pair);
+        if (!isMovable(pair) || !policy.evacuations.canMovePair(source.getId(), Priority.SURGE)) {
+            return;
+        }
+        Predicate<PlannedPartition> hasGain = target -> !policy.isExcluded(pair.pairId(), target.getId(), nowNanos)
+                && !policy.hasSlowerJournal(pair, target.getId())
+                && !target.isReservedAgainst(pair)
+                && !target.getThroughput().overloaded()
+                && (target.pairCount == 0
+                        || (target.demand + pair.demand()) / plan.costs.estimateCapacity(target)
+                                <= settings.contentionUtilization());
+        PlannedPartition target = plan.findTarget(pair, hasGain.and(other -> pair.getCopyState(other).isLoaded()));
+        if (target == null && source.leavingCount < settings.maxConcurrentMigrationCount()) {
+            target = plan.findTarget(pair, hasGain);
+        }
+        if (target != null) {
+            policy.evacuations.recordMove(
+                    source.getId(), Priority.SURGE, pair.pairId(), source.getId() == pair.homePartitionId());
+            recordDecision(pair, target, Trigger.DRAIN);
+        }
+    }
+
     /** Returns null if the pair has no reason to move. */
     private @Nullable Trigger findTrigger(PairLoad pair, boolean automatic) {
         PlannedPartition source = plan.findOwner(pair);
         if (source == null || pair.targetPartitionId() >= 0) {
             return null;
         }
-        if (source.reported.draining()) {
+        if (source.reported.draining() || (automatic && source.isEvacuating())) {
             return Trigger.DRAIN;
         }
         if (!automatic || pair.pinned()) {
@@ -148,25 +178,29 @@ final class MigrationRound {
         if (trigger == Trigger.RETURN) {
             return hasRecovered(target.reported, source.reported)
                     && !policy.hasSlowerJournal(pair, target.getId())
-                    && isReturnWorthwhile(pair, source, target);
+                    && (isReturnPaid(pair) ? target.getId() == pair.homePartitionId() : isReturnWorthwhile(pair, source, target));
         }
         return (source.getThroughput().saturated() || !isReversal(pair, target))
                 && !isAwaitedByLargerPair(target, pair)
                 && !(trigger == Trigger.OVERLOAD && isReservedForStandby(target));
     }
 
-    /** Moves that can wait run one at a time, except that a drain sends several small pairs to a target that works. */
+    /** Moves that can wait run one at a time, except that a drain or its reversal sends several small pairs to a target that works. */
     private boolean canStartNow(PairLoad pair, Trigger trigger, PlannedPartition target) {
         boolean alone = getSource(pair).leavingCount == 0 && target.arrivingCount == 0;
+        boolean joinsOthers = !pair.isLarge() && (target.arrivingCount == 0 || policy.isConfirmedTarget(target.getId()));
         return switch (trigger) {
-            case DRAIN ->
-                alone || (!pair.isLarge() && (target.arrivingCount == 0 || policy.isConfirmedTarget(target.getId())));
-            case RETURN -> alone;
+            case DRAIN -> alone || joinsOthers;
+            case RETURN -> alone || (isReturnPaid(pair) && joinsOthers);
             default -> alone || !getSource(pair).lacksMemoryFor(pair);
         };
     }
 
-    /** A return must help to free a spare, or even out the load by enough to repay it. */
+    private boolean isReturnPaid(PairLoad pair) {
+        return policy.evacuations.isReturning(pair.pairId());
+    }
+
+/** A return must help to free a spare, or even out the load by enough to repay it. */
     private boolean isReturnWorthwhile(PairLoad pair, PlannedPartition source, PlannedPartition target) {
         if (source.reported.spare() && source.pairCount <= settings.maxConcurrentMigrationCount()) {
             return true;
@@ -268,11 +302,11 @@ final class MigrationRound {
                         : Math.min(remainingCount, policy.budget.countAvailableMoves(priority)));
     }
 
-    /** Returns null for a drain, which an operator or a quarantine requires. */
+    /** Returns null for a drain, which an operator or a quarantine requires, and for the return of an evacuated pair. */
     private @Nullable Priority getPriority(PairLoad pair, Trigger trigger) {
         return switch (trigger) {
             case DRAIN -> null;
-            case RETURN -> Priority.REBALANCE;
+            case RETURN -> isReturnPaid(pair) ? null : Priority.REBALANCE;
             default -> trigger == Trigger.SURGE && isDominant(pair) ? Priority.SURGE : Priority.RELIEF;
         };
     }
@@ -286,15 +320,19 @@ final class MigrationRound {
 
     private void addDecision(PairLoad pair, PlannedPartition target, Trigger trigger, @Nullable Priority priority) {
         if (priority == null || policy.budget.tryAcquireMove(priority)) {
-            String explanation = policy.explanations.explainMigration(pair, trigger, getSource(pair), target);
-            decisions.add(new Decision(pair.pairId(), target.getId(), trigger, explanation));
-            movedPairIds.add(pair.pairId());
-            plan.movePair(pair, target);
+            recordDecision(pair, target, trigger);
             remainingCount--;
         }
     }
 
-    private PlannedPartition getSource(PairLoad pair) {
+    private void recordDecision(PairLoad pair, PlannedPartition target, Trigger trigger) {
+        String explanation = policy.explanations.explainMigration(pair, trigger, getSource(pair), target);
+        decisions.add(new Decision(pair.pairId(), target.getId(), trigger, explanation));
+        movedPairIds.add(pair.pairId());
+        plan.movePair(pair, target);
+    }
+
+private PlannedPartition getSource(PairLoad pair) {
         return Objects.requireNonNull(plan.findOwner(pair));
     }
 }

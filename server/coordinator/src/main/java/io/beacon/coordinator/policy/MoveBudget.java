@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
 public final class MoveBudget {
     /** Each priority leaves a third of the capacity to each higher one. */
     public enum Priority {
-        /** A hot pair's migration, or the drain of a starved partition. */
+        /** A hot pair's migration, or the evacuation of a slow partition. */
         SURGE(0),
         /** A migration from an overloaded partition, or a takeover from one that still runs. */
         RELIEF(1),

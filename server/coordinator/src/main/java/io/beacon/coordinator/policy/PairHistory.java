@@ -1,5 +1,6 @@
 package io.beacon.coordinator.policy;
 
+import io.beacon.coordinator.health.Backoff;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.coordinator.admin.MigrationRecord;

@@ -1,5 +1,7 @@
 package io.beacon.coordinator.policy;
 
+import io.beacon.coordinator.health.MemberHealth;
+
 /**
  * The policy's input for one running partition.
  *
@@ -15,6 +17,7 @@ public record PartitionLoad(
         String zone,
         boolean spare,
         boolean draining,
+ MemberHealth.State health,
         long readyNanos,
         long suspicionNanos,
         long responseTimeNanos,

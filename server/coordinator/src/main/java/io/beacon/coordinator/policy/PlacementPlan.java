@@ -58,6 +58,8 @@ public final class PlacementPlan {
                         .thenComparing(pair::getCopyState)
                         .thenComparing(partition -> partition.reported.draining())
                         .thenComparingInt(partition -> isolated ? partition.pairCount : 0)
+                        .thenComparing(partition -> !partition.isHealthy())
+                        .thenComparing(partition -> !pair.isLarge() && partition.isReservedAgainst(pair))
                         .thenComparing(orderByCost(pair, role)));
         if (target == null) {
             return -1;

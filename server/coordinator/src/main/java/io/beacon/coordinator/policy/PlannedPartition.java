@@ -1,5 +1,7 @@
 package io.beacon.coordinator.policy;
 
+import io.beacon.coordinator.health.MemberHealth;
+
 /** A partition as it will be after the active migrations and takeovers, and those decided so far. */
 final class PlannedPartition {
     final PartitionLoad reported;
@@ -44,7 +46,23 @@ final class PlannedPartition {
 
     /** Returns false if the partition receives only takeovers that no other can. */
     boolean acceptsMoves() {
-        return !reported.draining() && reported.suspicionNanos() == 0;
+        return !reported.draining() && reported.suspicionNanos() == 0 && isHealthy();
+    }
+
+    boolean isHealthy() {
+        return reported.health() == MemberHealth.State.HEALTHY;
+    }
+
+    /** Returns whether its pairs leave because it is slow. A drain moves them in any case. */
+    boolean isEvacuating() {
+        return reported.health() == MemberHealth.State.DELAYING && !reported.draining();
+    }
+
+    /** Returns whether this spare has a hot pair or awaits one, with which pair would compete. */
+    boolean isReservedAgainst(PairLoad pair) {
+        return reported.spare()
+                && !pair.state().isHot()
+                && (hotPairCount > 0 || (standbyCount > 0 && !pair.getCopyState(this).isLoaded()));
     }
 
     void addArrivingPair(PairLoad pair) {

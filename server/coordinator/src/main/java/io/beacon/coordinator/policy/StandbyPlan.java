@@ -172,7 +172,8 @@ public final class StandbyPlan {
         boolean ownerIsSpare = owner != null && owner.reported.spare();
         boolean nextOwner = (host.reported.spare() ? prefersSpare || !ownerIsSpare : ownerIsSpare)
                 && host.hotPairCount == 0
-                && !host.getThroughput().hasLastingDelay();
+                && host.isHealthy()
+ && !host.getThroughput().hasLastingDelay();
         boolean preferred = pair.isLarge() ? nextOwner : !host.reported.spare();
         boolean sameMachine = owner != null && owner.reported.host().equals(host.reported.host());
         int rank = (sameMachine ? SAME_MACHINE_PENALTY : 0) + (preferred ? 0 : PARTITION_KIND_PENALTY);

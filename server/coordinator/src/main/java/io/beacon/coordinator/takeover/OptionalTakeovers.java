@@ -2,42 +2,49 @@ package io.beacon.coordinator.takeover;
 
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.detection.Verdict;
-import io.beacon.coordinator.policy.MoveBudget;
+import io.beacon.coordinator.health.MemberHealth;
+import io.beacon.coordinator.policy.MoveBudget.Priority;
+import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PartitionView;
-import java.util.ArrayList;
-import java.util.List;
 
-/**
- * Charges each optional takeover to the move budget. A killed process looks paused until the kernel has closed its sockets,
- * so a move is refunded if its owner fails before it is healthy again.
- */
+/** Charges the move budget for takeovers from an owner that may still serve: once if it is paused or starved, otherwise for each pair. */
 final class OptionalTakeovers {
     private final CoordinatorContext context;
-
-    /** One element for each move that may still be refunded. */
-    private final List<PartitionView> replacedOwners = new ArrayList<>();
 
     OptionalTakeovers(CoordinatorContext context) {
         this.context = context;
     }
 
-    boolean hasMove() {
-        return context.moveBudget.countAvailableMoves(MoveBudget.Priority.RELIEF) > 0;
+    boolean hasMove(PartitionView owner) {
+        return owner.isPausedOrStarved()
+                ? context.evacuations.canMovePair(owner.getId(), getPriority(owner))
+                : context.moveBudget.countAvailableMoves(Priority.RELIEF) > 0;
     }
 
-    void recordTakeover(PartitionView owner) {
-        if (context.moveBudget.tryAcquireMove(MoveBudget.Priority.RELIEF)) {
-            replacedOwners.add(owner);
+    void recordTakeover(PairCopy owner, int homePartitionId) {
+        PartitionView partition = owner.partition;
+        if (partition.isPausedOrStarved()) {
+            context.evacuations.recordMove(
+                    partition.getId(), getPriority(partition), owner.pair.getId(), partition.getId() == homePartitionId);
+        } else {
+            var unused = context.moveBudget.tryAcquireMove(Priority.RELIEF);
         }
     }
 
-    void refundMovesOfFailedOwners() {
-        replacedOwners.removeIf(owner -> {
-            boolean failed = !context.failures.isRunning(owner) || owner.verdict == Verdict.CUT_OFF_FROM_GATEWAYS;
-            if (failed) {
-                context.moveBudget.refundMove();
+    void endEvacuations() {
+        for (PartitionView partition : context.view.partitions) {
+            boolean failed =
+                    !context.failures.isRunning(partition) || partition.verdict == Verdict.CUT_OFF_FROM_GATEWAYS;
+            if (failed
+                    || (partition.verdict == Verdict.HEALTHY
+                            && partition.health.getState() == MemberHealth.State.HEALTHY)) {
+                context.evacuations.endEvacuation(partition.getId(), failed);
             }
-            return failed || owner.verdict == Verdict.HEALTHY;
-        });
+        }
+    }
+
+    /** A pause may end at any moment, so its takeovers leave the last tokens to hot pairs. */
+    private static Priority getPriority(PartitionView owner) {
+        return owner.verdict == Verdict.PAUSED ? Priority.RELIEF : Priority.SURGE;
     }
 }

@@ -72,6 +72,7 @@ public final class OwnershipReconciler {
 
     private final CoordinatorContext context;
     private final ControlState control;
+ private final Placements placements;
     private final FailureDetector failures;
     private final RunClock clock;
 
@@ -99,6 +100,7 @@ public final class OwnershipReconciler {
         this.context = context;
 
         this.control = control;
+ this.placements = placements;
         failures = context.failures;
         clock = context.clock;
         dutyCycle = new DutyCycle(context.elapsedClock);
@@ -119,7 +121,7 @@ public final class OwnershipReconciler {
     public void reconcileOwners(Predicate<PairView> filter, IntToLongFunction maxGenerationByGroup) {
         this.maxGenerationByGroup = maxGenerationByGroup;
 
-        optionalTakeovers.refundMovesOfFailedOwners();
+        optionalTakeovers.endEvacuations();
         clusterStart.updateProgress();
         suspectBatches.expireOrders();
         roundOrderCount = 0;
@@ -129,7 +131,7 @@ public final class OwnershipReconciler {
         roundSuspectedPartitions.clear();
         if (failures.isViewReliable()) {
             dutyCycle.runIfDue(() -> {
-                roundPairs = selector.selectPairs(optionalTakeovers.hasMove());
+                roundPairs = selector.selectPairs(optionalTakeovers);
                 for (PairView pair : roundPairs) {
                     if (!filter.test(pair) || !reconcilePair(pair)) {
                         context.view.pendingPairs.addPair(pair);
@@ -156,7 +158,7 @@ public final class OwnershipReconciler {
         Recovery recovery = recoveries.get(pair);
         OwnerFaults.Fault fault = owner == null ? null : faults.findFault(owner);
         boolean needsMove = fault != null && fault.optional();
-        boolean working = owner != null && (fault == null || (needsMove && !optionalTakeovers.hasMove()));
+        boolean working = owner != null && (fault == null || (needsMove && !optionalTakeovers.hasMove(owner.partition)));
         // An ordered takeover may already have fenced an owner that has reappeared, so it runs to its end.
         if (owner != null && working && (recovery == null || !isOrderOpen(pair, recovery, owner))) {
             if (recovery != null) {
@@ -180,12 +182,12 @@ public final class OwnershipReconciler {
             return false;
         }
         // An owner that has only stalled becomes the standby, which must remain the first choice.
-        if (owner != null && owner.partition.verdict != Verdict.PAUSED) {
+        if (owner != null && !owner.partition.isPausedOrStarved()) {
             suspectPartition(owner.partition);
         }
         orderTakeover(pair, recovery, owner);
         if (owner != null && needsMove && recovery.target != null) {
-            optionalTakeovers.recordTakeover(owner.partition);
+            optionalTakeovers.recordTakeover(owner, placements.getHomePartitionId(pair));
         }
         return false;
     }

@@ -26,8 +26,8 @@ final class PairSelector {
         view = context.view;
     }
 
-    /** Returns the busiest pair first. hasMove is whether the budget allows an optional takeover. */
-    List<PairView> selectPairs(boolean hasMove) {
+    /** Returns the busiest pair first. */
+ List<PairView> selectPairs(OptionalTakeovers optionalTakeovers) {
         if (lossEvidenceCount != context.losses.getEvidenceCount()) {
             lossEvidenceCount = context.losses.getEvidenceCount();
             view.pairs.forEach(view.pendingPairs::addPair);
@@ -39,10 +39,13 @@ final class PairSelector {
             if (!state.equals(statesByPartitionId.put(partition.getId(), state))) {
                 partition.copies.forEach(copy -> view.pendingPairs.addPair(copy.pair));
             }
-            hasDoubtfulVerdict |= (partition.verdict == Verdict.SLOW || partition.verdict == Verdict.PAUSED)
-                    && (hasMove || partition.process.isStarved());
+            if (partition.isPausedOrStarved() && optionalTakeovers.hasMove(partition)) {
+                hasDoubtfulVerdict = true;
+                partition.index.streamTradingOwners(context.clock.getNanos()).forEach(owner -> view.pendingPairs.addPair(owner.pair));
+            }
         }
-        if (hasDoubtfulVerdict) {
+
+if (hasDoubtfulVerdict) {
             view.nodes.forEach(this::addWaitingPairs);
         }
         return view.pendingPairs.takeBusiestFirst();

@@ -1,5 +1,6 @@
 package io.beacon.coordinator.view;
 
+import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
@@ -45,7 +46,7 @@ public final class ClusterView {
     /** The highest access revision that any copy has reported. */
     public long maxAccessRevision;
 
-    private final PolicySettings settings;
+    private final CoordinatorSettings settings;
     private final RunClock clock;
     private final Int2ObjectHashMap<NodeView> nodesByKey = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<PairView> pairsById = new Int2ObjectHashMap<>();
@@ -54,7 +55,7 @@ public final class ClusterView {
 
     private Catalog catalog;
 
-    public ClusterView(Catalog catalog, PolicySettings settings, RunClock clock) {
+    public ClusterView(Catalog catalog, CoordinatorSettings settings, RunClock clock) {
         this.clock = clock;
         this.settings = settings;
         this.catalog = catalog;
@@ -82,7 +83,7 @@ public final class ClusterView {
         }
         for (PairDefinition definition : catalog.pairs()) {
             PairView pair =
-                    pairsById.computeIfAbsent(definition.pairId(), id -> new PairView(definition, settings, clock));
+                    pairsById.computeIfAbsent(definition.pairId(), id -> new PairView(definition, settings.policy(), clock));
             pair.definition = definition;
             boolean added = firstVersionsByPairId.putIfAbsent(definition.pairId(), catalog.version()) == null;
             if (pair.copies.removeIf(copy -> previousNodes.containsValue(copy.partition)) || added) {

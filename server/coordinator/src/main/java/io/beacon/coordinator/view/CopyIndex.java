@@ -49,6 +49,12 @@ public final class CopyIndex {
         }
     }
 
+    /** Returns the latest owners whose pairs have had a command within about half a second. */
+    public Stream<PairCopy> streamTradingOwners(long nowNanos) {
+        return Stream.concat(active.stream(), deactivatedOwners.stream())
+                .filter(copy -> copy.isLatestOwner() && copy.pair.isTrading(nowNanos));
+    }
+
     public long getOwnedBytes() {
         return ownedBytes;
     }

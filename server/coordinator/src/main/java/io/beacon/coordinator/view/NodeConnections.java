@@ -1,5 +1,9 @@
 package io.beacon.coordinator.view;
 
+import io.beacon.protocol.codec.DelayReportDecoder;
+import io.beacon.protocol.codec.StallReportDecoder;
+import io.beacon.coordinator.health.ObservedDelays;
+import io.beacon.cluster.StallSummary;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
 import io.beacon.cluster.PeerStatuses;
@@ -179,6 +183,14 @@ public final class NodeConnections {
                     onWaitingPairs(Messages.wrapMessage(new WaitingPairsDecoder(), buffer, offset));
                 case ProbeResponseDecoder.TEMPLATE_ID ->
                     onProbeResponse(connection, Messages.wrapMessage(new ProbeResponseDecoder(), buffer, offset));
+                case StallReportDecoder.TEMPLATE_ID ->
+                    onStallReport(Messages.wrapMessage(new StallReportDecoder(), buffer, offset));
+                case DelayReportDecoder.TEMPLATE_ID -> {
+                    if (node != null) {
+                        node.observedDelays = ObservedDelays.decodeReport(
+                                Messages.wrapMessage(new DelayReportDecoder(), buffer, offset), context.clock.getNanos());
+                    }
+                }
                 case LeaderStatusDecoder.TEMPLATE_ID ->
                     onLeaderStatus(Messages.wrapMessage(new LeaderStatusDecoder(), buffer, offset));
                 case LossEvidenceDecoder.TEMPLATE_ID,
@@ -251,8 +263,21 @@ public final class NodeConnections {
             PartitionView partition = context.view.findPartition(response.partitionId());
             if (!first
                     && partition != null
-                    && partition.incarnation == response.incarnation()
-                    && partition.process.recordResponse()) {
+                    && partition.incarnation == response.incarnation()) {
+                partition.process.recordResponse();
+            }
+        }
+
+        private void onStallReport(StallReportDecoder report) {
+            NodeView sender = context.view.findNode(report.role(), report.memberIndex());
+            if (sender == null) {
+                return;
+            }
+            sender.stalls = StallSummary.decodeReport(report);
+            if (sender instanceof PartitionView partition) {
+                partition.process.recordPause(sender.stalls.longestStallNanos());
+            }
+            if (!sender.health.isStarved() && sender.stalls.shortWindow().fraction() >= StallSummary.MIN_SHORT_FRACTION) {
                 onChange.run();
             }
         }

@@ -1,5 +1,8 @@
 package io.beacon.coordinator.view;
 
+import io.beacon.coordinator.health.ObservedDelays;
+import io.beacon.coordinator.health.MemberHealth;
+import io.beacon.cluster.StallSummary;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Release;
@@ -21,6 +24,11 @@ public class NodeView {
     public final PeerLiveness heartbeats;
     /** The node's row of the reachability matrix. */
     public final PeerStatuses peers = new PeerStatuses();
+
+    public final MemberHealth health = new MemberHealth();
+    public StallSummary stalls = StallSummary.NONE;
+    /** How long this node waits for its peers. */
+    public ObservedDelays observedDelays = ObservedDelays.NONE;
 
     public boolean hasReportedPeers;
 

@@ -66,6 +66,11 @@ public final class PairView {
         ownerPartitionId = partitionId;
     }
 
+    /** Returns whether the pair has had a command within about half a second. */
+    public boolean isTrading(long nowNanos) {
+        return surge.getRate(nowNanos) > 0;
+    }
+
     public int getId() {
         return definition.pairId();
     }

@@ -1,5 +1,7 @@
 package io.beacon.coordinator.view;
 
+import io.beacon.coordinator.CoordinatorSettings;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.beacon.cluster.Member;
@@ -20,8 +22,7 @@ import org.agrona.collections.LongArrayList;
 
 /** A partition's latest report. */
 public final class PartitionView extends NodeView {
-    private static final long MIN_SUSPICION_NANOS = SECONDS.toNanos(10);
-    private static final long MAX_SUSPICION_NANOS = SECONDS.toNanos(640);
+    private static final long SUSPICION_NANOS = SECONDS.toNanos(10);
 
     public final Set<PairCopy> copies = new LinkedHashSet<>();
     public final CopyIndex index = new CopyIndex();
@@ -48,8 +49,8 @@ public final class PartitionView extends NodeView {
 
     public long readyNanos;
     public long queueDelayNanos;
-    /** The part of its machine's CPU time that the host withheld in the last second. */
-    public int stealPercent;
+    /** The silence of its process after which it counts as paused. */
+    public long pauseTimeoutNanos;
 
     public long availableBytes;
     public long ownerAvailableBytes;
@@ -58,10 +59,10 @@ public final class PartitionView extends NodeView {
     /** When any of its takeovers last made progress. */
     public long takeoverProgressNanos = RunClock.NEVER;
 
-    /** When it last ran but could not serve or load a pair, and for how long it then receives none. */
+    /** When it last ran but could not serve or load a pair. */
     private long suspectedNanos = RunClock.NEVER;
 
-    private long suspicionDurationNanos = MIN_SUSPICION_NANOS;
+    
     /** Set by {@link PartitionLosses}. */
     public boolean lossRecorded;
 
@@ -85,7 +86,9 @@ public final class PartitionView extends NodeView {
     /** Whether its heartbeat is overdue, or most gateways report that it delays their commands. */
     public boolean delayed;
 
-    /** When most gateways last reported that it delays their commands. */
+    /** Whether most gateways report that it delays their commands. */
+ public boolean late;
+ /** When they last did. */
     public long lateNanos = RunClock.NEVER;
 
     /** Whether the gateways get no response from it. */
@@ -100,25 +103,19 @@ public final class PartitionView extends NodeView {
     /** When a coordinator of another zone last reported such a gap. */
     public long witnessedGapNanos = RunClock.NEVER;
 
-    PartitionView(Member member, PolicySettings settings, RunClock clock) {
+    PartitionView(Member member, CoordinatorSettings settings, RunClock clock) {
         super(member, clock);
-        overload = new OverloadDetector(settings);
+        overload = new OverloadDetector(settings.policy());
         pingResponses = new PeerLiveness(clock);
-        process = new ProcessProbe(clock);
+        process = new ProcessProbe(clock, MILLISECONDS.toNanos(settings.heartbeatTimeoutMillis()));
     }
 
-    /** Only a pair shows whether a partition is still slow, so the time until the next trial doubles. */
     public void recordSuspicion(long nowNanos) {
-        if (getRemainingSuspicionNanos(nowNanos) == 0) {
-            boolean repeated = verdict == Verdict.SLOW && nowNanos - suspectedNanos < 2 * MAX_SUSPICION_NANOS;
-            suspicionDurationNanos =
-                    repeated ? Math.min(2 * suspicionDurationNanos, MAX_SUSPICION_NANOS) : MIN_SUSPICION_NANOS;
-        }
         suspectedNanos = nowNanos;
     }
 
     public long getRemainingSuspicionNanos(long nowNanos) {
-        return Math.max(0, suspectedNanos + suspicionDurationNanos - nowNanos);
+        return Math.max(0, suspectedNanos + SUSPICION_NANOS - nowNanos);
     }
 
     /** The gateways may report the hang of a partition without commands only after its heartbeat timeout. */
@@ -128,6 +125,11 @@ public final class PartitionView extends NodeView {
             case CUT_OFF, CUT_OFF_FROM_COORDINATOR -> probeAccepted;
             default -> false;
         };
+    }
+
+    /** Returns whether its active pairs are taken over, although it may still serve. */
+    public boolean isPausedOrStarved() {
+        return verdict == Verdict.PAUSED || verdict == Verdict.STARVED;
     }
 
     public void flushConnection() {

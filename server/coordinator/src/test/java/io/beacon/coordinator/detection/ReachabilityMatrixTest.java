@@ -33,8 +33,8 @@ class ReachabilityMatrixTest {
             OVERDUE,      UNRESPONSIVE RESPONSIVE,   true,  PAUSED,    PAUSED
             OVERDUE,      RESPONSIVE RESPONSIVE,     true,  PAUSED,    HEALTHY
             REGULAR,      LATE LATE,                 true,  RUNNING,   HEALTHY
-            REGULAR,      LATE LATE,                 true,  THROTTLED, SLOW
-            REGULAR,      LATE UNRESPONSIVE,         true,  THROTTLED, SLOW
+            REGULAR,      LATE LATE,                 true,  THROTTLED, STARVED
+            REGULAR,      LATE UNRESPONSIVE,         true,  THROTTLED, STARVED
             REGULAR,      LATE RESPONSIVE,           true,  THROTTLED, HEALTHY
             """)
     void shouldDecideBesideAHealthyPartition(

@@ -1,5 +1,6 @@
 package io.beacon.coordinator.policy;
 
+import io.beacon.coordinator.health.MemberHealth;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,8 +65,10 @@ class MigrationPolicyTest {
 
     private long nowNanos;
     private final MoveBudget budget = new MoveBudget(() -> nowNanos, () -> 3);
-    private final MigrationPolicy policy =
-            new MigrationPolicy(PolicySettings.createDefault(), budget, (partitionId, pairId) -> PeerStatus.RESPONSIVE);
+    private final Evacuations evacuations = new Evacuations(budget);
+ private final Map<Integer, MemberHealth.State> healthByPartitionId = new HashMap<>();
+ private final MigrationPolicy policy =
+            new MigrationPolicy(PolicySettings.createDefault(), budget, evacuations, (partitionId, pairId) -> PeerStatus.RESPONSIVE);
     private final List<TestPair> pairs = new ArrayList<>();
     private final Map<Integer, Double> relativeSpeeds = new HashMap<>();
     private long overloadedNanos = SECONDS.toNanos(2);
@@ -480,8 +483,7 @@ class MigrationPolicyTest {
                 partitionId,
                 "host-" + partitionId,
                 Zones.NO_ZONE,
-                spareIds.contains(partitionId),
-                false,
+                spareIds.contains(partitionId), false, healthByPartitionId.getOrDefault(partitionId, MemberHealth.State.HEALTHY),
                 LONG_AGO_NANOS,
                 0,
                 0,

@@ -1,4 +1,4 @@
-package io.beacon.coordinator.policy;
+package io.beacon.coordinator.health;
 
 /** A factor for delays, which doubles each time that an event recurs, up to 64. */
 public final class Backoff {
@@ -22,11 +22,11 @@ public final class Backoff {
     }
 
     /** Measures the next event's recurrence from nowNanos. */
-    void restartPeriod(long nowNanos) {
+    public void restartPeriod(long nowNanos) {
         eventNanos = nowNanos;
     }
 
-    void resetFactor() {
+    public void resetFactor() {
         eventNanos = Long.MIN_VALUE;
         factor = 1;
     }
