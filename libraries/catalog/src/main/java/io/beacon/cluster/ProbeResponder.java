@@ -31,7 +31,7 @@ public final class ProbeResponder implements ConnectionHandler {
     /** A stall is reported at once if the short window's fraction then exceeds the reported one by this much. */
     private static final double REPORT_FRACTION_STEP = 0.04;
 
-private static final long MAX_QUEUED_BYTES = 1 << 10;
+    private static final long MAX_QUEUED_BYTES = 1 << 10;
 
     private final Environment environment;
     private final MessageBuffer response = new MessageBuffer();
@@ -43,7 +43,7 @@ private static final long MAX_QUEUED_BYTES = 1 << 10;
     private final Runnable tickTask = () -> tickDue = true;
     private boolean tickDue = true;
     private long tickNanos;
- private long deadlineNanos;
+    private long deadlineNanos;
     private long shortTickEndNanos;
     private long nextSampleNanos;
     private double reportedFraction;
@@ -84,19 +84,18 @@ private static final long MAX_QUEUED_BYTES = 1 << 10;
         }
         if (lateNanos >= MIN_STALL_NANOS) {
             // On average, the stall began in the middle of the tick.
- meter.recordStall(nowNanos, lateNanos + tickNanos / 2);
+            meter.recordStall(nowNanos, lateNanos + tickNanos / 2);
         }
         if (nowNanos - nextSampleNanos >= 0) {
             nextSampleNanos = nowNanos + REPORT_INTERVAL_NANOS;
             meter.recordStealFraction(nowNanos, environment.sampleStealFraction());
             broadcastReport(nowNanos);
-        } else if (meter.getShortFraction()
-                >= reportedFraction + REPORT_FRACTION_STEP) {
+        } else if (meter.getShortFraction() >= reportedFraction + REPORT_FRACTION_STEP) {
             broadcastReport(nowNanos);
         }
         tickNanos = nowNanos - shortTickEndNanos < 0 ? SHORT_TICK_NANOS : TICK_NANOS;
         deadlineNanos = environment.getMonotonicNanos() + tickNanos;
- environment.schedule(tickNanos, tickTask);
+        environment.schedule(tickNanos, tickTask);
     }
 
     private void broadcastReport(long nowNanos) {

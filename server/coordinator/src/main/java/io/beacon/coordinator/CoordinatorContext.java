@@ -1,6 +1,5 @@
 package io.beacon.coordinator;
 
-import io.beacon.coordinator.policy.Evacuations;
 import io.beacon.cluster.ApiKeys;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
@@ -11,6 +10,7 @@ import io.beacon.coordinator.detection.CoordinatorReports;
 import io.beacon.coordinator.detection.FailureDetector;
 import io.beacon.coordinator.loss.JournalLosses;
 import io.beacon.coordinator.migration.MigrationLog;
+import io.beacon.coordinator.policy.Evacuations;
 import io.beacon.coordinator.policy.MoveBudget;
 import io.beacon.coordinator.status.FeedSets;
 import io.beacon.coordinator.status.TrafficLog;
@@ -50,7 +50,7 @@ public final class CoordinatorContext {
     public final JournalLosses losses;
     public final MigrationLog migrations;
     public final MoveBudget moveBudget;
- public final Evacuations evacuations;
+    public final Evacuations evacuations;
     public final TrafficLog traffic;
     public final FeedSets feedSets = new FeedSets();
     public final Instructions instructions = new Instructions();
@@ -98,7 +98,7 @@ public final class CoordinatorContext {
         migrations = new MigrationLog(view, clock, settings.migrationHistoryCount());
         moveBudget = new MoveBudget(clock::getNanos, view.partitions::size);
         evacuations = new Evacuations(moveBudget);
- traffic = new TrafficLog(this);
+        traffic = new TrafficLog(this);
         Map<Integer, JournalClient> journals = new HashMap<>();
         journalSource = group -> journals.computeIfAbsent(
                 group,

@@ -1,6 +1,5 @@
 package io.beacon.gateway;
 
-import io.beacon.protocol.codec.DelayReportEncoder;
 import static io.beacon.cluster.PeerStatuses.MIN_STALL_NANOS;
 import static io.beacon.runtime.PeerLiveness.SLOW_FACTOR;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -11,6 +10,7 @@ import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
 import io.beacon.protocol.MessageBuffer;
+import io.beacon.protocol.codec.DelayReportEncoder;
 import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.protocol.codec.WaitingPairsEncoder;
 import io.beacon.runtime.Environment;
@@ -44,7 +44,7 @@ final class PartitionMonitor {
     private static final long DELAY_REPORT_INTERVAL_MILLIS = 50;
     private static final double DELAY_DECAY_NANOS = 100e6;
 
-/** A partition for which no command has waited for this long is omitted from the report. */
+    /** A partition for which no command has waited for this long is omitted from the report. */
     private static final long MAX_DELAY_AGE_MILLIS = 250;
 
     private final class Peer {
@@ -57,7 +57,8 @@ final class PartitionMonitor {
         long peakDelayNanos;
 
         /** The longest recent resultDelayNanos, which decays exponentially. */
- long recentDelayNanos;
+        long recentDelayNanos;
+
         long waitedNanos = RunClock.NEVER;
 
         Peer(int partitionId) {
@@ -96,7 +97,7 @@ final class PartitionMonitor {
     private final Runnable tickTask = this::onTick;
     private boolean tickScheduled;
     private int reportedPairCount;
- private long delayReportNanos = RunClock.NEVER;
+    private long delayReportNanos = RunClock.NEVER;
     private @Nullable Peer referencePeer;
     private long referenceResponseNanos;
 

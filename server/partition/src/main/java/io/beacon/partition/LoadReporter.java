@@ -15,7 +15,6 @@ import java.util.Map;
 
 /** Sends the coordinators this partition's load, and the changes of its pairs. */
 final class LoadReporter {
-    
 
     private final PartitionContext context;
     private final LoadRows rows;
@@ -29,7 +28,6 @@ final class LoadReporter {
     private long matcherBusyNanos;
     private long reportedBusyNanos;
     private long confirmedDiskGeneration;
-    
 
     LoadReporter(PartitionContext context, PairTable pairs, PageAccounting pages, MatcherStage matcher) {
         this.context = context;
@@ -38,7 +36,6 @@ final class LoadReporter {
         this.matcher = matcher;
         backlog = new BacklogMonitor(context.getNanos(), pairs::getBacklogCount);
         demand = new DemandMonitor(context.getNanos(), pairs::getOfferedCommandCount);
-        
     }
 
     /** Call in each round. */
@@ -63,7 +60,7 @@ final class LoadReporter {
     void broadcastLoad() {
         List<OwnedPair> ownersWithDisconnectedGateways = rows.updateRows();
         updateBusyNanos();
-        
+
         sentVersionsByConnection.keySet().removeIf(connection -> !connection.isOpen());
         context.forEachCoordinator(this::sendReport);
         ownersWithDisconnectedGateways.forEach(this::broadcastDisconnectedGateways);
@@ -96,8 +93,6 @@ final class LoadReporter {
         context.broadcastToCoordinators(
                 DisconnectedGateways.encodePayload(owned.getMigration().getDisconnectedMillis()));
     }
-
-
 
     /** Adds the work of the busier thread since the last report, because that thread limits the partition. */
     private void updateBusyNanos() {

@@ -1,7 +1,5 @@
 package io.beacon.simulation;
 
-import io.beacon.protocol.codec.TakeOverPairDecoder;
-import io.beacon.protocol.Messages;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +11,8 @@ import io.beacon.cluster.Role;
 import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
 import io.beacon.coordinator.api.AdminService;
 import io.beacon.protocol.Epochs;
+import io.beacon.protocol.Messages;
+import io.beacon.protocol.codec.TakeOverPairDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -85,7 +85,8 @@ class OverloadRecoveryTest {
         List<Integer> orderedPairIds = new ArrayList<>();
         run.world.getNetwork().addSendObserver((sender, receiver, buffer, offset, length) -> {
             if (Messages.getTemplateId(buffer, offset) == TakeOverPairDecoder.TEMPLATE_ID) {
-                orderedPairIds.add(Messages.wrapMessage(new TakeOverPairDecoder(), buffer, offset).pairId());
+                orderedPairIds.add(Messages.wrapMessage(new TakeOverPairDecoder(), buffer, offset)
+                        .pairId());
             }
         });
 
@@ -95,7 +96,10 @@ class OverloadRecoveryTest {
         }
         run.world.runFor(3 * SECOND);
 
-        assertThat(orderedPairIds).startsWith(busiestPairId).doesNotHaveDuplicates().allMatch(pairId -> pairId % 3 == 1);
+        assertThat(orderedPairIds)
+                .startsWith(busiestPairId)
+                .doesNotHaveDuplicates()
+                .allMatch(pairId -> pairId % 3 == 1);
         assertThat(run.cluster.callAdmin(AdminService::getStatus).pairs())
                 .noneMatch(pair -> pair.ownerPartitionId() == run.source.index());
     }

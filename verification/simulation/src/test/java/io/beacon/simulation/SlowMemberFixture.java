@@ -1,15 +1,16 @@
 package io.beacon.simulation;
 
-import io.beacon.coordinator.admin.MigrationRecord;
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
+import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.api.AdminService;
+import io.beacon.protocol.Epochs;
 import io.beacon.protocol.codec.EntryType;
 import io.beacon.protocol.codec.Side;
 import java.util.ArrayList;
@@ -17,14 +18,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
-
-import io.beacon.coordinator.admin.ClusterStatus.PairStatus;
-import io.beacon.protocol.Epochs;
 import java.util.function.LongSupplier;
 
 /** Partitions whose pairs trade, except for a few, and the stalls that a test applies to members. All times are simulated. */
@@ -35,8 +28,8 @@ final class SlowMemberFixture {
 
     final ScriptedRun run;
     final CommandFlow flow;
-    
- private final Random random;
+
+    private final Random random;
     private final int tradingPairCount;
     private final List<Member> partitions;
     /** Increments at {@link #endStalls}. */
@@ -58,7 +51,8 @@ final class SlowMemberFixture {
         for (int index = fixed.getMembers(Role.PARTITION).size(); index < partitionCount; index++) {
             members.add(new Member(Role.PARTITION, index, "partition-" + index, ClusterPlan.PORT, false));
         }
-        run = new ScriptedRun(seed, TestPlans.createPlan(fixed.withMembers(members).withPairs(pairs), settings));
+        run = new ScriptedRun(
+                seed, TestPlans.createPlan(fixed.withMembers(members).withPairs(pairs), settings));
         partitions = run.cluster.catalog.getMembers(Role.PARTITION);
         flow = new CommandFlow(run, 0);
         List<CommandFlow> flows = List.of(flow, new CommandFlow(run, 1));
@@ -132,7 +126,8 @@ final class SlowMemberFixture {
     /** Returns the time until no trading pair is left on the partition, or timeoutMillis. */
     long measureEvacuationMillis(Member partition, long timeoutMillis) {
         long elapsedMillis = 0;
-        for (; elapsedMillis < timeoutMillis && countTradingPairs(partition) > 0; elapsedMillis += 2) { run.world.runFor(2 * MILLISECOND);
+        for (; elapsedMillis < timeoutMillis && countTradingPairs(partition) > 0; elapsedMillis += 2) {
+            run.world.runFor(2 * MILLISECOND);
         }
         return elapsedMillis;
     }
@@ -146,10 +141,10 @@ final class SlowMemberFixture {
     /** A takeover may replace a migration, which then does not count. */
     long countMoves() {
         return countTakeovers()
-                + run.cluster.callAdmin(AdminService::getMigrations).stream().filter(MigrationRecord::isCompleted).count();
+                + run.cluster.callAdmin(AdminService::getMigrations).stream()
+                        .filter(MigrationRecord::isCompleted)
+                        .count();
     }
-
-
 
     private List<PairStatus> listPairs() {
         return run.cluster.callAdmin(AdminService::getStatus).pairs();

@@ -2,29 +2,16 @@ package io.beacon.simulation;
 
 import static io.beacon.simulation.Choices.MILLISECOND;
 import static io.beacon.simulation.Choices.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.beacon.cluster.Catalog;
-import io.beacon.cluster.Member;
-import io.beacon.cluster.PairDefinition;
-import io.beacon.cluster.Role;
-import io.beacon.coordinator.api.AdminService;
-import io.beacon.protocol.codec.EntryType;
-import io.beacon.protocol.codec.Side;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Random;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-
-
 import static io.beacon.simulation.SlowMemberFixture.IDLE_PAIR_COUNT_PER_PARTITION;
 import static io.beacon.simulation.SlowMemberFixture.TRADING_PAIR_COUNT_PER_PARTITION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.beacon.cluster.Member;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition that is much slower than its peers loses its trading pairs and gets them back. Otherwise nothing moves. */
 class SlowPartitionTest {
@@ -50,9 +37,9 @@ class SlowPartitionTest {
 
         fixture.stallPeriodically(fixture.getPartition(0), 6, 4);
 
-        assertThat(fixture.measureEvacuationMillis(fixture.getPartition(0), 2_000)).isLessThan(250);
+        assertThat(fixture.measureEvacuationMillis(fixture.getPartition(0), 2_000))
+                .isLessThan(250);
         assertThat(fixture.countTakeovers()).isZero();
-        
     }
 
     @Test
@@ -61,7 +48,8 @@ class SlowPartitionTest {
 
         fixture.stallPeriodically(fixture.getPartition(0), 6, 4);
 
-        assertThat(fixture.measureEvacuationMillis(fixture.getPartition(0), 2_000)).isLessThan(500);
+        assertThat(fixture.measureEvacuationMillis(fixture.getPartition(0), 2_000))
+                .isLessThan(500);
     }
 
     @ParameterizedTest
@@ -71,7 +59,8 @@ class SlowPartitionTest {
 
         fixture.stallEventLoop(fixture.getPartition(0));
 
-        assertThat(fixture.measureEvacuationMillis(fixture.getPartition(0), 2_000)).isLessThan(1_000);
+        assertThat(fixture.measureEvacuationMillis(fixture.getPartition(0), 2_000))
+                .isLessThan(1_000);
         fixture.run.world.runFor(200 * MILLISECOND);
         assertThat(fixture.flow.measureMaxLatencyMillis(2 * SECOND)).isLessThan(15);
     }
@@ -151,7 +140,8 @@ class SlowPartitionTest {
 
         fixture.stallPeriodically(fixture.getPartition(0), 6, 4);
 
-        assertThat(fixture.measureEvacuationMillis(fixture.getPartition(0), 2_000)).isLessThan(1_000);
+        assertThat(fixture.measureEvacuationMillis(fixture.getPartition(0), 2_000))
+                .isLessThan(1_000);
         fixture.run.world.runFor(SECOND);
         assertThat(fixture.countMoves()).isEqualTo(TRADING_PAIR_COUNT_PER_PARTITION);
     }

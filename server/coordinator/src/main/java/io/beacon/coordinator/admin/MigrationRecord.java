@@ -36,8 +36,8 @@ public record MigrationRecord(
         OVERLOAD,
         /** A pair that is not hot returns to its home partition, or vacates a spare. */
         RETURN,
- /** The partition is draining. In an automatic migration, it is slow. */
- DRAIN,
+        /** The partition is draining. In an automatic migration, it is slow. */
+        DRAIN,
         OPERATOR,
         /** The source reported a migration that the store has no record of. */
         UNKNOWN;

@@ -76,7 +76,9 @@ final class HealthMonitor {
         // A coordinator with a slow link of its own may hear only the observers that share it.
         return finding != Finding.SLOW_LINK
                 && ObservedDelays.isDelayedForMajority(
-                        view.nodes.stream().map(observer -> observer.observedDelays).toList(),
+                        view.nodes.stream()
+                                .map(observer -> observer.observedDelays)
+                                .toList(),
                         node.member.role().getCode(),
                         node.member.index(),
                         nowNanos);

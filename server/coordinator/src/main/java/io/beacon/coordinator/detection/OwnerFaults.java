@@ -1,11 +1,11 @@
 package io.beacon.coordinator.detection;
 
-import io.beacon.coordinator.health.HealthMatrix;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.MigrationRecord;
+import io.beacon.coordinator.health.HealthMatrix;
 import io.beacon.coordinator.view.PairCopy;
 import io.beacon.coordinator.view.PairView;
 import io.beacon.coordinator.view.PartitionView;
@@ -57,10 +57,11 @@ public final class OwnerFaults {
     private boolean isActive(PairView pair) {
         return pair.isTrading(context.clock.getNanos())
                 || context.view.nodes.stream()
-                        .anyMatch(node -> node.waitingPairIds.contains(pair.getId()) && context.failures.isRunning(node));
+                        .anyMatch(
+                                node -> node.waitingPairIds.contains(pair.getId()) && context.failures.isRunning(node));
     }
 
-/** Returns whether a ready partition can serve the pair and has the memory, so that no last resort is needed. */
+    /** Returns whether a ready partition can serve the pair and has the memory, so that no last resort is needed. */
     public boolean hasReadyHost(PairView pair) {
         return context.view.partitions.stream()
                 .anyMatch(partition -> context.failures.isReady(partition)
@@ -121,7 +122,7 @@ public final class OwnerFaults {
                 isHealthy(successor, pair)
                         && pair.describeMissingMemory(successor) == null
                         && isFaster(successor, owner)
- && !isReservedSpare(successor, pair);
+                        && !isReservedSpare(successor, pair);
             case CUT_OFF_FROM_GATEWAYS -> true;
             default -> !owner.reachesJournal(pair.definition.journalGroup()) || isHealthy(successor, pair);
         };
@@ -138,12 +139,13 @@ public final class OwnerFaults {
         return successor.member.spare()
                 && !pair.surge.getState().isHot()
                 && successor.index.active.stream()
-                        .anyMatch(copy -> copy.isLatestOwner() && copy.pair.surge.getState().isHot());
+                        .anyMatch(copy -> copy.isLatestOwner()
+                                && copy.pair.surge.getState().isHot());
     }
 
     /** Each step of a migration waits for the slow owner, and so would its snapshot. Only an operator's recent one, or one that is catching up, comes first. */
     private boolean isStarved(PairCopy owner) {
- return owner.partition.verdict == Verdict.STARVED
+        return owner.partition.verdict == Verdict.STARVED
                 && control.policyEnabled
                 && !hasRequiredMigration(owner.pair)
                 && context.view.partitions.stream().anyMatch(other -> canSucceed(other, owner.partition, owner.pair));

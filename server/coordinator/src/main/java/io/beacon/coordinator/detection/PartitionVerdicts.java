@@ -3,7 +3,6 @@ package io.beacon.coordinator.detection;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.cluster.CoordinatorClient;
-import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.detection.ReachabilityMatrix.Column;
@@ -12,13 +11,10 @@ import io.beacon.coordinator.detection.ReachabilityMatrix.Heartbeats;
 import io.beacon.coordinator.view.NodeView;
 import io.beacon.coordinator.view.PartitionView;
 import io.beacon.protocol.codec.PeerStatus;
-import io.beacon.runtime.AdaptiveTimeout;
 import io.beacon.runtime.Environment;
-import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,17 +22,15 @@ import org.slf4j.LoggerFactory;
 public final class PartitionVerdicts {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionVerdicts.class);
     static final long OVERDUE_NANOS = 2 * CoordinatorClient.PARTITION_HEARTBEAT_INTERVAL_NANOS;
-    
 
-private final Environment environment;
+    private final Environment environment;
     private final CoordinatorContext context;
     private final RunClock clock;
-    
+
     private final Runnable onChange;
     private boolean tickScheduled;
-    
 
-private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
+    private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
 
     /** onChange runs when a probe has new evidence between two rounds. */
     public PartitionVerdicts(Environment environment, CoordinatorContext context, Runnable onChange) {
@@ -44,9 +38,9 @@ private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
         this.environment = environment;
         this.context = context;
         clock = context.clock;
-        }
+    }
 
-/** Call before each round of decisions. */
+    /** Call before each round of decisions. */
     public void updateVerdicts() {
         ZoneSilences.updateSilences(
                 context.view,
@@ -78,7 +72,7 @@ private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
             partition.delayed = column.isDelayed();
             partition.stalled = column.isStalled();
             partition.late = column.isLate();
- if (column.isLate()) {
+            if (column.isLate()) {
                 partition.lateNanos = clock.getNanos();
             }
             if (column.isRunning() && column.isUnreachable()) {
@@ -105,9 +99,11 @@ private ReachabilityMatrix matrix = new ReachabilityMatrix(List.of());
             if (context.failures.isRunning(partition) && (partition.delayed || partition.process.isMeasuringDelay())) {
                 Execution previous = classifyExecution(partition);
                 partition.process.advanceTick(
-                        context.view.respondersByIncarnation.get(partition.incarnation), partition.stalled, roundTripNanos);
+                        context.view.respondersByIncarnation.get(partition.incarnation),
+                        partition.stalled,
+                        roundTripNanos);
 
-changed |= classifyExecution(partition) != previous;
+                changed |= classifyExecution(partition) != previous;
                 tickScheduled = true;
             } else {
                 partition.process.stopMeasuring();
@@ -123,8 +119,6 @@ changed |= classifyExecution(partition) != previous;
         }
         return changed;
     }
-
-
 
     public boolean hasUnresponsivePartition() {
         return matrix.columns().stream().anyMatch(Column::isUnresponsive);
@@ -183,7 +177,7 @@ changed |= classifyExecution(partition) != previous;
             LOG.info("new verdict: partitionId={}, verdict={}", partition.getId(), candidate);
             partition.verdict = candidate;
 
-partition.verdictNanos = clock.getNanos();
+            partition.verdictNanos = clock.getNanos();
         }
     }
 
@@ -192,8 +186,6 @@ partition.verdictNanos = clock.getNanos();
                 .anyMatch(partition -> context.failures.isRunning(partition)
                         && clock.hasElapsed(partition.unreachableNanos, context.settings.reconnectGraceMillis()));
     }
-
-
 
     /** The links of a node that has just started open at different times. */
     private boolean hadTimeToConnect(NodeView node) {

@@ -13,9 +13,8 @@ import java.util.List;
  * delays a probe, far more than most of the others do. Neither depends on its load. See journal/slow-members.md.
  */
 public final class HealthMatrix {
-    
 
-/** A slow member's stalled fraction is this multiple of its peers' highest recent one. The short window fluctuates more. */
+    /** A slow member's stalled fraction is this multiple of its peers' highest recent one. The short window fluctuates more. */
     private static final double SHORT_FACTOR = 3;
 
     private static final double LONG_FACTOR = 2.5;
@@ -77,7 +76,7 @@ public final class HealthMatrix {
         boolean severe = stalls.shortWindow().fraction() >= thresholdFactor * shortThreshold;
         if (stalls.longWindow().fraction() >= thresholdFactor * (severe ? confirmationThreshold : longThreshold)) {
 
-return Finding.STALLING;
+            return Finding.STALLING;
         }
         double peerResponseNanos = responseTimes.getMedianOfOthers((double) row.responseTimeNanos());
         boolean linkSlow = stalls.burstFraction() == 0

@@ -3,7 +3,6 @@ package io.beacon.coordinator.health;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.beacon.coordinator.health.HealthMatrix.Finding;
-
 import java.util.function.BooleanSupplier;
 
 /** Turns the findings about one member into a state that lasts. It has no clock. */

@@ -35,7 +35,8 @@ public record ObservedDelays(short peerRoleCode, Map<Integer, Long> delayNanosBy
             if (delayNanos != null
                     && report.peerRoleCode() == roleCode
                     && nowNanos - report.reportNanos() < MAX_AGE_NANOS) {
-                double peerDelayNanos = new PeerValues(report.delayNanosByIndex().values(), Long::doubleValue)
+                double peerDelayNanos = new PeerValues(
+                                report.delayNanosByIndex().values(), Long::doubleValue)
                         .getMedianOfOthers(delayNanos.doubleValue());
                 voteBalance += delayNanos >= Math.max((double) MIN_DELAY_NANOS, DELAY_FACTOR * peerDelayNanos) ? 1 : -1;
             }

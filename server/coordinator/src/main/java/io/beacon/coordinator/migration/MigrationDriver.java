@@ -72,11 +72,14 @@ public final class MigrationDriver {
         this.ownership = ownership;
         this.standbys = standbys;
         log = context.migrations;
-        policy = new MigrationPolicy(context.settings.policy(), context.moveBudget, context.evacuations, (partitionId, pairId) -> {
-            PartitionView partition = context.view.findPartition(partitionId);
-            PairView pair = context.view.findPair(pairId);
-            return partition == null || pair == null ? PeerStatus.UNREACHABLE : partition.getJournalStatus(pair);
-        });
+        policy = new MigrationPolicy(
+                context.settings.policy(), context.moveBudget, context.evacuations, (partitionId, pairId) -> {
+                    PartitionView partition = context.view.findPartition(partitionId);
+                    PairView pair = context.view.findPair(pairId);
+                    return partition == null || pair == null
+                            ? PeerStatus.UNREACHABLE
+                            : partition.getJournalStatus(pair);
+                });
         policyCycle = new DutyCycle(context.elapsedClock);
         history = new MigrationHistoryStore(store, records);
         for (MigrationRecord migration : history.listMigrations()) {
@@ -111,7 +114,7 @@ public final class MigrationDriver {
         sentNanos.keySet().removeIf(this::handleEnd);
         QuarantineDrain quarantineDrain = ownership.placementInputs.quarantineDrain;
         quarantineDrain.updateDrain();
-        
+
         if (control.policyEnabled || !control.listDrainingPartitionIds().isEmpty() || quarantineDrain.isActive()) {
             policyCycle.runIfDue(this::applyPolicy);
         }
@@ -137,7 +140,8 @@ public final class MigrationDriver {
                 owner.partition.getId(),
                 targetPartitionId,
                 owner.epoch,
-                trigger.isAutomatic() || (trigger == Trigger.DRAIN && !ownership.placementInputs.isDraining(owner.partition)),
+                trigger.isAutomatic()
+                        || (trigger == Trigger.DRAIN && !ownership.placementInputs.isDraining(owner.partition)),
                 trigger,
                 explanation,
                 trigger == Trigger.SURGE ? findUnansweredSurgeNanos(owner.pair) : 0,

@@ -1,10 +1,10 @@
 package io.beacon.coordinator.migration;
 
-import io.beacon.coordinator.health.MemberHealth;
 import io.beacon.coordinator.ControlState;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.detection.Verdict;
+import io.beacon.coordinator.health.MemberHealth;
 import io.beacon.coordinator.policy.PairLoad;
 import io.beacon.coordinator.policy.PairLoad.CopyState;
 import io.beacon.coordinator.policy.PartitionLoad;
@@ -41,7 +41,6 @@ public final class PlacementInputs {
     private static final int MAX_LARGEST_PAIR_COUNT = 16;
 
     final QuarantineDrain quarantineDrain;
-    
 
     private final CoordinatorContext context;
     private final ControlState control;
@@ -62,7 +61,6 @@ public final class PlacementInputs {
         this.recoveringPairs = recoveringPairs;
         this.findSuccessor = findSuccessor;
         quarantineDrain = new QuarantineDrain(context, control);
-        
     }
 
     /** A takeover's order is repeated, so its partition need not know the pair yet. */
@@ -139,7 +137,8 @@ public final class PlacementInputs {
     private boolean hasOwnTrigger(PairCopy owner) {
         return owner.outOfMemory
                 || owner.pair.surge.getState().isHot()
-                || ((owner.pair.surge.hasMeasuredBaseline() || context.evacuations.isReturning(owner.pair.getId())) && owner.partition.getId() != placements.getHomePartitionId(owner.pair));
+                || ((owner.pair.surge.hasMeasuredBaseline() || context.evacuations.isReturning(owner.pair.getId()))
+                        && owner.partition.getId() != placements.getHomePartitionId(owner.pair));
     }
 
     private List<PairLoad> listPairs(PlacementPlan plan, Function<PartitionView, Stream<PairCopy>> selectCopies) {
@@ -152,9 +151,7 @@ public final class PlacementInputs {
     }
 
     boolean isDraining(PartitionView partition) {
-        return control.isDraining(partition.member)
-                || quarantineDrain.isDraining(partition)
-                ;
+        return control.isDraining(partition.member) || quarantineDrain.isDraining(partition);
     }
 
     private PartitionLoad createPartitionLoad(PartitionView partition, boolean ready) {
@@ -165,7 +162,9 @@ public final class PlacementInputs {
                 partition.member.host(),
                 partition.zone,
                 partition.member.spare(),
-                isDraining(partition), partition.health.getState(), ready ? nowNanos - partition.readyNanos : -1,
+                isDraining(partition),
+                partition.health.getState(),
+                ready ? nowNanos - partition.readyNanos : -1,
                 partition.getRemainingSuspicionNanos(nowNanos),
                 partition.pingResponses.getMeanResponseTimeNanos(),
                 partition.availableBytes - unloadedBytes,

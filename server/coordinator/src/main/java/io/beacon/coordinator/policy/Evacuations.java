@@ -28,7 +28,9 @@ public final class Evacuations {
         if (!movedPairIdsByPartitionId.containsKey(partitionId)) {
             var unused = budget.tryAcquireMove(priority);
         }
-        movedPairIdsByPartitionId.computeIfAbsent(partitionId, key -> new HashSet<>()).add(pairId);
+        movedPairIdsByPartitionId
+                .computeIfAbsent(partitionId, key -> new HashSet<>())
+                .add(pairId);
         if (leavesHome) {
             returningPairIds.add(pairId);
         }
@@ -54,7 +56,7 @@ public final class Evacuations {
     }
 
     /** Call when the pair has returned, or has moved for another reason. */
- void endReturn(int pairId) {
+    void endReturn(int pairId) {
         returningPairIds.remove(pairId);
     }
 }

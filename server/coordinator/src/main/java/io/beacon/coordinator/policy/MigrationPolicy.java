@@ -29,7 +29,7 @@ public final class MigrationPolicy {
     private static final int SLOW_TARGET_PERIOD_COUNT = 5;
 
     final MoveBudget budget;
- final Evacuations evacuations;
+    final Evacuations evacuations;
     final Explanations explanations = new Explanations();
 
     private final PolicySettings settings;
@@ -42,8 +42,9 @@ public final class MigrationPolicy {
 
     private final Map<Integer, PairHistory> histories = new HashMap<>();
 
-    public MigrationPolicy(PolicySettings settings, MoveBudget budget, Evacuations evacuations, JournalStatuses journalStatuses) {
- this.evacuations = evacuations;
+    public MigrationPolicy(
+            PolicySettings settings, MoveBudget budget, Evacuations evacuations, JournalStatuses journalStatuses) {
+        this.evacuations = evacuations;
         this.journalStatuses = journalStatuses;
         this.budget = budget;
         this.settings = settings;

@@ -1,6 +1,5 @@
 package io.beacon.coordinator.policy;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One evaluation of the policy: a pair with a trigger moves if that has a gain, and the budget has a token for it. */
@@ -51,7 +51,7 @@ final class MigrationRound {
         this.nowNanos = nowNanos;
         remainingCount = settings.maxConcurrentMigrationCount()
                 - plan.partitions.values().stream()
-.filter(partition -> !partition.isEvacuating())
+                        .filter(partition -> !partition.isEvacuating())
                         .mapToLong(partition -> partition.leavingCount)
                         .sum();
     }
@@ -95,7 +95,8 @@ final class MigrationRound {
                 && (target.pairCount == 0
                         || (target.demand + pair.demand()) / plan.costs.estimateCapacity(target)
                                 <= settings.contentionUtilization());
-        PlannedPartition target = plan.findTarget(pair, hasGain.and(other -> pair.getCopyState(other).isLoaded()));
+        PlannedPartition target = plan.findTarget(
+                pair, hasGain.and(other -> pair.getCopyState(other).isLoaded()));
         if (target == null && source.leavingCount < settings.maxConcurrentMigrationCount()) {
             target = plan.findTarget(pair, hasGain);
         }
@@ -178,7 +179,9 @@ final class MigrationRound {
         if (trigger == Trigger.RETURN) {
             return hasRecovered(target.reported, source.reported)
                     && !policy.hasSlowerJournal(pair, target.getId())
-                    && (isReturnPaid(pair) ? target.getId() == pair.homePartitionId() : isReturnWorthwhile(pair, source, target));
+                    && (isReturnPaid(pair)
+                            ? target.getId() == pair.homePartitionId()
+                            : isReturnWorthwhile(pair, source, target));
         }
         return (source.getThroughput().saturated() || !isReversal(pair, target))
                 && !isAwaitedByLargerPair(target, pair)
@@ -188,7 +191,8 @@ final class MigrationRound {
     /** Moves that can wait run one at a time, except that a drain or its reversal sends several small pairs to a target that works. */
     private boolean canStartNow(PairLoad pair, Trigger trigger, PlannedPartition target) {
         boolean alone = getSource(pair).leavingCount == 0 && target.arrivingCount == 0;
-        boolean joinsOthers = !pair.isLarge() && (target.arrivingCount == 0 || policy.isConfirmedTarget(target.getId()));
+        boolean joinsOthers =
+                !pair.isLarge() && (target.arrivingCount == 0 || policy.isConfirmedTarget(target.getId()));
         return switch (trigger) {
             case DRAIN -> alone || joinsOthers;
             case RETURN -> alone || (isReturnPaid(pair) && joinsOthers);
@@ -200,7 +204,7 @@ final class MigrationRound {
         return policy.evacuations.isReturning(pair.pairId());
     }
 
-/** A return must help to free a spare, or even out the load by enough to repay it. */
+    /** A return must help to free a spare, or even out the load by enough to repay it. */
     private boolean isReturnWorthwhile(PairLoad pair, PlannedPartition source, PlannedPartition target) {
         if (source.reported.spare() && source.pairCount <= settings.maxConcurrentMigrationCount()) {
             return true;
@@ -332,7 +336,7 @@ final class MigrationRound {
         plan.movePair(pair, target);
     }
 
-private PlannedPartition getSource(PairLoad pair) {
+    private PlannedPartition getSource(PairLoad pair) {
         return Objects.requireNonNull(plan.findOwner(pair));
     }
 }

@@ -1,10 +1,10 @@
 package io.beacon.coordinator.policy;
 
-import io.beacon.coordinator.health.Backoff;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import io.beacon.coordinator.health.Backoff;
 import io.beacon.protocol.Epochs;
 import java.util.HashMap;
 import java.util.Map;

@@ -17,7 +17,7 @@ public record PartitionLoad(
         String zone,
         boolean spare,
         boolean draining,
- MemberHealth.State health,
+        MemberHealth.State health,
         long readyNanos,
         long suspicionNanos,
         long responseTimeNanos,

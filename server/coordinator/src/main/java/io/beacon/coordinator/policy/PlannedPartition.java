@@ -62,7 +62,8 @@ final class PlannedPartition {
     boolean isReservedAgainst(PairLoad pair) {
         return reported.spare()
                 && !pair.state().isHot()
-                && (hotPairCount > 0 || (standbyCount > 0 && !pair.getCopyState(this).isLoaded()));
+                && (hotPairCount > 0
+                        || (standbyCount > 0 && !pair.getCopyState(this).isLoaded()));
     }
 
     void addArrivingPair(PairLoad pair) {

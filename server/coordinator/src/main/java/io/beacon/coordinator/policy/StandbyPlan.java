@@ -173,7 +173,7 @@ public final class StandbyPlan {
         boolean nextOwner = (host.reported.spare() ? prefersSpare || !ownerIsSpare : ownerIsSpare)
                 && host.hotPairCount == 0
                 && host.isHealthy()
- && !host.getThroughput().hasLastingDelay();
+                && !host.getThroughput().hasLastingDelay();
         boolean preferred = pair.isLarge() ? nextOwner : !host.reported.spare();
         boolean sameMachine = owner != null && owner.reported.host().equals(host.reported.host());
         int rank = (sameMachine ? SAME_MACHINE_PENALTY : 0) + (preferred ? 0 : PARTITION_KIND_PENALTY);

@@ -25,7 +25,10 @@ final class OptionalTakeovers {
         PartitionView partition = owner.partition;
         if (partition.isPausedOrStarved()) {
             context.evacuations.recordMove(
-                    partition.getId(), getPriority(partition), owner.pair.getId(), partition.getId() == homePartitionId);
+                    partition.getId(),
+                    getPriority(partition),
+                    owner.pair.getId(),
+                    partition.getId() == homePartitionId);
         } else {
             var unused = context.moveBudget.tryAcquireMove(Priority.RELIEF);
         }

@@ -72,7 +72,7 @@ public final class OwnershipReconciler {
 
     private final CoordinatorContext context;
     private final ControlState control;
- private final Placements placements;
+    private final Placements placements;
     private final FailureDetector failures;
     private final RunClock clock;
 
@@ -100,7 +100,7 @@ public final class OwnershipReconciler {
         this.context = context;
 
         this.control = control;
- this.placements = placements;
+        this.placements = placements;
         failures = context.failures;
         clock = context.clock;
         dutyCycle = new DutyCycle(context.elapsedClock);
@@ -158,7 +158,8 @@ public final class OwnershipReconciler {
         Recovery recovery = recoveries.get(pair);
         OwnerFaults.Fault fault = owner == null ? null : faults.findFault(owner);
         boolean needsMove = fault != null && fault.optional();
-        boolean working = owner != null && (fault == null || (needsMove && !optionalTakeovers.hasMove(owner.partition)));
+        boolean working =
+                owner != null && (fault == null || (needsMove && !optionalTakeovers.hasMove(owner.partition)));
         // An ordered takeover may already have fenced an owner that has reappeared, so it runs to its end.
         if (owner != null && working && (recovery == null || !isOrderOpen(pair, recovery, owner))) {
             if (recovery != null) {

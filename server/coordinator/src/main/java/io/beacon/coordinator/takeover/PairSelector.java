@@ -27,7 +27,7 @@ final class PairSelector {
     }
 
     /** Returns the busiest pair first. */
- List<PairView> selectPairs(OptionalTakeovers optionalTakeovers) {
+    List<PairView> selectPairs(OptionalTakeovers optionalTakeovers) {
         if (lossEvidenceCount != context.losses.getEvidenceCount()) {
             lossEvidenceCount = context.losses.getEvidenceCount();
             view.pairs.forEach(view.pendingPairs::addPair);
@@ -41,11 +41,14 @@ final class PairSelector {
             }
             if (partition.isPausedOrStarved() && optionalTakeovers.hasMove(partition)) {
                 hasDoubtfulVerdict = true;
-                partition.index.streamTradingOwners(context.clock.getNanos()).forEach(owner -> view.pendingPairs.addPair(owner.pair));
+                partition
+                        .index
+                        .streamTradingOwners(context.clock.getNanos())
+                        .forEach(owner -> view.pendingPairs.addPair(owner.pair));
             }
         }
 
-if (hasDoubtfulVerdict) {
+        if (hasDoubtfulVerdict) {
             view.nodes.forEach(this::addWaitingPairs);
         }
         return view.pendingPairs.takeBusiestFirst();

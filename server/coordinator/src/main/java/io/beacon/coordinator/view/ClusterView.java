@@ -1,11 +1,10 @@
 package io.beacon.coordinator.view;
 
-import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PairDefinition;
 import io.beacon.cluster.Role;
-import io.beacon.coordinator.policy.PolicySettings;
+import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.protocol.Records;
 import io.beacon.runtime.Connection;
 import io.beacon.runtime.RunClock;
@@ -82,8 +81,8 @@ public final class ClusterView {
             }
         }
         for (PairDefinition definition : catalog.pairs()) {
-            PairView pair =
-                    pairsById.computeIfAbsent(definition.pairId(), id -> new PairView(definition, settings.policy(), clock));
+            PairView pair = pairsById.computeIfAbsent(
+                    definition.pairId(), id -> new PairView(definition, settings.policy(), clock));
             pair.definition = definition;
             boolean added = firstVersionsByPairId.putIfAbsent(definition.pairId(), catalog.version()) == null;
             if (pair.copies.removeIf(copy -> previousNodes.containsValue(copy.partition)) || added) {

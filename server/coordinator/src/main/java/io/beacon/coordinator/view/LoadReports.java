@@ -77,7 +77,7 @@ public final class LoadReports {
         long ownerAvailableBytes = report.ownerAvailableBytes();
         partition.ownerAvailableBytes = Math.max(0, ownerAvailableBytes);
         partition.reportConnectionNumber = partition.connectionNumber;
-        
+
         long monotonicNanos = report.monotonicNanos();
         long busyNanos = report.busyNanos();
 

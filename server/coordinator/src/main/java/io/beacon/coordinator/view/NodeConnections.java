@@ -1,23 +1,22 @@
 package io.beacon.coordinator.view;
 
-import io.beacon.protocol.codec.DelayReportDecoder;
-import io.beacon.protocol.codec.StallReportDecoder;
-import io.beacon.coordinator.health.ObservedDelays;
-import io.beacon.cluster.StallSummary;
 import io.beacon.cluster.Catalog;
 import io.beacon.cluster.CatalogFrames;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Release;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.StallSummary;
 import io.beacon.coordinator.CoordinatorContext;
 import io.beacon.coordinator.catalog.CatalogDistributor;
 import io.beacon.coordinator.detection.PartitionPings;
+import io.beacon.coordinator.health.ObservedDelays;
 import io.beacon.protocol.MessageBuffer;
 import io.beacon.protocol.Messages;
 import io.beacon.protocol.codec.BooleanType;
 import io.beacon.protocol.codec.CatalogFragmentDecoder;
 import io.beacon.protocol.codec.CatalogUpdateDecoder;
 import io.beacon.protocol.codec.CommittedEntryDecoder;
+import io.beacon.protocol.codec.DelayReportDecoder;
 import io.beacon.protocol.codec.DisconnectedGatewaysDecoder;
 import io.beacon.protocol.codec.GatewayTrafficDecoder;
 import io.beacon.protocol.codec.LeaderContact;
@@ -33,6 +32,7 @@ import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.protocol.codec.PingEncoder;
 import io.beacon.protocol.codec.ProbeResponseDecoder;
 import io.beacon.protocol.codec.RelayedLeaderHeartbeatEncoder;
+import io.beacon.protocol.codec.StallReportDecoder;
 import io.beacon.protocol.codec.UnlistedRevocationsDecoder;
 import io.beacon.protocol.codec.WaitingPairsDecoder;
 import io.beacon.runtime.Connection;
@@ -188,7 +188,8 @@ public final class NodeConnections {
                 case DelayReportDecoder.TEMPLATE_ID -> {
                     if (node != null) {
                         node.observedDelays = ObservedDelays.decodeReport(
-                                Messages.wrapMessage(new DelayReportDecoder(), buffer, offset), context.clock.getNanos());
+                                Messages.wrapMessage(new DelayReportDecoder(), buffer, offset),
+                                context.clock.getNanos());
                     }
                 }
                 case LeaderStatusDecoder.TEMPLATE_ID ->
@@ -261,9 +262,7 @@ public final class NodeConnections {
         private void onProbeResponse(Connection connection, ProbeResponseDecoder response) {
             boolean first = context.view.respondersByIncarnation.put(response.incarnation(), connection) != connection;
             PartitionView partition = context.view.findPartition(response.partitionId());
-            if (!first
-                    && partition != null
-                    && partition.incarnation == response.incarnation()) {
+            if (!first && partition != null && partition.incarnation == response.incarnation()) {
                 partition.process.recordResponse();
             }
         }
@@ -277,7 +276,8 @@ public final class NodeConnections {
             if (sender instanceof PartitionView partition) {
                 partition.process.recordPause(sender.stalls.longestStallNanos());
             }
-            if (!sender.health.isStarved() && sender.stalls.shortWindow().fraction() >= StallSummary.MIN_SHORT_FRACTION) {
+            if (!sender.health.isStarved()
+                    && sender.stalls.shortWindow().fraction() >= StallSummary.MIN_SHORT_FRACTION) {
                 onChange.run();
             }
         }

@@ -1,13 +1,13 @@
 package io.beacon.coordinator.view;
 
-import io.beacon.coordinator.health.ObservedDelays;
-import io.beacon.coordinator.health.MemberHealth;
-import io.beacon.cluster.StallSummary;
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Release;
 import io.beacon.cluster.Role;
+import io.beacon.cluster.StallSummary;
 import io.beacon.cluster.Zones;
+import io.beacon.coordinator.health.MemberHealth;
+import io.beacon.coordinator.health.ObservedDelays;
 import io.beacon.protocol.codec.LeaderContact;
 import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.Connection;

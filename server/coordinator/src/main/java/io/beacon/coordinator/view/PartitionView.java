@@ -1,16 +1,15 @@
 package io.beacon.coordinator.view;
 
-import io.beacon.coordinator.CoordinatorSettings;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.beacon.cluster.Member;
 import io.beacon.cluster.PeerStatuses;
 import io.beacon.cluster.Role;
+import io.beacon.coordinator.CoordinatorSettings;
 import io.beacon.coordinator.detection.ProcessProbe;
 import io.beacon.coordinator.detection.Verdict;
 import io.beacon.coordinator.policy.OverloadDetector;
-import io.beacon.coordinator.policy.PolicySettings;
 import io.beacon.protocol.codec.PeerStatus;
 import io.beacon.runtime.PeerLiveness;
 import io.beacon.runtime.RunClock;
@@ -62,7 +61,6 @@ public final class PartitionView extends NodeView {
     /** When it last ran but could not serve or load a pair. */
     private long suspectedNanos = RunClock.NEVER;
 
-    
     /** Set by {@link PartitionLosses}. */
     public boolean lossRecorded;
 
@@ -87,8 +85,8 @@ public final class PartitionView extends NodeView {
     public boolean delayed;
 
     /** Whether most gateways report that it delays their commands. */
- public boolean late;
- /** When they last did. */
+    public boolean late;
+    /** When they last did. */
     public long lateNanos = RunClock.NEVER;
 
     /** Whether the gateways get no response from it. */

@@ -1,6 +1,5 @@
 package io.beacon.coordinator.policy;
 
-import io.beacon.coordinator.health.MemberHealth;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.beacon.cluster.Zones;
 import io.beacon.coordinator.admin.MigrationRecord;
 import io.beacon.coordinator.admin.MigrationRecord.Progress;
 import io.beacon.coordinator.admin.MigrationRecord.Trigger;
+import io.beacon.coordinator.health.MemberHealth;
 import io.beacon.coordinator.policy.PairLoad.CopyState;
 import io.beacon.coordinator.policy.SurgeDetector.State;
 import io.beacon.protocol.Epochs;
@@ -66,9 +66,9 @@ class MigrationPolicyTest {
     private long nowNanos;
     private final MoveBudget budget = new MoveBudget(() -> nowNanos, () -> 3);
     private final Evacuations evacuations = new Evacuations(budget);
- private final Map<Integer, MemberHealth.State> healthByPartitionId = new HashMap<>();
- private final MigrationPolicy policy =
-            new MigrationPolicy(PolicySettings.createDefault(), budget, evacuations, (partitionId, pairId) -> PeerStatus.RESPONSIVE);
+    private final Map<Integer, MemberHealth.State> healthByPartitionId = new HashMap<>();
+    private final MigrationPolicy policy = new MigrationPolicy(
+            PolicySettings.createDefault(), budget, evacuations, (partitionId, pairId) -> PeerStatus.RESPONSIVE);
     private final List<TestPair> pairs = new ArrayList<>();
     private final Map<Integer, Double> relativeSpeeds = new HashMap<>();
     private long overloadedNanos = SECONDS.toNanos(2);
@@ -483,7 +483,9 @@ class MigrationPolicyTest {
                 partitionId,
                 "host-" + partitionId,
                 Zones.NO_ZONE,
-                spareIds.contains(partitionId), false, healthByPartitionId.getOrDefault(partitionId, MemberHealth.State.HEALTHY),
+                spareIds.contains(partitionId),
+                false,
+                healthByPartitionId.getOrDefault(partitionId, MemberHealth.State.HEALTHY),
                 LONG_AGO_NANOS,
                 0,
                 0,
