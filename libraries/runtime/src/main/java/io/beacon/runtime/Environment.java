@@ -64,14 +64,10 @@ public interface Environment extends LatencyRecorder {
     default void flushConnections() {}
 
     /**
-     * Lets the next round wait until {@link #resumeRounds}, a worker's completion or the timeout. Meanwhile only {@linkplain
-     * Connection#prioritizeInput priority connections} are read, and timers and other input cause no wake-up. It is a hint for
-     * pollers, and has no effect while work is left over. See journal/commit-clock.md.
+     * Reports how long the commands of this thread wait for their results. The environment may then keep its rounds a fraction of
+     * that time apart, so that each wake-up, read and write serves more commands. See journal/commit-latency.md.
      */
-    default void deferRound(long timeoutNanos) {}
-
-    /** Ends the wait of {@link #deferRound}. */
-    default void resumeRounds() {}
+    default void setResultLatencyNanos(long latencyNanos) {}
 
     /** Makes one attempt. The handler receives either onOpen and later onClose, or onConnectFailed. */
     void connect(Address address, ConnectionKind kind, ConnectionHandler handler);

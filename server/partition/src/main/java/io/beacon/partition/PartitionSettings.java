@@ -8,7 +8,7 @@ import static io.beacon.cluster.SettingChecks.requireRange;
  * Limits and timeouts of a partition.
  *
  * @param sliceWorkUnits entries, or orders visited, that one pair may process before the next pair's turn
- * @param roundWorkUnits work between two reads of the matcher's requests, and the most that the event loop matches itself in a round
+ * @param roundWorkUnits work between two reads of the matcher's requests; the event loop itself matches at most four times this in a round
  * @param maxUnappliedEntryCount how far sequencing may run ahead of matching on a pair
  * @param maxQueuedEntryCount a pair's bound on entries in memory; beyond it a gateway has to resend later
  * @param outcomeRetentionMillis how long outcomes stay in memory for consumers that change owner or connection

@@ -150,8 +150,10 @@ final class PeerHandler implements ConnectionHandler {
 
     private void onCommitStatusRequest(Connection connection, DirectBuffer buffer, int offset) {
         if (Messages.getPayloadOffset(buffer, offset) > offset + Messages.HEADER_LENGTH) {
-            pairs.recordGatewayRoundTrip(Messages.wrapMessage(new CommitStatusRequestDecoder(), buffer, offset)
-                    .roundTripNanos());
+            long roundTripNanos = Messages.wrapMessage(new CommitStatusRequestDecoder(), buffer, offset)
+                    .roundTripNanos();
+            pairs.recordGatewayRoundTrip(roundTripNanos);
+            context.getResultLatency().recordGatewayRoundTrip(roundTripNanos);
         }
         context.sendCommitStatus(connection);
     }

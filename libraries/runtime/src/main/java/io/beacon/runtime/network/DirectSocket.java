@@ -140,7 +140,7 @@ public final class DirectSocket implements EpollIoHandle {
     }
 
     /** Returns false if Netty has to read, which it also does to detect the end of the stream or an error. */
-    boolean tryReadInput() {
+    private boolean tryReadInput() {
         for (int readCount = 1; allocator != null && socket.isOpen(); readCount++) {
             ReadAllocator current = allocator;
             PooledBuffer buffer = current.acquireBuffer();

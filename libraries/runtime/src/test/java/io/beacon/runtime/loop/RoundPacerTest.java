@@ -22,10 +22,19 @@ class RoundPacerTest {
         assertThat(pacer.getIntervalNanos()).isBetween(300_000L, 500_000L);
 
         recordWaits(50_000_000);
-        assertThat(pacer.getIntervalNanos()).isEqualTo(RoundPacer.MAX_PRESSURE_INTERVAL_NANOS);
+        assertThat(pacer.getIntervalNanos()).isEqualTo(RoundPacer.MAX_ADAPTIVE_INTERVAL_NANOS);
 
         recordWaits(15_000);
         assertThat(pacer.getIntervalNanos()).isZero();
+    }
+
+    @Test
+    void shouldFollowTheResultLatencyUpToItsLimit() {
+        pacer.setResultLatencyNanos(1_200_000);
+        assertThat(pacer.getIntervalNanos()).isEqualTo(200_000);
+
+        pacer.setResultLatencyNanos(20_000_000);
+        assertThat(pacer.getIntervalNanos()).isEqualTo(1_000_000);
     }
 
     @Test

@@ -92,6 +92,13 @@ public final class CommitMonitor {
         syncNanos[replicaIndex] = 0;
     }
 
+    /** Returns how long the last probes took on a quorum. They wait for the replicas' earlier writes, as an append does. */
+    public long getQuorumRoundTripNanos() {
+        long[] sortedNanos = roundTripNanos.clone();
+        Arrays.sort(sortedNanos);
+        return sortedNanos[sortedNanos.length / 2];
+    }
+
     /** Returns the time since a quorum last responded. */
     public long getGroupStallNanos() {
         long[] sortedNanos = responseNanos.clone();

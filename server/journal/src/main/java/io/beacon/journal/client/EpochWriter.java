@@ -80,7 +80,6 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
     private boolean followedClosely = true;
     private boolean notifying;
     private boolean appendedSinceNoticeTimer;
-    private boolean awaitingCommit;
     private boolean closed;
 
     /** The writer continues the log that ends at base, which is known to be committed up to committedSequence. */
@@ -173,7 +172,6 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
                 streamEntries(index);
             }
         }
-        updateCommitClock();
     }
 
     @Override
@@ -239,7 +237,6 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         if (!closed) {
             sendCommitNotices();
             closed = true;
-            updateCommitClock();
             reportStall(false);
             channel.removeEndpoint(promise.ownerId());
             entries.reset(entries.getNextSequence());
@@ -386,14 +383,6 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         return true;
     }
 
-    private void updateCommitClock() {
-        boolean awaiting = !closed && committedSequence < getLastSequence();
-        if (awaiting != awaitingCommit) {
-            awaitingCommit = awaiting;
-            channel.getCommitClock().addUncommittedWriterCount(awaiting ? 1 : -1);
-        }
-    }
-
     private void reportStall(boolean stalled) {
         if (stalled != stallReported) {
             stallReported = stalled;
@@ -430,8 +419,6 @@ final class EpochWriter implements LogWriter, WriterChannel.Endpoint {
         reportStall(false);
         boolean first = committedSequence < epochStartSequence;
         committedSequence = sequence;
-        updateCommitClock();
-        channel.getCommitClock().resumeRounds();
         if (first) {
             sendCommitNotices(); // A new owner waits to read the adopted entries.
         } else if (followedClosely && !notifying) {

@@ -56,14 +56,6 @@ public final class JournalClient implements EntrySource {
         readers = new ReaderChannel(environment, replicas, settings.readEntryCount());
     }
 
-    /**
-     * Makes the environment defer its rounds while appends of this client are uncommitted. It suits a thread whose work is
-     * mostly appends, as a partition's is. Call it right after the constructor. See journal/commit-clock.md.
-     */
-    public void enableCommitClock() {
-        writers.getCommitClock().startClock();
-    }
-
     /** Tests the writers' links with a round trip, because an idle link may be half-open. */
     public void probeWriterLinks() {
         writers.probeLinks();

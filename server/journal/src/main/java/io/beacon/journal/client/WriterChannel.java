@@ -83,7 +83,6 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     private final ReplicaLinks links;
     private final PeerRelay relay;
     private final CommitMonitor commitMonitor;
-    private final CommitClock commitClock;
     private final RecordQueue.ChunkPool pool;
     private final MessageBuffer message = new MessageBuffer();
     private final JournalAcksDecoder acksDecoder = new JournalAcksDecoder();
@@ -132,7 +131,6 @@ public final class WriterChannel implements ReplicaLinks.Listener {
     public WriterChannel(Environment environment, Supplier<List<Member>> replicas, JournalClientSettings settings) {
         this.environment = environment;
         this.settings = settings;
-        commitClock = new CommitClock(environment);
         long retentionBytes = environment.getDirectMemoryLimitBytes() / RETENTION_MEMORY_DIVISOR;
         pool = RecordQueue.ChunkPool.createWithParts(
                 Records.ENTRY_LENGTH, settings.memoryChunkShift(), retentionBytes / 2 / Records.ENTRY_LENGTH);
@@ -161,10 +159,6 @@ public final class WriterChannel implements ReplicaLinks.Listener {
 
     ReplicaLinks getLinks() {
         return links;
-    }
-
-    CommitClock getCommitClock() {
-        return commitClock;
     }
 
     CommitMonitor getCommitMonitor() {
@@ -367,10 +361,6 @@ public final class WriterChannel implements ReplicaLinks.Listener {
         acceptedPairIds.get(replicaIndex).clear();
         voting[replicaIndex] = false;
         commitMonitor.onLinkChange(replicaIndex);
-        Connection connection = links.getConnection(replicaIndex);
-        if (connection != null) {
-            commitClock.onLinkOpened(connection);
-        }
         broadcastHello();
         probeTimers[replicaIndex] = new ProbeTimer();
         unverified[replicaIndex] = requiredEntry.sequence() > 0;
@@ -395,7 +385,6 @@ public final class WriterChannel implements ReplicaLinks.Listener {
 
     /** The first use of a decoder's class discards the compiled code of the method that creates it. */
     private void onRareFrame(int replicaIndex, int templateId, DirectBuffer buffer, int offset, int length) {
-        commitClock.resumeRounds();
         if (templateId == JournalReadResultDecoder.TEMPLATE_ID) {
             var result = Messages.wrapMessage(new JournalReadResultDecoder(), buffer, offset);
             if (!voting[replicaIndex] && result.lastSequence() >= 0) {

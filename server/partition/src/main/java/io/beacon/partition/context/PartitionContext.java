@@ -54,6 +54,7 @@ public final class PartitionContext {
     private final SpareConnections spareConnections;
     private final List<JournalClient> journals = new ArrayList<>();
     private final PeerMonitor peers;
+    private final ResultLatency resultLatency;
     private final UnlistedRevocations unlistedRevocations;
 
     private AccessRules accessRules;
@@ -79,6 +80,7 @@ public final class PartitionContext {
         outcomePool.limitWholeChunks(budget.outcomeCount() * 3 / 4);
         coordinators = new CoordinatorClient(environment, catalog, member, incarnation, coordinatorListener);
         checkpoints = new CheckpointClient(environment, coordinators::getCatalog, allocator);
+        resultLatency = new ResultLatency(environment, journals);
         peers = new PeerMonitor(environment, coordinators, settings.handoffTimeoutMillis());
         losses = new LossReporter(environment, catalog, member);
         spareConnections = new SpareConnections(environment, partitionId);
@@ -93,7 +95,6 @@ public final class PartitionContext {
         accessRules = AccessRules.createFromCatalog(catalog);
         for (int group = journals.size(); group < catalog.getJournalGroupCount(); group++) {
             journals.add(new JournalClient(environment, coordinators::getCatalog, group, journalSettings));
-            journals.get(group).enableCommitClock();
             peers.addJournalGroup(journals.get(group));
         }
     }
@@ -101,6 +102,11 @@ public final class PartitionContext {
     /** Runs every {@link #TICK_NANOS}. */
     public void probeJournals() {
         peers.onTick();
+        resultLatency.onTick();
+    }
+
+    public ResultLatency getResultLatency() {
+        return resultLatency;
     }
 
     public void recordGatewayPing(int gatewayIndex) {
