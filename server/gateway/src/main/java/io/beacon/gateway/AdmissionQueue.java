@@ -31,9 +31,6 @@ final class AdmissionQueue {
     /** An overload ends after this long without a refusal. */
     private static final long OVERLOAD_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 
-    /** A pair may have this many orders in flight without a credit of the pool, so that a burst on another pair does not delay it. */
-    private static final int UNPOOLED_ORDER_COUNT = 8;
-
     /** The commands of one kind of credit, and the sessions whose oldest queued command is, or was, of that kind. */
     private static final class Lane {
         final ArrayDeque<SessionPair> sessions = new ArrayDeque<>();
@@ -57,9 +54,6 @@ final class AdmissionQueue {
 
     /** See {@link AddedPairGate}. */
     boolean blocked;
-
-    /** That of the partition of the last command stream. */
-    private @Nullable CreditPool creditPool;
 
     private long overloadStartNanos;
     private long lastRefusalNanos;
@@ -143,13 +137,6 @@ final class AdmissionQueue {
     void returnCredit(Slot forwarded) {
         getLane(forwarded).forwardedCount--;
         creditReturned = true;
-        if (forwarded.creditPool != null) {
-            forwarded.creditPool.releaseOrder(forwarded.forwardNanos);
-            forwarded.creditPool = null;
-        }
-        if (creditPool != null) {
-            creditPool.recordResult(resources.clock().getNanos());
-        }
         if (forwarded == timedSlot) {
             timedSlot = null;
             long sampleNanos = resources.clock().getNanos() - timedForwardNanos;
@@ -172,10 +159,6 @@ final class AdmissionQueue {
         timedSlot = null;
         lastRoundTripNanos = 0;
         roundTripNanos = 0;
-    }
-
-    void setCreditPool(CreditPool pool) {
-        creditPool = pool;
     }
 
     /** Gives the free credits to waiting sessions. */
@@ -294,10 +277,6 @@ final class AdmissionQueue {
             forwardCommand(cancels, fence); // It shares the command's turn, and may exceed the credits of the cancels.
         }
         lane.forwardedCount++;
-        if (lane.refusable && creditPool != null) {
-            creditPool.chargeOrder(resources.clock().getNanos());
-            slot.creditPool = creditPool;
-        }
         if (timedSlot == null) {
             timedSlot = slot;
             timedForwardNanos = resources.clock().getNanos();
@@ -375,11 +354,6 @@ final class AdmissionQueue {
         return lane.forwardedCount < creditLimit
                 && subscription.canSendCommands()
                 && !blocked
-                && (!lane.refusable || (hasPoolCredit() && canCommit()));
-    }
-
-    private boolean hasPoolCredit() {
-        return orders.forwardedCount < UNPOOLED_ORDER_COUNT
-                || (creditPool != null && creditPool.hasCredit(resources.clock().getNanos()));
+                && (!lane.refusable || canCommit());
     }
 }

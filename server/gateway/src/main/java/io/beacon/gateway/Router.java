@@ -34,7 +34,6 @@ final class Router {
     private final Int2ObjectHashMap<PairChannel> tradingChannelsByPairId = new Int2ObjectHashMap<>();
     private final ArrayDeque<PairChannel> channelsToFlush = new ArrayDeque<>();
     private final ArrayDeque<PairChannel> channelsToExpire = new ArrayDeque<>();
-    private final Int2ObjectHashMap<CreditPool> creditPoolsByPartitionId = new Int2ObjectHashMap<>();
     private final ChannelSet outstandingChannels = new ChannelSet();
 
     /** Contains every trading channel that is not {@link PairChannel#isHealthy}. */
@@ -214,11 +213,6 @@ final class Router {
 
     int allocateChannelIndex() {
         return channelCount++;
-    }
-
-    CreditPool getCreditPool(int partitionId) {
-        return creditPoolsByPartitionId.computeIfAbsent(
-                partitionId, unused -> new CreditPool(resources.clock().getNanos()));
     }
 
     void watchChannel(PairChannel channel) {

@@ -43,10 +43,6 @@ final class Slot {
     long arrivalNanos;
     long forwardNanos;
 
-    /** The pool to which a forwarded order was charged at forwardNanos. */
-    @Nullable
-    CreditPool creditPool;
-
     int pairId;
     int partitionId;
     long epoch;

@@ -133,8 +133,8 @@ class ReportOrderTest {
 
     @Test
     void shouldSendOneBatchForCommandsOfOneRound() {
-        client.sendOrders(1, CreditPool.MIN_CREDIT_COUNT);
-        assertThat(client.waitForResults()).hasSize(CreditPool.MIN_CREDIT_COUNT);
+        client.sendOrders(1, 256);
+        assertThat(client.waitForResults()).hasSize(256);
         assertThat(cluster.partitions.get(1).commandBatchCount).isEqualTo(1);
 
         client.sendOrders(1, 500);

@@ -57,10 +57,9 @@ final class CreditUpdater {
                 replica.getUnusedOrderBytes(),
                 replica.getUnusedLevelBytes(),
                 limitBytes);
-        boolean changed = admission.takeMaxOrderCreditsChanged();
-        changed |= admission.updateLargeCommandLimit();
-        changed |= admission.updateRefusedGrowth(computeRefusedGrowth(limitBytes, feedLimitBytes));
-        return admission.setRefusingOrders(growthLimit.isReached()) || changed;
+        admission.setRefusingOrders(growthLimit.isReached());
+        boolean growthChanged = admission.updateRefusedGrowth(computeRefusedGrowth(limitBytes, feedLimitBytes));
+        return admission.takeCreditChange() || growthChanged;
     }
 
     /** The session registry has no command to refuse. One issuer's transfer records are exempt from the pair's own limit. */

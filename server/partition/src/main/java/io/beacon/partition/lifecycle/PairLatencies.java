@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * cost is one clock read for each batch and stage. Each method takes the last entry that has reached its point.
  */
 final class PairLatencies {
+    interface ResultListener {
+        /** The delays are from the entries' arrival. */
+        void onResults(long entryCount, long commitDelayNanos, long resultDelayNanos);
+    }
+
     private final class StageTimer {
         private final LatencyStage stage;
         private final @Nullable StageTimer next;
@@ -20,6 +25,9 @@ final class PairLatencies {
 
         private long enteredSequence;
         private long recordedSequence;
+
+        /** The mean latency of the entries that left the stage last. */
+        private long recentNanos;
 
         private StageTimer(LatencyStage stage, @Nullable StageTimer next, long sequence) {
             this.stage = stage;
@@ -41,13 +49,17 @@ final class PairLatencies {
             long longestNanos = 0;
             if (batches.peekLong() <= sequence) {
                 long nowNanos = clock.getAsLong();
+                long firstSequence = recordedSequence;
+                long sumNanos = 0;
                 do {
                     long lastSequence = batches.pollLong();
                     long latencyNanos = nowNanos - batches.pollLong();
                     recorder.recordLatency(stage, latencyNanos, lastSequence - recordedSequence);
+                    sumNanos += latencyNanos * (lastSequence - recordedSequence);
                     recordedSequence = lastSequence;
                     longestNanos = Math.max(longestNanos, latencyNanos);
                 } while (batches.peekLong() <= sequence);
+                recentNanos = sumNanos / (recordedSequence - firstSequence);
             }
             if (next != null) {
                 next.enterStage(sequence);
@@ -58,6 +70,7 @@ final class PairLatencies {
 
     private final LongSupplier clock;
     private final LatencyRecorder recorder;
+    private final ResultListener listener;
     private final StageTimer sequencing;
     private final StageTimer commit;
     private final StageTimer matching;
@@ -65,7 +78,8 @@ final class PairLatencies {
     private long longestMatchingNanos;
 
     /** Ignores the entries up to startSequence. */
-    PairLatencies(LongSupplier clock, LatencyRecorder recorder, long startSequence) {
+    PairLatencies(LongSupplier clock, LatencyRecorder recorder, ResultListener listener, long startSequence) {
+        this.listener = listener;
         this.clock = clock;
         this.recorder = recorder;
         publishing = new StageTimer(LatencyStage.PUBLISHING, null, startSequence);
@@ -91,7 +105,15 @@ final class PairLatencies {
     }
 
     void recordPublished(long sequence) {
+        long previousSequence = publishing.recordedSequence;
         publishing.leaveStage(sequence);
+        if (publishing.recordedSequence > previousSequence) {
+            long commitDelayNanos = sequencing.recentNanos + commit.recentNanos;
+            listener.onResults(
+                    publishing.recordedSequence - previousSequence,
+                    commitDelayNanos,
+                    commitDelayNanos + matching.recentNanos + publishing.recentNanos);
+        }
     }
 
     /** Returns the longest latency of the matching stage since the last call. */

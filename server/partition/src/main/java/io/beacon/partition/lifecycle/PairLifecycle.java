@@ -70,7 +70,7 @@ public final class PairLifecycle {
         this.definition = definition;
         checkpoints =
                 new CheckpointSchedule(services.context(), services.finalCheckpoints(), services.checkpointPermits());
-        admission = new PairAdmission();
+        admission = services.admission().createPair(definition.journalGroup(), this::scheduleRound);
         state = new FollowedPair(services, transitions, checkpoints, definition);
     }
 
@@ -234,18 +234,16 @@ public final class PairLifecycle {
         updateSize();
         PairReplica replica = state.getReplica();
         if (replica == null) {
-            admission.getWorkMeter().recordMissingCopy();
+            admission.recordMissingCopy();
         } else {
             long totalWork = replica.getWorkUnitCount() + replica.getOutcomes().getNextSequence();
-            admission
-                    .getWorkMeter()
-                    .recordRound(
+            admission.recordRound(
+                            services.context().getNanos(),
                             replica.getAppliedSequence(),
                             replica.getCommittedSequence(),
                             totalWork,
                             replica.hasQueuedScans() || replica.isUncrossing());
         }
-        services.admission().recordPairRound(admission);
         long appliedSequence = replica == null ? 0 : replica.getAppliedSequence();
         if (state instanceof OwnedPair) {
             listener.addCommandCounts(
@@ -304,7 +302,7 @@ public final class PairLifecycle {
         if (creditCount > 0) {
             admission.setMaxOrderCredits(creditCount);
         }
-        if (admission.hasMaxOrderCreditsChanged()) {
+        if (admission.hasCreditChange()) {
             scheduleRound();
         }
     }
@@ -347,7 +345,7 @@ public final class PairLifecycle {
         released = true;
         services.sizes().removeSize(size);
         size = null;
-        services.admission().removePair(admission);
+        admission.endEpoch();
         listener.removePair(definition.pairId());
     }
 

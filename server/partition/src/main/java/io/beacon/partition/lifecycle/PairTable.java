@@ -63,8 +63,7 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
         services = new PairServices(
                 context,
                 matcher,
-                new PartitionAdmission(
-                        context.getNanos(), context.getEnvironment().getBusyNanos()),
+                new PartitionAdmission(context.getNanos()),
                 new PublisherResources(context, routes),
                 new FinalCheckpoints(context.getCheckpoints()),
                 new CheckpointPermits(),
@@ -218,10 +217,8 @@ public final class PairTable implements PairLifecycle.Listener, MemoryReserve.De
                 pairs.get(index).recordWork();
             }
         }
-        PartitionContext context = services.context();
-        services.admission()
-                .recordRound(context.getNanos(), context.getEnvironment().getBusyNanos());
         boolean hasWork = activePairs.finishRound();
+        hasWork |= services.admission().recordRound(services.context().getNanos());
         hasWork |= sessionRegeneration.advanceReplay();
         return hasWork || services.matcher().needsRound();
     }

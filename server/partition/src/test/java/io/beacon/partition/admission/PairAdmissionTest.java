@@ -11,71 +11,153 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Commits take 1 ms, so the credits are those of 14 ms. */
+/** Commits take 1 ms, so the credits are those of 14 ms. A limit may differ by an eighth, because small changes are not sent. */
 class PairAdmissionTest {
     private static final long MILLISECOND = 1_000_000;
 
-    private final PartitionAdmission partition = new PartitionAdmission(0, 0);
-    private final PairAdmission admission = new PairAdmission();
-    private final PairAdmission neighbor = new PairAdmission();
-    private int workPerEntry = WorkMeter.ORDINARY_ENTRY_WORK;
-    private int neighborEntriesPerRound;
-    private long neighborSequence;
-    private long totalWork;
-    private final List<ShardDemand> shards = List.of(new ShardDemand(), new ShardDemand(), new ShardDemand());
-    private final int[] orderCounts = {5000, 5000, 100};
-    private int cancelCount;
-    private long roundNanos = MILLISECOND;
-    private long commitLatencyNanos = MILLISECOND;
-    private long nowNanos;
-    private long appliedSequence;
-    private long busyNanos;
+    /** A pair with three shards. */
+    private final class Load {
+        final PairAdmission admission;
+        final List<ShardDemand> shards = List.of(new ShardDemand(), new ShardDemand(), new ShardDemand());
+        final int[] orderCounts = new int[3];
+        int cancelCount;
+        int entriesPerRound;
+        int workPerEntry = WorkMeter.ORDINARY_ENTRY_WORK;
+        boolean backlogged;
+        long commitDelayNanos = MILLISECOND;
+        long appliedSequence;
+        long totalWork;
+        int creditChangeCount;
 
-    @Test
-    void shouldGrantAllCreditsWithoutSaturation() {
-        runRounds(100, 3, true, 1);
+        Load(int journalGroup) {
+            admission = partition.createPair(journalGroup, () -> {});
+        }
 
-        assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
-        assertThat(admission.getExpectedDelayMicros()).isZero();
-        assertThat(admission.getOfferedCommandCount()).isEqualTo(300);
+        void overloadMatcher(int newEntriesPerRound) {
+            entriesPerRound = newEntriesPerRound;
+            backlogged = true;
+            orderCounts[0] = 5000;
+            orderCounts[1] = 5000;
+            orderCounts[2] = 100;
+        }
+
+        void endOverload() {
+            backlogged = false;
+            Arrays.fill(orderCounts, 0);
+        }
+
+        void runRound() {
+            for (int index = 0; index < shards.size(); index++) {
+                admission.recordDemand(nowNanos, shards.get(index), orderCounts[index], cancelCount, 1);
+            }
+            appliedSequence += entriesPerRound;
+            totalWork += (long) entriesPerRound * workPerEntry;
+            long committedSequence = appliedSequence + (backlogged ? entriesPerRound + 1 : 0);
+            admission.setCommitLatencyNanos(commitDelayNanos);
+            admission.recordRound(nowNanos, appliedSequence, committedSequence, totalWork, false);
+            admission.recordResults(entriesPerRound, commitDelayNanos, commitDelayNanos);
+            admission.recordPendingEntries(entriesPerRound + 1, false);
+            creditChangeCount += admission.takeCreditChange() ? 1 : 0;
+        }
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, 0.5, 1", "true, 1, 3"})
-    void shouldShareDrainRateOfSaturatedMatcherOrEventLoop(boolean matcherIdle, double utilization, int roundMillis) {
-        roundNanos = roundMillis * MILLISECOND;
+    private final PartitionAdmission partition = new PartitionAdmission(0);
+    private final Load pair = new Load(0);
+    private final Load neighbor = new Load(0);
+    private final Load otherGroupPair = new Load(1);
+    private final PairAdmission admission = pair.admission;
+    private long nowNanos;
 
-        runRounds(150, 100 * roundMillis, matcherIdle, utilization);
+    @Test
+    void shouldNeverChangeTheCreditsOfAQuietPair() {
+        neighbor.entriesPerRound = 1;
+        runRounds(1);
+        pair.overloadMatcher(100);
 
-        assertThat(admission.getOrderCreditLimit()).isBetween(650, 651);
+        runRounds(500);
+
+        assertThat(neighbor.creditChangeCount).isOne();
+        assertThat(neighbor.admission.getOrderCreditLimit()).isEqualTo(256);
+        assertThat(neighbor.admission.getExpectedDelayMicros()).isZero();
+        assertThat(neighbor.admission.getOfferedCommandCount()).isEqualTo(3 * 501);
+        assertThat(pair.creditChangeCount).isLessThan(10);
+    }
+
+    @Test
+    void shouldRaiseTheCreditsWithTheResultsAndLowerThemOnAnIdlePair() {
+        pair.entriesPerRound = 200;
+        runRounds(100);
+        assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
+
+        pair.entriesPerRound = 0;
+        runRounds(1000);
+        assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
+        runRounds(12_000);
+        assertThat(admission.getOrderCreditLimit()).isEqualTo(256);
+    }
+
+    @Test
+    void shouldStartANewOwnerWithTheCreditsOfItsReplay() {
+        for (long sequence = 0; sequence < 20_000; sequence += 200) {
+            nowNanos += MILLISECOND;
+            admission.recordRound(nowNanos, sequence, sequence, 2 * sequence, false);
+        }
+
+        assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
+    }
+
+    @Test
+    void shouldShareTheCapacityOfASaturatedMatcherAmongTheShards() {
+        pair.overloadMatcher(100);
+
+        runRounds(150);
+
+        assertOrderCreditLimit(pair, 650);
         assertThat(admission.getExpectedDelayMicros()).isEqualTo(14_000);
+    }
+
+    @Test
+    void shouldLimitOnlyThePairsOfASaturatedJournalGroup() {
+        pair.entriesPerRound = 100;
+        otherGroupPair.entriesPerRound = 200;
+        runRounds(100);
+
+        pair.overloadMatcher(100);
+        pair.backlogged = false;
+        pair.commitDelayNanos = 14 * MILLISECOND;
+        runRounds(40);
+
+        assertOrderCreditLimit(pair, 650);
+        assertThat(otherGroupPair.admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
     }
 
     @ParameterizedTest
     @CsvSource({"200, 350", "5000, 24"})
     void shouldServeCancelsFirstWithoutStoppingOrders(int shardCancelCount, int expectedOrderLimit) {
-        cancelCount = shardCancelCount;
+        pair.cancelCount = shardCancelCount;
+        pair.overloadMatcher(100);
 
-        runRounds(15, 100, false, 0.5);
+        runRounds(15);
 
-        assertThat(admission.getCancelCreditLimit()).isEqualTo(467);
-        assertThat(admission.getOrderCreditLimit()).isBetween(expectedOrderLimit, expectedOrderLimit + 1);
+        assertThat(admission.getCancelCreditLimit()).isCloseTo(467, withinPercentage(12.5));
+        assertOrderCreditLimit(pair, expectedOrderLimit);
     }
 
     @Test
-    void shouldRecoverAfterLongCommand() {
-        runRounds(305, 0, false, 0.5); // The onset and 60 whole periods.
-        assertThat(admission.getOrderCreditLimit()).isLessThan(100);
+    void shouldRemoveTheLimitAfterTheOverload() {
+        pair.overloadMatcher(100);
+        runRounds(150);
 
-        runRounds(5, 200, true, 0.5);
-        assertThat(admission.getOrderCreditLimit()).isGreaterThan(1000);
-        runRounds(60, 200, true, 0.5);
+        pair.endOverload();
+        runRounds(110);
+
         assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
+        assertThat(admission.getExpectedDelayMicros()).isZero();
     }
 
     @Test
     void shouldPaceSequencingButHoldNoMoreThanCredits() {
-        runRounds(10, 100, true, 0.5);
+        runRounds(10);
         admission.setLimitPerSecond(10_000, false);
         long lastSequence = admission.paceSequence(nowNanos, 0, 100);
 
@@ -87,7 +169,7 @@ class PairAdmissionTest {
 
     @Test
     void shouldPaceEveryEntryIfTheLimitIncludesCancels() {
-        runRounds(10, 100, true, 0.5);
+        runRounds(10);
         admission.setLimitPerSecond(10_000, true);
         long lastSequence = admission.paceSequence(nowNanos, 0, 1000);
 
@@ -98,97 +180,119 @@ class PairAdmissionTest {
 
     @Test
     void shouldGrantOnlyTheExpensiveCommandsThatFitTheTargetDelay() {
-        workPerEntry = 2000;
-        runRounds(80, 3, false, 0.5);
+        pair.workPerEntry = 2000;
+        pair.overloadMatcher(3);
 
-        assertThat(admission.getOrderCreditLimit()).isBetween(14, 15);
+        runRounds(80);
+
+        assertThat(admission.getOrderCreditLimit()).isBetween(14, 16);
     }
 
     @Test
-    void shouldLimitOnlyThePairThatSaturatesTheEventLoop() {
-        roundNanos = 3 * MILLISECOND;
-        neighborEntriesPerRound = 90;
-        runRounds(150, 300, true, 1);
+    void shouldDivideTheWindowEquallyAmongOverloadedPairs() {
+        pair.overloadMatcher(190);
+        neighbor.overloadMatcher(10);
 
-        assertThat(admission.getOrderCreditLimit()).isBetween(650, 652);
-        assertThat(neighbor.getOrderCreditLimit()).isGreaterThanOrEqualTo(1400);
+        runRounds(150);
+
+        assertOrderCreditLimit(pair, 650);
+        assertThat(neighbor.admission.getOrderCreditLimit()).isGreaterThanOrEqualTo(650 * 7 / 8);
     }
 
     @Test
-    void shouldLimitANewOwnerToTheDrainRateOfASlowReplay() {
-        Arrays.fill(orderCounts, 0);
-        runRounds(15, 100, false, 0.5);
+    void shouldFavorTheSlowerOfTwoOverloadedJournalGroups() {
+        pair.overloadMatcher(180);
+        otherGroupPair.overloadMatcher(20);
 
-        assertThat(admission.getOrderCreditLimit()).isBetween(467, 468);
+        runRounds(150);
+
+        // 20 entries for 8 ms and the mean of 100 for 6 ms, less the 100 of the third shard, for two shards.
+        assertOrderCreditLimit(otherGroupPair, 330);
+    }
+
+    /** A pause of 50 ms at 100 entries per millisecond leaves 5,000. The same backlog without a pause is a burst. */
+    @ParameterizedTest
+    @CsvSource({"50, 0", "0, 14000"})
+    void shouldTolerateOnlyTheBacklogOfAPause(int pauseMillis, int expectedDelayMicros) {
+        pair.entriesPerRound = 100;
+        runRounds(500);
+
+        nowNanos += pauseMillis * MILLISECOND;
+        pair.backlogged = true;
+        pair.entriesPerRound = 120;
+        for (int round = 0; round < 50; round++) {
+            pair.orderCounts[0] = 5000 - 20 * round;
+            runRounds(1);
+        }
+
+        assertThat(admission.getExpectedDelayMicros()).isEqualTo(expectedDelayMicros);
+    }
+
+    /** The results take 60 ms whatever the window, so the throughput is proportional to it. */
+    @Test
+    void shouldUndoAReductionThatCostsThroughput() {
+        pair.entriesPerRound = 100;
+        runRounds(500);
+        pair.commitDelayNanos = 60 * MILLISECOND;
+        pair.orderCounts[0] = 20_000;
+        runRounds(10);
+        assertThat(admission.getOrderCreditLimit()).isLessThan(2000);
+
+        int creditMillis = 0;
+        for (int round = 0; round < 2000 && admission.getOrderCreditLimit() < 6000; round++) {
+            creditMillis += admission.getOrderCreditLimit();
+            pair.entriesPerRound = creditMillis / 60;
+            creditMillis %= 60;
+            runRounds(1);
+        }
+
+        assertThat(admission.getOrderCreditLimit()).isGreaterThanOrEqualTo(6000);
     }
 
     @Test
-    void shouldNotLimitABusyEventLoopWithShortRoundsBetweenPauses() {
-        for (int pause = 0; pause < 20; pause++) {
-            roundNanos = 20 * MILLISECOND;
-            runRounds(1, 20, true, 1);
-            assertThat(admission.getOrderCreditLimit()).isEqualTo(MAX_CREDIT_LIMIT);
-            roundNanos = MILLISECOND / 2;
-            runRounds(5, 20, true, 1);
+    void shouldKeepAReductionThatCostsNoThroughput() {
+        pair.entriesPerRound = 100;
+        runRounds(500);
+        pair.commitDelayNanos = 14 * MILLISECOND;
+        pair.orderCounts[0] = 20_000;
+
+        for (int round = 0; round < 200; round++) {
+            runRounds(10);
+            assertThat(admission.getExpectedDelayMicros()).isBetween(14_000, 21_000);
         }
     }
 
     @Test
-    void shouldNotRaiseCreditsForTheDurationOfAPause() {
-        runRounds(150, 100, false, 0.5);
-        roundNanos = 100 * MILLISECOND;
-
-        runRounds(1, 200, true, 0.01);
-
-        assertThat(admission.getOrderCreditLimit()).isLessThan(1000);
-    }
-
-    /** A saturated partition keeps its last round trip, so each latency applies in an unsaturated phase first. */
-    @Test
-    void shouldRaiseCreditsOnlyWhileCommitsAreConsistentlySlow() {
+    void shouldIgnoreASingleSlowCommit() {
         CommitLatencyMeter meter = new CommitLatencyMeter();
-        int usualLimit = measureCreditLimit(meter, 200, MILLISECOND);
+        IntStream.range(0, 200).forEach(index -> meter.addSample(MILLISECOND));
 
-        assertThat(measureCreditLimit(meter, 1, 500 * MILLISECOND)).isCloseTo(usualLimit, withinPercentage(5));
-        assertThat(measureCreditLimit(meter, 100, 20 * MILLISECOND)).isCloseTo(4 * usualLimit, withinPercentage(5));
-        assertThat(measureCreditLimit(meter, 100, MILLISECOND)).isCloseTo(usualLimit, withinPercentage(1));
+        meter.addSample(500 * MILLISECOND);
+        assertThat(meter.getAverageNanos()).isLessThan(3 * MILLISECOND / 2);
+        IntStream.range(0, 100).forEach(index -> meter.addSample(20 * MILLISECOND));
+        assertThat(meter.getAverageNanos()).isCloseTo(20 * MILLISECOND, withinPercentage(5));
     }
 
     @Test
     void shouldAddTheGatewayRoundTripOnlyFromSamplesWithoutAnOverload() {
         IntStream.range(0, 200).forEach(index -> partition.recordGatewayRoundTrip(5 * MILLISECOND));
-        runRounds(150, 100, false, 0.5);
+        pair.overloadMatcher(100);
+        runRounds(150);
         IntStream.range(0, 200).forEach(index -> partition.recordGatewayRoundTrip(20 * MILLISECOND));
-        runRounds(150, 100, false, 0.5);
+        runRounds(150);
 
         assertThat(admission.getExpectedDelayMicros()).isCloseTo(24_000, withinPercentage(1));
     }
 
-    private int measureCreditLimit(CommitLatencyMeter meter, int sampleCount, long latencyNanos) {
-        IntStream.range(0, sampleCount).forEach(index -> meter.addSample(latencyNanos));
-        commitLatencyNanos = meter.getAverageNanos();
-        runRounds(150, 100, true, 0.5);
-        runRounds(150, 100, false, 0.5);
-        return admission.getOrderCreditLimit();
+    private static void assertOrderCreditLimit(Load load, int expectedLimit) {
+        assertThat(load.admission.getOrderCreditLimit()).isCloseTo(expectedLimit, withinPercentage(12.5));
     }
 
-    private void runRounds(int roundCount, int entriesPerRound, boolean matcherIdle, double utilization) {
+    private void runRounds(int roundCount) {
         for (int round = 0; round < roundCount; round++) {
-            nowNanos += roundNanos;
-            busyNanos += (long) (utilization * roundNanos);
-            appliedSequence += entriesPerRound;
-            for (int index = 0; index < shards.size(); index++) {
-                admission.recordDemand(nowNanos, shards.get(index), orderCounts[index], cancelCount, 1);
-            }
-            totalWork += (long) entriesPerRound * workPerEntry;
-            neighborSequence += neighborEntriesPerRound;
-            admission.setCommitLatencyNanos(commitLatencyNanos);
-            long backlogCount = matcherIdle ? 0 : entriesPerRound + 1;
-            admission.getWorkMeter().recordRound(appliedSequence, appliedSequence + backlogCount, totalWork, false);
-            neighbor.getWorkMeter().recordRound(neighborSequence, neighborSequence, 2 * neighborSequence, false);
-            partition.recordPairRound(admission);
-            partition.recordPairRound(neighbor);
-            partition.recordRound(nowNanos, busyNanos);
+            nowNanos += MILLISECOND;
+            List.of(pair, neighbor, otherGroupPair).forEach(Load::runRound);
+            partition.recordRound(nowNanos);
         }
     }
 }

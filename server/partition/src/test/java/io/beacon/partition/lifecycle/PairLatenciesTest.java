@@ -10,7 +10,8 @@ class PairLatenciesTest {
     private final List<String> records = new ArrayList<>();
     private long nowNanos;
     private final PairLatencies latencies = new PairLatencies(
-            () -> nowNanos, (stage, latencyNanos, count) -> records.add(stage + " " + count + "x" + latencyNanos), 100);
+            () -> nowNanos, (stage, latencyNanos, count) -> records.add(stage + " " + count + "x" + latencyNanos),
+ (count, commitNanos, resultNanos) -> records.add("results " + count + "x" + commitNanos + "/" + resultNanos), 100);
 
     @Test
     void shouldTimeEachBatchThroughEachStage() {
@@ -36,7 +37,7 @@ class PairLatenciesTest {
                         "COMMIT 3x970",
                         "COMMIT 2x930",
                         "MATCHING 5x200",
-                        "PUBLISHING 5x5");
+                        "PUBLISHING 5x5", "results 5x1014/1219");
         assertThat(latencies.takeLongestMatchingNanos()).isEqualTo(200);
         assertThat(latencies.takeLongestMatchingNanos()).isZero();
     }

@@ -1,0 +1,44 @@
+package io.beacon.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Below its capacity a partition refuses nothing. Above it, it serves its capacity with a short queue. */
+class AdmissionRegimeTest {
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "PAUSES",
+                "STEAL_TIME",
+                "PAUSE_NEAR_CAPACITY",
+                "PAUSE_NEAR_LOOP_CAPACITY",
+                "JOURNAL_PAUSES",
+                "LONG_ROUND_TRIPS",
+                "DISTANT_SURGE",
+                "BESIDE_LOOP_OVERLOAD",
+                "BESIDE_JOURNAL_OVERLOAD",
+                "INSIDE_JOURNAL_OVERLOAD"
+            })
+    void shouldRefuseNothingBelowTheCapacity(AdmissionRegime regime) {
+        assertThat(regime.measureResult(1).refusalCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "MATCHER_OVERLOAD, 37, 25, 50",
+        "LOOP_OVERLOAD, 36, 35, 90",
+        "LONG_ROUND_OVERLOAD, 24, 100, 250",
+        "JOURNAL_OVERLOAD, 90, 60, 120"
+    })
+    void shouldServeTheCapacityOfAnOverloadWithAShortQueue(
+            AdmissionRegime regime, int minGoodput, int maxP50Millis, int maxP99Millis) {
+        AdmissionLoad.Result result = regime.measureResult(1);
+
+        assertThat(result.goodput()).isGreaterThan(minGoodput);
+        assertThat(result.p50Millis()).isLessThan(maxP50Millis);
+        assertThat(result.p99Millis()).isLessThan(maxP99Millis);
+    }
+}
