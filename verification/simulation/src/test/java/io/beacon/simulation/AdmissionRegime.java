@@ -40,8 +40,14 @@ enum AdmissionRegime {
         measureChange(load, () -> load.run.injectFault(load.run.source, NodeFault.PAUSE, 40 * MILLISECOND));
     }),
     /** The journal group stops for 60 ms of every 300. */
-    JOURNAL_PAUSES(4, 512, 20, load -> measureChange(load, () -> load.run.journals.forEach(
-            journal -> load.run.pausePeriodically(journal, 60 * MILLISECOND, 300 * MILLISECOND)))),
+    JOURNAL_PAUSES(
+            4,
+            512,
+            20,
+            load -> measureChange(
+                    load,
+                    () -> load.run.journals.forEach(
+                            journal -> load.run.pausePeriodically(journal, 60 * MILLISECOND, 300 * MILLISECOND)))),
     /** The time to a result rises from 2 to about 50 ms. */
     LONG_ROUND_TRIPS(4, 512, 10, load -> measureChange(load, () -> setNetworkLatency(load, 7, 9))),
     /** The rate rises from 2 to 30, on a network with long round trips. */
@@ -144,18 +150,34 @@ enum AdmissionRegime {
         List<String> names = Arrays.asList(arguments).subList(2, arguments.length);
         for (AdmissionRegime regime : values()) {
             if (names.isEmpty() || names.contains(regime.name())) {
-                List<AdmissionLoad.Result> results = LongStream.range(firstSeed, firstSeed + Long.parseLong(arguments[1]))
+                List<AdmissionLoad.Result> results = LongStream.range(
+                                firstSeed, firstSeed + Long.parseLong(arguments[1]))
                         .parallel()
                         .mapToObj(regime::measureResult)
                         .toList();
                 System.out.printf(
                         "%-26s refused=%-8.0f goodput=%-6.1f p50=%-5.0f p99=%-5.0f max=%d%n",
                         regime,
-                        results.stream().mapToLong(AdmissionLoad.Result::refusalCount).average().orElseThrow(),
-                        results.stream().mapToDouble(AdmissionLoad.Result::goodput).average().orElseThrow(),
-                        results.stream().mapToLong(AdmissionLoad.Result::p50Millis).average().orElseThrow(),
-                        results.stream().mapToLong(AdmissionLoad.Result::p99Millis).average().orElseThrow(),
-                        results.stream().mapToLong(AdmissionLoad.Result::maxMillis).max().orElseThrow());
+                        results.stream()
+                                .mapToLong(AdmissionLoad.Result::refusalCount)
+                                .average()
+                                .orElseThrow(),
+                        results.stream()
+                                .mapToDouble(AdmissionLoad.Result::goodput)
+                                .average()
+                                .orElseThrow(),
+                        results.stream()
+                                .mapToLong(AdmissionLoad.Result::p50Millis)
+                                .average()
+                                .orElseThrow(),
+                        results.stream()
+                                .mapToLong(AdmissionLoad.Result::p99Millis)
+                                .average()
+                                .orElseThrow(),
+                        results.stream()
+                                .mapToLong(AdmissionLoad.Result::maxMillis)
+                                .max()
+                                .orElseThrow());
             }
         }
     }

@@ -237,7 +237,8 @@ public final class PairAdmission {
 
     /** Returns how many orders each shard may have forwarded without a result, or 0 if it must refuse all. */
     public int getOrderCreditLimit() {
-        int maxCount = Math.min(Math.min(burstCreditLimit, maxOrderCredits), largeCommandRunning ? 1 : MAX_CREDIT_LIMIT);
+        int maxCount =
+                Math.min(Math.min(burstCreditLimit, maxOrderCredits), largeCommandRunning ? 1 : MAX_CREDIT_LIMIT);
         return refusingOrders ? 0 : Math.min(orderCreditLimit, maxCount);
     }
 
@@ -289,10 +290,10 @@ public final class PairAdmission {
             restrictionEndNanos = nowNanos + RESTRICTION_TIMEOUT_NANOS;
         }
         restricted &= nowNanos - restrictionEndNanos < 0;
-        // An unfinished command that fills the window delays every later one by an unknown time. Until it ends, orders stay in
+        // An unfinished command that fills the window delays every later one by an unknown time. Until it ends, orders
+        // stay in
         // the gateways, which can still refuse them.
-        largeCommandRunning = workMeter.getCurrentEntryWork()
-                > (largeCommandRunning ? 0 : window.getWork());
+        largeCommandRunning = workMeter.getCurrentEntryWork() > (largeCommandRunning ? 0 : window.getWork());
         updateCredits(restricted ? work / workMeter.getWorkPerEntry() : Double.POSITIVE_INFINITY);
         boolean changed = owned && hasCreditChange();
         if (changed) {
@@ -303,7 +304,11 @@ public final class PairAdmission {
 
     /** Returns true if the pair needs no further period. */
     boolean tryUnlist() {
-        listed = owned && (pendingEntryCount > 0 || !shards.isEmpty() || restricted || burstCreditLimit > INITIAL_CREDIT_COUNT);
+        listed = owned
+                && (pendingEntryCount > 0
+                        || !shards.isEmpty()
+                        || restricted
+                        || burstCreditLimit > INITIAL_CREDIT_COUNT);
         return !listed;
     }
 

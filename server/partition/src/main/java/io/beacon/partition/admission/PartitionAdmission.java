@@ -104,7 +104,8 @@ public final class PartitionAdmission {
             double totalWork = window.getCapacity() * (window.getDurationNanos() - EQUAL_DURATION_NANOS)
                     + meanCapacity * EQUAL_DURATION_NANOS;
             pairWork = Math.max(
-                    MIN_PAIR_WORK * window.getScaleFactor(), fairShare.computeLimit(totalWork, group.pairs, PairAdmission::computeDemandWork, 1));
+                    MIN_PAIR_WORK * window.getScaleFactor(),
+                    fairShare.computeLimit(totalWork, group.pairs, PairAdmission::computeDemandWork, 1));
         }
         boolean changed = false;
         for (int index = 0; index < group.pairs.size(); index++) {

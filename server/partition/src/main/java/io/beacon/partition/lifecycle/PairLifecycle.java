@@ -238,11 +238,11 @@ public final class PairLifecycle {
         } else {
             long totalWork = replica.getWorkUnitCount() + replica.getOutcomes().getNextSequence();
             admission.recordRound(
-                            services.context().getNanos(),
-                            replica.getAppliedSequence(),
-                            replica.getCommittedSequence(),
-                            totalWork,
-                            replica.hasQueuedScans() || replica.isUncrossing());
+                    services.context().getNanos(),
+                    replica.getAppliedSequence(),
+                    replica.getCommittedSequence(),
+                    totalWork,
+                    replica.hasQueuedScans() || replica.isUncrossing());
         }
         long appliedSequence = replica == null ? 0 : replica.getAppliedSequence();
         if (state instanceof OwnedPair) {

@@ -10,8 +10,11 @@ class PairLatenciesTest {
     private final List<String> records = new ArrayList<>();
     private long nowNanos;
     private final PairLatencies latencies = new PairLatencies(
-            () -> nowNanos, (stage, latencyNanos, count) -> records.add(stage + " " + count + "x" + latencyNanos),
- (count, commitNanos, resultNanos) -> records.add("results " + count + "x" + commitNanos + "/" + resultNanos), 100);
+            () -> nowNanos,
+            (stage, latencyNanos, count) -> records.add(stage + " " + count + "x" + latencyNanos),
+            (count, commitNanos, resultNanos) ->
+                    records.add("results " + count + "x" + commitNanos + "/" + resultNanos),
+            100);
 
     @Test
     void shouldTimeEachBatchThroughEachStage() {
@@ -37,7 +40,8 @@ class PairLatenciesTest {
                         "COMMIT 3x970",
                         "COMMIT 2x930",
                         "MATCHING 5x200",
-                        "PUBLISHING 5x5", "results 5x1014/1219");
+                        "PUBLISHING 5x5",
+                        "results 5x1014/1219");
         assertThat(latencies.takeLongestMatchingNanos()).isEqualTo(200);
         assertThat(latencies.takeLongestMatchingNanos()).isZero();
     }
